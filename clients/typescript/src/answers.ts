@@ -1,0 +1,171 @@
+// What the gateway answers. Fields have the HTTP API's names, and wallets and amounts are bigints.
+
+import * as z from "zod";
+
+// The gateway writes a number above 2^53-1 as a string, so `JSON.parse` loses no digit.
+const exact = z.union([z.int(), z.string().regex(/^-?\d+$/)]).transform((value) => BigInt(value));
+const text = z.string();
+const count = z.int();
+
+const tier = z.enum(["instant", "fast", "safe"]);
+export type Tier = z.infer<typeof tier>;
+
+const status = z.enum(["tentative", "debited", "completed", "refunded", "reverted", "rejected"]);
+export type Status = z.infer<typeof status>;
+
+const movement = {
+  id: text,
+  key: text,
+  kind: z.enum(["payment", "issue", "redemption"]),
+  from: exact.nullable(),
+  to: exact.nullable(),
+  amount: exact,
+};
+
+export const outcome = z.object({
+  ...movement,
+  status,
+  tier,
+  downgraded: text.nullable(),
+  reason: text.nullable(),
+  caused_by: text.nullable(),
+  ticket: text.nullable(),
+  term: count.nullable(),
+  depends_on: z.array(text),
+});
+/** How far a transfer has got. A rejection or a revert is an outcome, not an error. */
+export type Outcome = z.infer<typeof outcome>;
+
+/** Whether the status will never change. */
+export function isTerminal({ status }: Outcome): boolean {
+  return status !== "tentative" && status !== "debited";
+}
+
+export const problem = z.object({
+  status: count,
+  code: text,
+  detail: text,
+  effect: z.enum(["none", "unknown"]).nullish(),
+  id: text.nullish(),
+  cap: text.nullish(),
+  shard: count.nullish(),
+});
+export type Problem = z.infer<typeof problem>;
+
+export const batchResults = z.object({ results: z.array(z.union([outcome, problem])) });
+
+export const wallet = z.object({
+  id: exact,
+  final: exact,
+  reserved: exact,
+  pending: exact,
+  depends_on: z.array(text),
+  closed: z.boolean(),
+});
+/** A wallet, now. Only `final` is money, since `pending` may be withdrawn. */
+export type Wallet = z.infer<typeof wallet>;
+
+export const opened = z.object({ count });
+export const closed = z.object({ id: exact, closed: z.literal(true) });
+
+export const transferEvent = z.object({
+  type: z.enum([...status.options, "pending", "credited", "withdrawn"]),
+  ...movement,
+  status: status.nullable(),
+  reason: text.nullable(),
+  caused_by: text.nullable(),
+  debit: exact.nullable(),
+  credit: exact.nullable(),
+  shard: count,
+  number: count.nullable(),
+  at_ms: count.nullable(),
+});
+/** A step in a transfer's life. */
+export type TransferEvent = z.infer<typeof transferEvent>;
+
+export const streamEvent = z.discriminatedUnion("type", [
+  transferEvent,
+  z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
+  z.object({ type: z.literal("stalled"), shard: count }),
+  z.object({ type: z.literal("cursor") }),
+]);
+/** Store `cursor` along with what the event made you do, and resume from it. */
+export type StreamEvent = z.infer<typeof streamEvent> & { cursor: string };
+
+export const history = z.object({ events: z.array(transferEvent), next: text.nullable() });
+
+const totals = { number: count, issued: exact, final: exact, escrow: exact, balanced: z.boolean() };
+
+export const audit = z.object({
+  ...totals,
+  pending: exact,
+  backing: exact,
+  unbacked: exact,
+  unbacked_ids: z.array(text),
+  findings: z.array(text),
+});
+/** A fresh checkpoint, and whether its money adds up. */
+export type Audit = z.infer<typeof audit>;
+
+const caps = z.object({
+  amount: exact,
+  total: exact,
+  incoming: exact,
+  count,
+  age_ms: z.number(),
+  depth: count,
+  window: count,
+});
+
+const replica = z.object({
+  seat: count,
+  machine: text,
+  up: z.boolean(),
+  role: text.nullish(),
+  lag: count.nullish(),
+  diverged: z.boolean(),
+  trouble: z.object({ code: text, reason: text, remedy: text }).nullish(),
+});
+
+const shard = z.object({
+  shard: count,
+  leader: count.nullish(),
+  gateway: text.nullish(),
+  term: count,
+  wallets: count,
+  caps: caps.nullish(),
+  exposure: exact,
+  exposure_count: count,
+  held: count,
+  incoming: exact,
+  pending: exact,
+  escrow: exact,
+  escrow_count: count,
+  escrow_age_ms: count,
+  links_down: z.array(count),
+  links_relayed: z.array(count),
+  halted: z.array(count),
+  replicas: z.array(replica),
+});
+
+export const clusterStatus = z.object({
+  id: text,
+  dev: z.boolean(),
+  at_ms: count,
+  healthy: z.boolean(),
+  warnings: z.array(text),
+  caps,
+  shards: z.array(shard),
+  cursor: text,
+  checkpoint: z
+    .object({
+      ...totals,
+      at_ms: count,
+      pending: exact.nullish(),
+      backing: exact.nullish(),
+      unbacked: exact.nullish(),
+    })
+    .nullish(),
+});
+/** Every shard's state. */
+export type ClusterStatus = z.infer<typeof clusterStatus>;

@@ -1,0 +1,149 @@
+// Sending any number of payments, in rounds. A round tries each undecided row once, in order.
+
+import { batchResults, type Outcome, type Problem } from "./answers.js";
+import type { Deadline } from "./deadline.js";
+import { caught, TollgateError, uncommitted, withEffect } from "./error.js";
+import type { Gateway, Request } from "./gateway.js";
+import { idOf, isOutcomeOf, type PaymentBody } from "./requests.js";
+import type { Router } from "./router.js";
+
+const CHUNK_ROWS = 1000;
+/** A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead. */
+const DATED_KEY = /^(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}$/;
+
+const HELD_BACK = new TollgateError({
+  code: "funds_pending",
+  detail: "it waits for an earlier row that is not decided; send both again",
+  status: 429,
+  effect: "none",
+});
+
+class Row {
+  result: Outcome | TollgateError = HELD_BACK;
+  /** Whether no later sending of it, by this client or by its caller, can move money. */
+  isDecided = false;
+
+  constructor(
+    readonly body: PaymentBody,
+    /** The earlier rows that it names in `after`, and that pay its payer. */
+    readonly fundings: readonly Row[],
+  ) {}
+
+  get error(): TollgateError | undefined {
+    return this.result instanceof TollgateError ? this.result : undefined;
+  }
+
+  /** Takes the gateway's answer for this row. */
+  answer(answer: Outcome | Problem): void {
+    if ("code" in answer) {
+      const { code, effect, transient, status } = this.fail(new TollgateError(answer));
+      const isEarly =
+        code === "invalid_key" && (effect === "none" || DATED_KEY.test(this.body.key));
+      const isRefusedForNow = ["capped", "unauthenticated", "forbidden"].includes(code);
+      this.isDecided = !(transient || isEarly || isRefusedForNow || status === 500);
+    } else if (answer.status === "tentative" && this.error?.effect === "unknown") {
+      this.fail(uncommitted());
+    } else {
+      this.result = answer;
+      this.isDecided = true;
+    }
+  }
+
+  /** One try's refusal says nothing of an earlier try whose answer was lost. */
+  fail(error: TollgateError): TollgateError {
+    this.result = this.error?.effect === "unknown" ? withEffect(error, "unknown") : error;
+    return this.result;
+  }
+}
+
+/** Gives each payment's outcome or error. The deadline begins anew whenever a row is decided. */
+export async function sendBatch(
+  router: Router,
+  bodies: readonly PaymentBody[],
+  newDeadline: () => Deadline,
+): Promise<(Outcome | TollgateError)[]> {
+  const rows = link(bodies);
+  const misconfigured = new Set<Gateway>();
+  let deadline = newDeadline();
+
+  /** Returns the rows that are worth another round. */
+  async function round(left: readonly Row[]): Promise<readonly Row[]> {
+    const waitingPayers = new Set<string>();
+    const again: Row[] = [];
+    for (let start = 0; start < left.length; start += CHUNK_ROWS) {
+      const chunk = left.slice(start, start + CHUNK_ROWS);
+      const sent = select(chunk, waitingPayers);
+      const gateway = router.usual;
+      try {
+        const answers = sent.length
+          ? (await router.send(gateway, request(sent), deadline)).results
+          : [];
+        answers.forEach((answer, at) => sent[at]?.answer(answer));
+      } catch (thrown) {
+        // The request failed as a whole, so it decides no row, and no later row may overtake these.
+        const error = caught(thrown);
+        const unsent = withEffect(error, "none");
+        for (const row of sent) row.fail(error);
+        for (const row of left.slice(start + CHUNK_ROWS)) row.fail(unsent);
+        const mayPass = router.noteFailure(gateway, error, misconfigured);
+        return mayPass ? again.concat(left.slice(start)) : [];
+      }
+      for (const row of sent.filter(lacksFunding)) waitingPayers.add(row.body.from);
+      if (sent.some((row) => row.isDecided)) deadline = newDeadline();
+      again.push(...chunk.filter((row) => row.error?.transient));
+    }
+    return again;
+  }
+
+  let left = await round(rows);
+  while (left.length > 0 && (await deadline.pause())) left = await round(left);
+  return rows.map((row) => row.result);
+}
+
+function link(bodies: readonly PaymentBody[]): Row[] {
+  const earlier = new Map<string, Row>();
+  return bodies.map((body) => {
+    const fundings = (body.after ?? []).flatMap((id) => earlier.get(`${id} ${body.from}`) ?? []);
+    const row = new Row(body, fundings);
+    earlier.set(`${idOf(body)} ${body.to}`, row);
+    return row;
+  });
+}
+
+/**
+ * The rows of a chunk that may be sent. The gateway makes a row wait for a funding in the same
+ * request. It knows nothing of a funding that an earlier request left undecided, so that row would
+ * be rejected for good. Nor does it know of a payer's waiting row, whose money a later row could take.
+ */
+function select(chunk: readonly Row[], waitingPayers: Set<string>): Row[] {
+  const selected = new Set<Row>();
+  for (const row of chunk) {
+    const isFunded = row.fundings.every((each) => each.isDecided || selected.has(each));
+    if (isFunded && !waitingPayers.has(row.body.from)) {
+      selected.add(row);
+    } else {
+      row.fail(HELD_BACK);
+      waitingPayers.add(row.body.from);
+    }
+  }
+  return [...selected];
+}
+
+function lacksFunding(row: Row): boolean {
+  if (row.isDecided) return false;
+  return row.error?.code === "funds_pending" || row.fundings.some((each) => !each.isDecided);
+}
+
+function request(rows: readonly Row[]): Request<{ results: (Outcome | Problem)[] }> {
+  const isAnswerOf = ({ body }: Row, answer: Outcome | Problem | undefined): boolean => {
+    if (!answer) return false;
+    return "code" in answer ? !answer.id || answer.id === idOf(body) : isOutcomeOf(body, answer);
+  };
+  return {
+    method: "POST",
+    path: "/v1/transfers/batch",
+    body: JSON.stringify({ transfers: rows.map((row) => row.body) }),
+    answer: batchResults,
+    matches: ({ results }) => rows.every((row, at) => isAnswerOf(row, results[at])),
+  };
+}

@@ -1,0 +1,302 @@
+import { X509Certificate } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { createSecureContext, type SecureContext } from "node:tls";
+import * as answers from "./answers.js";
+import type {
+  Audit,
+  ClusterStatus,
+  Outcome,
+  StreamEvent,
+  Tier,
+  TransferEvent,
+  Wallet,
+} from "./answers.js";
+import { sendBatch } from "./batch.js";
+import { Deadline } from "./deadline.js";
+import { caught, invalidInput, TollgateError, withEffect } from "./error.js";
+import { type EventOptions, follow } from "./events.js";
+import { Gateway } from "./gateway.js";
+import * as requests from "./requests.js";
+import {
+  type Body,
+  encode,
+  type Issue,
+  type Payment,
+  type Redemption,
+  type Whole,
+} from "./requests.js";
+import { type Call, Router } from "./router.js";
+
+const OPEN_CHUNK = 100_000;
+const LOOKUP_WAIT_MAX_MS = 8000;
+
+export interface ClientOptions {
+  /** One gateway, or several. The default is TOLLGATE_URL, and then http://127.0.0.1:7400. */
+  url?: string | readonly string[] | undefined;
+  /** The default is TOLLGATE_TOKEN. */
+  token?: string | undefined;
+  /** The path of the cluster's `ca.pem`. The default is TOLLGATE_CA. */
+  ca?: string | undefined;
+  /** How long a call may take, with all its tries. The default is 30,000. */
+  deadlineMs?: number | undefined;
+}
+
+export interface CallOptions {
+  /** Overrides the client's deadline. */
+  deadlineMs?: number | undefined;
+  /** Ends the call with the code `aborted`. That undoes no payment. */
+  signal?: AbortSignal | undefined;
+}
+
+export interface LookupOptions extends CallOptions {
+  /** With its ticket, a transfer that was lost is `reverted`. Without, it may be `not_found`. */
+  ticket?: string | null | undefined;
+  /** `fast` waits until the debit is committed, and `safe` until the status is terminal. */
+  wait?: Tier | undefined;
+}
+
+/** Talks to one gateway, or to whichever of several is quickest. Make one, and share it. */
+export class Client {
+  readonly #router: Router;
+  readonly #deadlineMs: number;
+
+  constructor(options: ClientOptions = {}) {
+    const { env } = process;
+    // A bare URL, or a misspelt option, would otherwise send money to the default cluster.
+    encode(requests.clientOptions, options, "options");
+    const token = (options.token ?? env.TOLLGATE_TOKEN ?? "").trim();
+    if (!/^[!-~]*$/.test(token)) throw invalidInput("the token has a character that no token has");
+    const context = trust(options.ca ?? env.TOLLGATE_CA);
+    const urls = [options.url ?? (env.TOLLGATE_URL || "http://127.0.0.1:7400")].flat();
+    const [first, ...others] = urls.map((url) => new Gateway(url, token, context));
+    if (!first) throw invalidInput("give at least one gateway's URL");
+    this.#router = new Router([first, ...others]);
+    this.#deadlineMs = options.deadlineMs ?? 30_000;
+  }
+
+  /** Closes its connections. Streams end, and calls in flight fail as `aborted`. */
+  close(): Promise<void> {
+    return this.#router.close();
+  }
+
+  /** Opens those that are not open yet. After `wallet_closed`, all the others are open. */
+  async openWallets(wallets: Iterable<Whole>, options?: CallOptions): Promise<void> {
+    const ids = encode(requests.wholes, [...wallets], "wallets");
+    const deadline = this.#deadline(options);
+    let closed: TollgateError | undefined;
+    for (let at = 0; at < ids.length; at += OPEN_CHUNK) {
+      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK) });
+      try {
+        await this.#router.call(
+          { method: "POST", path: "/v1/wallets", body, answer: answers.opened },
+          deadline,
+        );
+      } catch (error) {
+        if (caught(error).code !== "wallet_closed") throw error;
+        closed ??= caught(error);
+      }
+    }
+    if (closed) throw closed;
+  }
+
+  /** Closes an empty wallet, for good. */
+  async closeWallet(id: Whole, options?: CallOptions): Promise<void> {
+    await this.#call({ ...aboutWallet(id), method: "DELETE", answer: answers.closed }, options);
+  }
+
+  /** A wallet's balances. */
+  async wallet(id: Whole, options?: CallOptions): Promise<Wallet> {
+    return this.#call({ ...aboutWallet(id), method: "GET", answer: answers.wallet }, options);
+  }
+
+  /** A wallet's committed events, newest first. Each page has its own deadline. */
+  async *history(id: Whole, options?: CallOptions): AsyncGenerator<TransferEvent, void> {
+    const path = `${aboutWallet(id).path}/history`;
+    const query: { limit: number; cursor?: string } = { limit: 100 };
+    for (;;) {
+      const page = await this.#call(
+        { method: "GET", path, query, answer: answers.history },
+        options,
+      );
+      yield* page.events;
+      if (page.next === null) return;
+      query.cursor = page.next;
+      query.limit = 1000;
+    }
+  }
+
+  /** Makes new money. */
+  async issue(issue: Issue, options?: CallOptions): Promise<Outcome> {
+    const body = encode(requests.issue, issue, "issue");
+    return this.#move("/v1/issues", body, this.#deadline(options));
+  }
+
+  /** Takes final money out of the ledger. */
+  async redeem(redemption: Redemption, options?: CallOptions): Promise<Outcome> {
+    const body = encode(requests.redemption, redemption, "redemption");
+    return this.#move("/v1/redemptions", body, this.#deadline(options));
+  }
+
+  /** Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal. */
+  async transfer(payment: Payment, options?: CallOptions): Promise<Outcome> {
+    const body = encode(requests.payment, payment, "payment");
+    const deadline = this.#deadline(options);
+    try {
+      return await this.#move("/v1/transfers", body, deadline);
+    } catch (error) {
+      if (caught(error).code !== "capped" || caught(error).effect === "none") throw error;
+    }
+    // Every resend may meet the same cap, so none would ever tell what the lost try did.
+    return aboutAnEarlierCall(() => this.#move("/v1/transfers/cancel", body, deadline));
+  }
+
+  /**
+   * Ends the doubt about a payment whose error had the effect `unknown`. If it was accepted, this
+   * gives its status and undoes nothing. Otherwise it is rejected as `cancelled`, which uses up its key.
+   */
+  cancel(payment: Payment, options?: CallOptions): Promise<Outcome> {
+    return aboutAnEarlierCall(() => {
+      const body = encode(requests.payment, payment, "payment");
+      return this.#move("/v1/transfers/cancel", body, this.#deadline(options));
+    });
+  }
+
+  /**
+   * Makes any number of payments, and gives each one's outcome or error, in order. It gives up once
+   * the deadline has passed with no row decided. If a row is malformed, it throws and sends none.
+   */
+  async batch(
+    payments: readonly Payment[],
+    options?: CallOptions,
+  ): Promise<(Outcome | TollgateError)[]> {
+    const bodies = encode(requests.payments, payments, "payments");
+    return sendBatch(this.#router, bodies, () => this.#deadline(options));
+  }
+
+  /** A transfer's status once it satisfies `wait`, or as it was last seen before the deadline. */
+  lookup(id: string, options: LookupOptions = {}): Promise<Outcome> {
+    return aboutAnEarlierCall(async () => {
+      const { wait = "instant" } = options;
+      const path = `/v1/transfers/${encode(requests.transferId, id, "id")}`;
+      const deadline = this.#deadline(options);
+      const matches = (outcome: Outcome): boolean => outcome.id === id;
+      let last: Outcome | undefined;
+      let adopted: string | null | undefined;
+      for (;;) {
+        const timeout_ms = Math.ceil(
+          Math.min(LOOKUP_WAIT_MAX_MS, Math.max(1, deadline.leftMs / 3)),
+        );
+        const query = { wait, timeout_ms, ticket: options.ticket ?? adopted ?? undefined };
+        try {
+          last = await this.#router.call(
+            { method: "GET", path, query, answer: answers.outcome, matches },
+            deadline,
+          );
+        } catch (error) {
+          if (last && caught(error).transient) return last;
+          // A token that can only read is told a ticket, but may not show it.
+          if (caught(error).code !== "forbidden" || !adopted) throw error;
+          adopted = null;
+          continue;
+        }
+        if (satisfies(last, wait) || !(await deadline.pause())) return last;
+        if (adopted === undefined) adopted = last.ticket;
+      }
+    });
+  }
+
+  /** Follows a payment until it is terminal. If that throws, call it again. */
+  settle(outcome: Outcome, options?: CallOptions): Promise<Outcome> {
+    return aboutAnEarlierCall(async () => {
+      const { id, key, from, to, amount, ticket } = outcome;
+      if (answers.isTerminal(outcome)) return outcome;
+      // To send a tentative payment again would be a new attempt after a failover. Once its debit is
+      // committed a resend only waits, and unlike a lookup it needs no scope that paying did not.
+      const latest =
+        outcome.status === "debited" && from && to
+          ? await this.transfer({ key, from, to, amount }, options)
+          : await this.lookup(id, { ...options, ticket, wait: "safe" });
+      if (answers.isTerminal(latest)) return latest;
+      const detail = `${id} is still ${latest.status}`;
+      throw new TollgateError({ code: "unavailable", detail, status: 503, id });
+    });
+  }
+
+  /**
+   * Streams events, and misses or repeats none that is committed. The first has the type `cursor`,
+   * and must come within the deadline. After that it reconnects for ever. Every `pending` is followed
+   * by its end, which is `withdrawn` if the connection breaks first.
+   */
+  async *events(options: EventOptions = {}): AsyncGenerator<StreamEvent, void> {
+    yield* follow(this.#router, options, this.#deadline(options));
+  }
+
+  /** Every shard's state. */
+  async status(options?: CallOptions): Promise<ClusterStatus> {
+    return this.#call(
+      { method: "GET", path: "/v1/status", answer: answers.clusterStatus },
+      options,
+    );
+  }
+
+  /** Takes a checkpoint, and checks that its money adds up. */
+  async audit(options?: CallOptions): Promise<Audit> {
+    return this.#call({ method: "POST", path: "/v1/checkpoints", answer: answers.audit }, options);
+  }
+
+  #move(path: string, body: Body, deadline: Deadline): Promise<Outcome> {
+    const call: Call<Outcome> = {
+      method: "POST",
+      path,
+      body: JSON.stringify(body),
+      wallet: requests.ownerOf(body),
+      answer: answers.outcome,
+      matches: (outcome) => requests.isOutcomeOf(body, outcome),
+      isTentative: (outcome) => outcome.status === "tentative",
+    };
+    return this.#router.call(call, deadline);
+  }
+
+  #call<T>(call: Call<T>, options: CallOptions | undefined): Promise<T> {
+    return this.#router.call(call, this.#deadline(options));
+  }
+
+  #deadline({ deadlineMs = this.#deadlineMs, signal }: CallOptions = {}): Deadline {
+    return new Deadline(encode(requests.deadlineMs, deadlineMs, "deadlineMs"), signal);
+  }
+}
+
+function trust(path: string | undefined): SecureContext {
+  if (!path) return createSecureContext();
+  try {
+    const ca = new TextDecoder().decode(readFileSync(path));
+    // TLS would ignore a file that holds no certificate, and then blame the gateway's.
+    new X509Certificate(ca);
+    return createSecureContext({ ca });
+  } catch (error) {
+    throw invalidInput(`cannot read a PEM certificate from ${path}: ${(error as Error).message}`);
+  }
+}
+
+function aboutWallet(id: Whole): {
+  path: string;
+  wallet: string;
+  matches: (answer: { id: bigint }) => boolean;
+} {
+  const wallet = encode(requests.whole, id, "wallet");
+  return { path: `/v1/wallets/${wallet}`, wallet, matches: (answer) => answer.id === BigInt(id) };
+}
+
+function satisfies(outcome: Outcome, tier: Tier): boolean {
+  if (tier === "safe") return answers.isTerminal(outcome);
+  return tier === "instant" || outcome.status !== "tentative";
+}
+
+/** Whatever a failed request did itself, it has not ruled out the payment that it is about. */
+async function aboutAnEarlierCall(call: () => Promise<Outcome>): Promise<Outcome> {
+  try {
+    return await call();
+  } catch (error) {
+    throw withEffect(caught(error), "unknown");
+  }
+}

@@ -1,0 +1,111 @@
+// The event stream, resumed from its last cursor whenever a connection ends.
+
+import { createParser, type EventSourceMessage } from "eventsource-parser";
+import * as answers from "./answers.js";
+import type { StreamEvent, TransferEvent } from "./answers.js";
+import { Deadline } from "./deadline.js";
+import { caught, TollgateError } from "./error.js";
+import type { Gateway } from "./gateway.js";
+import { encode, whole, type Whole } from "./requests.js";
+import type { Router } from "./router.js";
+
+export interface EventOptions {
+  /** Only this wallet's events. */
+  wallet?: Whole | undefined;
+  /** Only this shard's events. */
+  shard?: number | undefined;
+  /** Of the events about transfers, only these. */
+  types?: readonly TransferEvent["type"][] | undefined;
+  /** An event's `cursor`, or "start" for the oldest event kept. Without it the stream starts now. */
+  cursor?: string | undefined;
+  /** Ends the stream. */
+  signal?: AbortSignal | undefined;
+}
+
+const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
+const KNOWN_TYPES = [...answers.transferEvent.shape.type.options, "term", "stalled", "cursor"];
+
+/** @internal The deadline applies only until the first event. */
+export async function* follow(
+  router: Router,
+  options: EventOptions,
+  deadline: Deadline,
+): AsyncGenerator<StreamEvent, void> {
+  const { shard, types, signal } = options;
+  const wallet = encode(whole.optional(), options.wallet, "wallet");
+  // To tell what a broken connection withdraws, this must see every beginning and every end.
+  const asked = types?.includes("withdrawn") ? [...types, "pending", ...ENDS_OF_PENDING] : types;
+  const isWanted = (type: TransferEvent["type"]): boolean => types?.includes(type) ?? true;
+  const pending = new Map<string, TransferEvent>();
+  const misconfigured = new Set<Gateway>();
+  let last: StreamEvent | undefined;
+
+  for (;;) {
+    const gateway = router.usual;
+    const query = { wallet, shard, types: asked?.join(), cursor: last?.cursor ?? options.cursor };
+    const before = last;
+    try {
+      for await (last of read(gateway, query, deadline)) {
+        if ("id" in last) {
+          const payment = `${last.id} ${String(last.to)} ${last.amount}`;
+          if (last.type === "pending" && isWanted("withdrawn")) pending.set(payment, last);
+          else if (ENDS_OF_PENDING.includes(last.type)) pending.delete(payment);
+          if (!isWanted(last.type)) continue;
+        }
+        yield last;
+        if (signal?.aborted) return;
+      }
+    } catch (thrown) {
+      const error = caught(thrown);
+      if (signal?.aborted || error.code === "aborted") return;
+      if (last !== before) {
+        deadline = new Deadline(Infinity, signal);
+        misconfigured.clear();
+      }
+      // The next stream would not repeat a withdrawal that came in between.
+      if (last) {
+        for (const event of pending.values()) {
+          yield { ...event, type: "withdrawn", status: null, cursor: last.cursor };
+        }
+      }
+      pending.clear();
+      if (!router.noteFailure(gateway, error, misconfigured) || !(await deadline.pause()))
+        throw error;
+    }
+  }
+}
+
+/** One connection's events. It always ends with an error, since a stream has no last event. */
+async function* read(
+  gateway: Gateway,
+  query: { cursor: string | undefined },
+  deadline: Deadline,
+): AsyncGenerator<StreamEvent, never> {
+  const messages: EventSourceMessage[] = [];
+  const parser = createParser({ onEvent: (message) => messages.push(message) });
+  const decoder = new TextDecoder();
+  const connection = new AbortController();
+  const abort = (): void => {
+    connection.abort();
+  };
+  if (deadline.signal?.aborted) abort();
+  deadline.signal?.addEventListener("abort", abort);
+  const timer = deadline.leftMs < Infinity ? setTimeout(abort, deadline.leftMs) : undefined;
+  let cursor = query.cursor ?? "";
+  try {
+    for await (const chunk of gateway.stream(query, connection.signal)) {
+      parser.feed(decoder.decode(chunk, { stream: true }));
+      for (const { event = "message", id, data } of messages.splice(0)) {
+        clearTimeout(timer);
+        if (event === "error") throw new TollgateError(gateway.decode(answers.problem, data));
+        cursor = id ?? cursor;
+        if (!KNOWN_TYPES.includes(event)) continue;
+        yield Object.assign(gateway.decode(answers.streamEvent, data), { cursor });
+      }
+    }
+  } finally {
+    clearTimeout(timer);
+    deadline.signal?.removeEventListener("abort", abort);
+  }
+  throw new TollgateError({ code: "unreachable", detail: `${gateway.address} ended the stream` });
+}

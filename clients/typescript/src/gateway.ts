@@ -1,0 +1,206 @@
+// One gateway's connections, and one try of a request. Every failure is a `TollgateError`.
+
+import { addAbortListener } from "node:events";
+import type { SecureContext } from "node:tls";
+import { type Dispatcher, Pool } from "undici";
+import type * as z from "zod";
+import { problem } from "./answers.js";
+import type { Deadline } from "./deadline.js";
+import { invalidInput, TollgateError } from "./error.js";
+
+const CONNECTIONS_MAX = 128;
+const CONNECT_TIMEOUT_MS = 3000;
+/** Longer than a gateway waits for a shard, and than the gap between a stream's heartbeats. */
+export const SILENCE_MAX_MS = 15_000;
+
+/** A wrong name, certificate or protocol, which waiting does not mend. */
+const LASTING_FAULT = /^(ENOTFOUND|ERR_SSL_|ERR_TLS_|HPE_|UNABLE_TO_)|CERT|HTTPParserError/;
+
+export interface Request<T> {
+  method: "GET" | "POST" | "DELETE";
+  path: string;
+  query?: Record<string, string | number | undefined>;
+  body?: string;
+  answer: z.ZodType<T>;
+  /** Whether the answer is for this request. */
+  matches?: (answer: T) => boolean;
+}
+
+interface Response {
+  status: number;
+  headers: Record<string, string | string[] | undefined>;
+  chunks: Buffer[];
+}
+
+export class Gateway {
+  /** `host:port`, as a `Tollgate-Leader` header writes it. */
+  readonly address: string;
+  readonly #url: URL;
+  readonly #headers: Record<string, string>;
+  readonly #calls: Pool;
+  /** Streams have their own connections, so that they never keep a payment waiting. */
+  readonly #streams: Pool;
+  #answeredAt = -Infinity;
+
+  constructor(url: string, token: string, secureContext: SecureContext) {
+    const parsed = URL.canParse(url) ? new URL(url) : undefined;
+    if (!parsed || !["http:", "https:"].includes(parsed.protocol)) {
+      throw invalidInput("a gateway's URL must begin with http:// or https://");
+    }
+    this.#url = parsed;
+    this.address = `${parsed.hostname}:${parsed.port || (parsed.protocol === "https:" ? 443 : 80)}`;
+    this.#headers = {
+      "content-type": "application/json",
+      ...(token && { authorization: `Bearer ${token}` }),
+    };
+    const options = {
+      connect: { secureContext, timeout: CONNECT_TIMEOUT_MS },
+      autoSelectFamily: true,
+      headersTimeout: SILENCE_MAX_MS,
+      bodyTimeout: SILENCE_MAX_MS,
+      keepAliveTimeout: 30_000,
+    };
+    this.#calls = new Pool(parsed.origin, { ...options, connections: CONNECTIONS_MAX });
+    this.#streams = new Pool(parsed.origin, options);
+  }
+
+  /** Gives up at the deadline, or once the gateway has answered nobody for `patienceMs`. */
+  async send<T>(
+    request: Request<T>,
+    deadline: Deadline,
+    patienceMs: number,
+  ): Promise<{ answer: T; hint: string }> {
+    const response = await this.#exchange(request, deadline, patienceMs);
+    if (response.status !== 200) throw this.#refusal(response);
+    const answer = this.decode(request.answer, Buffer.concat(response.chunks).toString());
+    if (request.matches?.(answer) === false) throw this.#foreign("the answer to another request");
+    return { answer, hint: String(response.headers["tollgate-leader"]) };
+  }
+
+  /** The bytes of an event stream, for as long as it lasts. */
+  async *stream(query: Request<unknown>["query"], signal: AbortSignal): AsyncGenerator<Buffer> {
+    try {
+      const options = this.#options({ method: "GET", path: "/v1/events", ...(query && { query }) });
+      const opening = this.#streams.request({ ...options, signal });
+      const { statusCode: status, headers, body } = await untilAborted(opening, signal);
+      if (status !== 200 || !String(headers["content-type"]).startsWith("text/event-stream")) {
+        throw this.#refusal({ status, headers, chunks: [Buffer.from(await body.arrayBuffer())] });
+      }
+      yield* body as AsyncIterable<Buffer>;
+    } catch (error) {
+      throw error instanceof TollgateError ? error : this.#failure(error as Error, true);
+    }
+  }
+
+  decode<T>(schema: z.ZodType<T>, json: string): T {
+    try {
+      return schema.parse(JSON.parse(json));
+    } catch (cause) {
+      throw this.#foreign("an answer that is not Tollgate's", { cause });
+    }
+  }
+
+  async close(): Promise<void> {
+    await Promise.all([this.#calls.destroy(), this.#streams.destroy()]);
+  }
+
+  // This uses the dispatch API, since only that says whether a failed request was ever written.
+  #exchange<T>(request: Request<T>, deadline: Deadline, patienceMs: number): Promise<Response> {
+    return new Promise((resolve, reject) => {
+      const { signal } = deadline;
+      const response: Response = { status: 0, headers: {}, chunks: [] };
+      let written: Dispatcher.DispatchController | undefined;
+      let failure: Error | undefined;
+
+      const release = (): void => {
+        clearTimeout(timer);
+        listener?.[Symbol.dispose]();
+      };
+      const fail = (cause: Error): void => {
+        if (failure) return;
+        failure = cause;
+        release();
+        reject(this.#failure(cause, written !== undefined, signal));
+        written?.abort(cause);
+      };
+      const abort = (): void => {
+        fail(new Error("the call was aborted", { cause: signal?.reason }));
+      };
+      const checkTime = (): void => {
+        const leftMs = Math.min(deadline.leftMs, this.#answeredAt + patienceMs - performance.now());
+        if (leftMs > 0) timer = setTimeout(checkTime, leftMs);
+        else fail(new Error("there was no answer in time"));
+      };
+      let timer = setTimeout(checkTime, Math.max(0, Math.min(deadline.leftMs, patienceMs)));
+      const listener = signal && addAbortListener(signal, abort);
+      if (signal?.aborted) {
+        abort();
+        return;
+      }
+
+      this.#calls.dispatch(this.#options(request), {
+        onRequestStart: (controller) => {
+          // The caller has been told that it had no effect, so it must never be written.
+          if (failure) controller.abort(failure);
+          else written = controller;
+        },
+        onResponseStart: (_, status, headers) => Object.assign(response, { status, headers }),
+        onResponseData: (_, chunk) => response.chunks.push(chunk),
+        onResponseEnd: () => {
+          this.#answeredAt = performance.now();
+          release();
+          resolve(response);
+        },
+        onResponseError: (_, cause) => {
+          fail(cause);
+        },
+      });
+    });
+  }
+
+  #options(request: Omit<Request<unknown>, "answer" | "matches">): Dispatcher.DispatchOptions {
+    const { method, path, query, body = null } = request;
+    const given = query && Object.entries(query).filter(([, value]) => value !== undefined);
+    return {
+      method,
+      path: this.#url.pathname.replace(/\/$/, "") + path,
+      headers: this.#headers,
+      body,
+      ...(given && { query: Object.fromEntries(given) }),
+    };
+  }
+
+  #failure(cause: NodeJS.ErrnoException, written: boolean, signal?: AbortSignal): TollgateError {
+    let code = "unreachable";
+    if (signal?.aborted || this.#calls.destroyed) code = "aborted";
+    else if (LASTING_FAULT.test(cause.code ?? cause.name)) code = "bad_gateway";
+    const detail = `${this.#url.origin}: ${cause.message || String(cause.code)}`;
+    return new TollgateError({ code, detail, effect: written ? "unknown" : "none" }, { cause });
+  }
+
+  #refusal({ status, headers, chunks }: Response): TollgateError {
+    if (String(headers["content-type"]).startsWith("application/problem+json")) {
+      return new TollgateError(this.decode(problem, Buffer.concat(chunks).toString()));
+    }
+    // This is a proxy's answer, which proves nothing. A redirect could draw the token elsewhere.
+    const code = status >= 500 || status === 408 || status === 429 ? "unreachable" : "bad_gateway";
+    const redirect = headers.location ? `, a redirect to ${String(headers.location)}` : "";
+    const detail = `${this.#url.origin} answered HTTP ${status}${redirect}, and not as Tollgate does`;
+    return new TollgateError({ code, detail, status });
+  }
+
+  #foreign(what: string, options?: ErrorOptions): TollgateError {
+    const detail = `${this.#url.origin} sent ${what}`;
+    return new TollgateError({ code: "bad_gateway", detail }, options);
+  }
+}
+
+/** The HTTP library notices an abort only once it has connected. */
+function untilAborted<T>(promise: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const listener = addAbortListener(signal, () => {
+      reject(new Error("there was no answer in time"));
+    });
+    void promise.then(resolve, reject).finally(listener[Symbol.dispose]);
+  });
+}

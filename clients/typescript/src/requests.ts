@@ -1,0 +1,107 @@
+// What callers pass, and its JSON. A field that is misspelt or inexact is refused before anything
+// is sent.
+
+import * as z from "zod";
+import type { Outcome, Tier } from "./answers.js";
+import { invalidInput } from "./error.js";
+
+/** A wallet or an amount, from 1 to 2^64-1. Above 2^53-1 it must be a bigint. */
+export type Whole = bigint | number;
+
+export interface Issue {
+  /** Names the transfer within its wallet. Send the same key on every retry. */
+  key: string;
+  to: Whole;
+  amount: Whole;
+}
+
+export interface Redemption {
+  /** Names the transfer within its wallet. Send the same key on every retry. */
+  key: string;
+  from: Whole;
+  amount: Whole;
+  /** Up to 8 IDs of transfers whose money it may need. */
+  after?: readonly string[] | undefined;
+}
+
+export interface Payment extends Redemption {
+  to: Whole;
+  /** It is `safe` unless given. */
+  tier?: Tier | undefined;
+  /** With false, an instant payment beyond a cap is refused, and does not become fast. */
+  downgrade?: boolean | undefined;
+}
+
+function isWhole(value: unknown): value is Whole {
+  if (typeof value === "bigint") return value > 0n && value < 2n ** 64n;
+  return typeof value === "number" && Number.isSafeInteger(value) && value > 0;
+}
+
+export const whole = z
+  .custom<Whole>(isWhole, "must be a whole number from 1 to 2^64-1, and a bigint above 2^53-1")
+  .transform(String);
+export const wholes = z.array(whole);
+export const transferId = z.string().regex(/^[1-9]\d*:[\w.-]{1,64}$/, "must be WALLET:KEY");
+const key = z.string().regex(/^[\w.-]{1,64}$/, "must be 1 to 64 of A-Z a-z 0-9 _ . -");
+
+export const issue = z.strictObject({ key, to: whole, amount: whole });
+export const redemption = z.strictObject({
+  key,
+  from: whole,
+  amount: whole,
+  after: z.array(transferId).optional(),
+});
+export const payment = redemption.extend({
+  to: whole,
+  tier: z.string().optional(),
+  downgrade: z.boolean().optional(),
+});
+export type PaymentBody = z.infer<typeof payment>;
+export const payments = z.array(payment);
+
+/** Its limit is that of a timer. */
+export const deadlineMs = z
+  .number()
+  .positive()
+  .max(2 ** 31 - 1);
+export const clientOptions = z
+  .strictObject({
+    url: z.string().or(z.array(z.string())),
+    token: z.string(),
+    ca: z.string(),
+    deadlineMs,
+  })
+  .partial();
+
+/** Any request that moves money, as it is sent. */
+export type Body = { key: string; amount: string } & (
+  { from: string; to?: string } | { from?: undefined; to: string }
+);
+
+export function encode<T>(schema: z.ZodType<T>, value: unknown, name: string): T {
+  const result = schema.safeParse(value);
+  if (result.success) return result.data;
+  const faults = result.error.issues.slice(0, 3);
+  throw invalidInput(
+    faults.map((it) => `${[name, ...it.path].join(".")}: ${it.message}`).join("; "),
+  );
+}
+
+/** The wallet within which the key names the transfer. */
+export function ownerOf(body: Body): string {
+  return body.from === undefined ? body.to : body.from;
+}
+
+export function idOf(body: Body): string {
+  return `${ownerOf(body)}:${body.key}`;
+}
+
+/** Whether an outcome is that of this very request, and not one that a cache has mixed up. */
+export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
+  return (
+    outcome.id === idOf(body) &&
+    outcome.from?.toString() === body.from &&
+    outcome.to?.toString() === body.to &&
+    outcome.amount.toString() === body.amount
+  );
+}

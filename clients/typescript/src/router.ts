@@ -1,0 +1,109 @@
+// Choosing a gateway, and trying again. Every request can be repeated without harm, because every
+// transfer has a key. A hint only chooses among the gateways that the user gave, so no answer can
+// draw the token elsewhere.
+
+import type { Deadline } from "./deadline.js";
+import { caught, type TollgateError, uncommitted, withEffect } from "./error.js";
+import { type Gateway, type Request, SILENCE_MAX_MS } from "./gateway.js";
+
+const HINT = /^(?<address>\S+); shard=(?<shard>\d{1,4}); shards=(?<shards>[1-9]\d{0,3})$/;
+const AVOID_MS = 10_000;
+/** For a gateway that was chosen only to save time. The next try is patient. */
+const HINTED_PATIENCE_MS = 500;
+
+export interface Call<T> extends Request<T> {
+  /** The wallet whose leader answers. The gateway beside that leader is tried first. */
+  wallet?: string;
+  /** Whether the answer is one that an earlier try, still on its way, could make untrue. */
+  isTentative?: (answer: T) => boolean;
+}
+
+export class Router {
+  readonly #gateways: readonly Gateway[];
+  readonly #hints = new Map<number, Gateway | undefined>();
+  readonly #avoidedUntil = new Map<Gateway, number>();
+  #usual: Gateway;
+  #shards = 1n;
+
+  constructor(gateways: readonly [Gateway, ...Gateway[]]) {
+    this.#gateways = gateways;
+    this.#usual = gateways[0];
+  }
+
+  /** The same gateway, until it fails. */
+  get usual(): Gateway {
+    return this.#usual;
+  }
+
+  /** Tries until there is an answer, an error that cannot pass, or no time left. */
+  async call<T>(call: Call<T>, deadline: Deadline): Promise<T> {
+    const misconfigured = new Set<Gateway>();
+    let gateway = this.#hinted(call.wallet) ?? this.#usual;
+    let inDoubt = false;
+    for (;;) {
+      try {
+        const answer = await this.send(gateway, call, deadline);
+        if (inDoubt && call.isTentative?.(answer)) throw uncommitted();
+        return answer;
+      } catch (thrown) {
+        const error = caught(thrown);
+        // One try's refusal says nothing of an earlier try whose answer was lost.
+        inDoubt ||= error.effect === "unknown";
+        const mayPass = this.noteFailure(gateway, error, misconfigured);
+        const hasOther = error.status === null && !this.#isAvoided(this.#usual);
+        if (!mayPass || !(hasOther ? deadline.leftMs > 1 : await deadline.pause())) {
+          throw inDoubt ? withEffect(error, "unknown") : error;
+        }
+        gateway = this.#usual;
+      }
+    }
+  }
+
+  /** Makes one try. If there is another gateway, a silent one leaves it half of the deadline. */
+  async send<T>(gateway: Gateway, request: Request<T>, deadline: Deadline): Promise<T> {
+    const hasChoice = this.#gateways.length > 1;
+    const patienceMs = Math.min(
+      gateway === this.#usual ? SILENCE_MAX_MS : HINTED_PATIENCE_MS,
+      hasChoice ? deadline.totalMs / 2 : Infinity,
+    );
+    const { answer, hint } = await gateway.send(request, deadline, patienceMs);
+    if (hasChoice) this.#learn(hint);
+    return answer;
+  }
+
+  /**
+   * Turns away from a gateway that is at fault, and says whether another try may succeed.
+   * `misconfigured` collects the gateways that one call has found to have a lasting fault.
+   */
+  noteFailure(gateway: Gateway, error: TollgateError, misconfigured: Set<Gateway>): boolean {
+    if (["unreachable", "bad_gateway", "unavailable"].includes(error.code)) {
+      this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
+      const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
+      if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
+    }
+    if (error.code !== "bad_gateway") return error.transient;
+    return misconfigured.add(gateway).size < this.#gateways.length;
+  }
+
+  async close(): Promise<void> {
+    await Promise.all(this.#gateways.map((gateway) => gateway.close()));
+  }
+
+  #hinted(wallet: string | undefined): Gateway | undefined {
+    if (wallet === undefined) return undefined;
+    const gateway = this.#hints.get(Number(BigInt(wallet) % this.#shards));
+    return gateway && !this.#isAvoided(gateway) ? gateway : undefined;
+  }
+
+  #isAvoided(gateway: Gateway): boolean {
+    return performance.now() < (this.#avoidedUntil.get(gateway) ?? 0);
+  }
+
+  #learn(header: string): void {
+    const { address, shard, shards } = HINT.exec(header)?.groups ?? {};
+    if (!address || !shards) return;
+    this.#shards = BigInt(shards);
+    const gateway = this.#gateways.find((each) => each.address === address.toLowerCase());
+    this.#hints.set(Number(shard), gateway);
+  }
+}

@@ -1,0 +1,190 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { newKey, type Outcome, type Payment, TollgateError } from "../src/index.js";
+import { connect, deadUrl, Dev, take, wallet } from "./cluster.js";
+
+const dev = await Dev.start();
+const { ledger } = dev;
+
+async function order(funds = 100): Promise<Payment & { from: bigint; to: bigint }> {
+  return {
+    key: "k",
+    from: await wallet(ledger, 0, funds),
+    to: await wallet(ledger, 1),
+    amount: 10,
+  };
+}
+
+function losingTheFirstAnswer(): Promise<string> {
+  let answers = 0;
+  return dev.proxy((answer) => (answers++ === 0 ? null : answer));
+}
+
+function words(results: (Outcome | TollgateError)[]): string[] {
+  return results.map((it) => (it instanceof TollgateError ? `${it.code} ${it.effect}` : it.status));
+}
+
+test("a wallet's life keeps every digit", async () => {
+  const [id, amount] = [2n ** 64n - 1n, 2n ** 62n + 1n];
+  await ledger.openWallets([id]);
+  assert.equal((await ledger.issue({ key: "in", to: id, amount })).amount, amount);
+  assert.equal((await ledger.wallet(id)).final, amount);
+  const audit = await ledger.audit();
+  assert(audit.balanced && audit.issued % 2n === 1n);
+  await assert.rejects(ledger.closeWallet(id), { code: "wallet_not_empty" });
+  assert.equal((await ledger.redeem({ key: "out", from: id, amount })).status, "completed");
+  await ledger.closeWallet(id);
+  const moves = (await take(ledger.history(id))).map((it) => [it.debit, it.credit, it.amount]);
+  assert.deepEqual(moves, [
+    [id, null, amount],
+    [null, id, amount],
+  ]);
+  await assert.rejects(ledger.openWallets([id, id - 1n]), { code: "wallet_closed" });
+  assert.equal((await ledger.wallet(id - 1n)).closed, false);
+});
+
+test("an inexact number or a misspelt field is refused before anything is sent", async () => {
+  const payment = await order();
+  for (const fault of [{ amount: 2 ** 53 }, { amount: 1.5 }, { to: 2n ** 64n }, { dryRun: true }]) {
+    const refusal = { code: "invalid_input", effect: "none", status: null };
+    await assert.rejects(ledger.transfer({ ...payment, ...fault }), refusal);
+    await assert.rejects(ledger.batch([payment, { ...payment, key: "2", ...fault }]), refusal);
+  }
+  assert.equal((await ledger.wallet(payment.from)).final, 100n);
+});
+
+test("every tier settles, even if the first gateway is dead", async () => {
+  const [client, payment] = [connect({ url: [await deadUrl(), dev.url] }), await order()];
+  for (const [tier, status] of [
+    ["instant", "tentative"],
+    ["fast", "debited"],
+    ["safe", "completed"],
+  ] as const) {
+    const outcome = await client.transfer({ ...payment, key: newKey(), tier });
+    assert.equal(outcome.status, status);
+    assert.equal((await client.settle(structuredClone(outcome))).status, "completed");
+  }
+  assert.equal((await client.wallet(payment.to)).final, 30n);
+});
+
+test("a lost answer is asked for again, pays once, and is never called tentative", async () => {
+  const payment = { ...(await order()), tier: "instant" } as const;
+  // Nothing can commit while the leader is cut off, so every resend is answered `tentative`.
+  await dev.fault("isolate-leader", 0, 3_600_000);
+  const hasty = { deadlineMs: 1500 };
+  const client = connect({ url: await losingTheFirstAnswer() });
+  await assert.rejects(client.transfer(payment, hasty), { effect: "unknown" });
+  const [row] = await connect({ url: await losingTheFirstAnswer() }).batch([payment], hasty);
+  assert(row instanceof TollgateError && row.effect === "unknown");
+  await dev.fault("heal", 0);
+  assert.equal((await client.settle(await client.transfer(payment))).status, "completed");
+  assert.equal((await ledger.wallet(payment.from)).final, 90n);
+});
+
+test("a lost answer to a payment above the cap ends in a status", async () => {
+  const payment = {
+    ...(await order(1e12)),
+    amount: 1e12,
+    tier: "instant",
+    downgrade: false,
+  } as const;
+  await assert.rejects(ledger.transfer(payment), { code: "capped", cap: "amount", effect: "none" });
+  const outcome = await connect({ url: await losingTheFirstAnswer() }).transfer(payment);
+  assert.deepEqual([outcome.status, outcome.reason], ["rejected", "cancelled"]);
+});
+
+test("doubt outlasts later tries that surely failed", async () => {
+  const payment = await order();
+  await ledger.transfer(payment);
+  const other = { ...payment, amount: 11 };
+  await assert.rejects(ledger.transfer(other), { code: "conflict", effect: "none" });
+  const client = connect({ url: await losingTheFirstAnswer() });
+  await assert.rejects(client.transfer(other), { code: "conflict", effect: "unknown" });
+});
+
+test("an answer that is for another request is never taken", async () => {
+  const payment = await order();
+  const overdraft = { ...payment, key: "overdraft", amount: 1000 };
+  let cached: string | undefined;
+  const client = connect({ url: await dev.proxy((answer) => (cached ??= answer)) });
+  const calls: ((it: Payment) => Promise<unknown>)[] = [
+    (it) => client.transfer(it),
+    (it) => client.lookup(`${it.from}:${it.key}`),
+    (it) => client.wallet(it === payment ? it.from : it.to),
+  ];
+  for (const call of calls) {
+    await call(payment);
+    await assert.rejects(call(overdraft), { code: "bad_gateway", effect: "unknown" });
+    cached = undefined;
+  }
+  assert.deepEqual(words(await client.batch([payment])), ["completed"]);
+  assert.deepEqual(words(await client.batch([overdraft])), ["bad_gateway unknown"]);
+});
+
+test("a thousand calls at once each get their own answer, and history has them all", async () => {
+  const payment = await order(1e6);
+  const amounts = Array.from({ length: 1000 }, (_, at) => BigInt(at + 1));
+  const calls = amounts.map((amount) => ledger.transfer({ ...payment, key: `k${amount}`, amount }));
+  assert.deepEqual(
+    (await Promise.all(calls)).map((it) => it.amount),
+    amounts,
+  );
+  const history = await take(ledger.history(payment.to));
+  assert.deepEqual(
+    history.map((it) => it.amount).sort((a, b) => Number(a - b)),
+    amounts,
+  );
+});
+
+test("settle follows a ticket to its revert, and the payee's stream says so", async () => {
+  const payment = await order();
+  const events = ledger.events({ wallet: payment.to });
+  assert.equal((await events.next()).value?.type, "cursor");
+  await dev.fault("isolate-leader", 0, 3_600_000);
+  const outcome = await ledger.transfer({ ...payment, tier: "instant" });
+  assert.equal(outcome.status, "tentative");
+  await assert.rejects(ledger.settle(outcome, { deadlineMs: 500 }), { effect: "unknown" });
+  await dev.fault("kill-leader", 0);
+  const { status, reason } = await ledger.settle(outcome);
+  assert.deepEqual([status, reason], ["reverted", "leader_lost"]);
+  assert.equal((await ledger.wallet(payment.from)).final, 100n);
+  const types: string[] = [];
+  for await (const event of events) if ("id" in event && types.push(event.type) === 2) break;
+  assert.deepEqual(types, ["pending", "withdrawn"]);
+  await dev.fault("heal", 0);
+});
+
+test("a batch goes on through a failover", async () => {
+  const payment = await order(2500);
+  const rows = Array.from({ length: 2500 }, (_, at) => ({ ...payment, key: `k${at}`, amount: 1 }));
+  const [results] = await Promise.all([ledger.batch(rows), dev.fault("kill-leader", 0)]);
+  assert.deepEqual(new Set(words(results)), new Set(["completed"]));
+  assert.equal((await ledger.wallet(payment.to)).final, 2500n);
+  await dev.fault("heal", 0);
+});
+
+test("a dead shard's row holds up only the row that it funds, and that payer's later rows", async () => {
+  const funding = await order();
+  const [from, to] = [await wallet(ledger, 1, 1000), await wallet(ledger, 1)];
+  const filler = Array.from({ length: 1000 }, (_, at) => ({ key: `k${at}`, from, to, amount: 1 }));
+  const onward = { key: "onward", from: funding.to, to, amount: 10 };
+  const rows = [
+    funding,
+    ...filler,
+    { ...onward, after: [`${funding.from}:k`] },
+    { ...onward, key: "later" },
+  ];
+  const requests: string[] = [];
+  const client = connect({
+    url: await dev.proxy((answer, request) => (requests.push(request), answer)),
+  });
+  await dev.fault("lose-majority", 0);
+  const results = words(await client.batch(rows, { deadlineMs: 7000 }));
+  assert.match(String(results[0]), / unknown$/);
+  assert.deepEqual(new Set(results.slice(1, -2)), new Set(["completed"]));
+  for (const request of requests.filter((it) => /onward|later/.test(it))) {
+    assert(request.includes('"key":"k"'), "a row was sent without its funding");
+  }
+  await dev.fault("heal", 0);
+  assert.deepEqual(words(await client.batch(rows)).slice(-2), ["completed", "rejected"]);
+});
