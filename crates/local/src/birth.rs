@@ -1,7 +1,7 @@
 //! A new cluster: its ID, its certificates and its root token.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
@@ -47,6 +47,9 @@ pub fn root_token_path(secrets: &Path) -> PathBuf {
 /// Reads the root token back.
 pub fn root_token(secrets: &Path) -> Result<Token> {
     let path = root_token_path(secrets);
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
-    Ok(text?.as_str().into())
+    let text =
+        tollgate_wire::text::read(&path).with_context(|| format!("cannot read {}", path.display()));
+    let token = Token::from(text?.as_str());
+    anyhow::ensure!(!token.expose().is_empty(), "{} is empty", path.display());
+    Ok(token)
 }

@@ -205,7 +205,7 @@ pub(crate) fn once_released<E>(mut take: impl FnMut() -> Result<(), E>) -> Resul
 /// Reads and checks a cluster file.
 pub fn read_cluster(path: &Path) -> Result<Cluster> {
     let shown = path.display();
-    let text = fs::read_to_string(path).with_context(|| {
+    let text = tollgate_wire::text::read(path).with_context(|| {
         format!("cannot read the cluster file {shown} (`tollgate init` writes one)")
     })?;
     text.parse().with_context(|| shown.to_string())

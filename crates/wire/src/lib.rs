@@ -13,6 +13,7 @@ mod settings;
 pub mod spare;
 mod status;
 pub mod tcp;
+pub mod text;
 mod ticket;
 pub mod tls;
 mod token;

@@ -30,7 +30,7 @@ impl Token {
 
 impl From<&str> for Token {
     fn from(text: &str) -> Self {
-        Self(text.trim().to_owned())
+        Self(crate::text::unmarked(text).trim().to_owned())
     }
 }
 

@@ -21,6 +21,7 @@ mod marks;
 mod overload;
 mod readme;
 mod rollback;
+mod saved_files;
 mod security;
 mod shared;
 mod spare;

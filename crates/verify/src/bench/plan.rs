@@ -82,12 +82,17 @@ impl Plan {
 
     async fn replayed(args: &Args, context: &LoadContext, mut replay: Replay) -> Result<Self> {
         let (warmup, end) = (args.warmup.unwrap_or_default(), replay.end());
+        let is_empty = replay.orders.is_empty() && replay.reads.is_empty();
+        ensure!(!is_empty || args.setup_only, "transfers.csv has no rows to replay");
         ensure!(warmup < end, "the warm-up is longer than the replay");
         let (part, parts) = args.spread.part.unwrap_or((0, 1));
+        if !args.skip_setup {
+            replay.resume_funding(&context.client).await?;
+        }
         let dealer = Dealer::new(&replay.orders);
         let moved_by_others = replay.keep_part(&dealer, part, parts);
         let ended_before = replay.ended_before(context).await?;
-        let Replay { funding, funding_key, hash, orders, reads, mut faults } = replay;
+        let Replay { funding, funding_key, hash, orders, reads, mut faults, .. } = replay;
         let rate = (orders.len() + reads.len()) as f64 / end.as_secs_f64().max(1.0);
         let threads = threads(args, context, rate);
         let mut description = describe(args, context, warmup, end - warmup, threads);

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_client::Audit;
 use tollgate_ledger::WalletId;
+use tollgate_wire::text;
 
 use super::{
     histories::{self, PartHistory},
@@ -126,8 +127,8 @@ impl RunResult {
     }
 
     fn load(path: &Path) -> Result<Self> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let result = serde_json::from_slice(&bytes);
+        let text = text::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let result = serde_json::from_str(&text);
         result.with_context(|| format!("{} was not written by `bench --out`", path.display()))
     }
 

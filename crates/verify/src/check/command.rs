@@ -6,7 +6,8 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use tollgate_wire::text;
 
 use super::Checker;
 
@@ -25,14 +26,16 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
     let path = args.file.display();
     let file = File::open(&args.file).with_context(|| format!("cannot open {path}"))?;
     let mut checker = Checker::default();
-    for (line, number) in BufReader::new(file).lines().zip(1..) {
+    for (line, number) in BufReader::new(file).split(b'\n').zip(1..) {
         let line = line.with_context(|| format!("cannot read {path}"))?;
+        let line = text::decode(&line).with_context(|| format!("cannot read {path}"))?;
         if !line.trim().is_empty() {
-            let record = serde_json::from_str(&line);
+            let record = serde_json::from_str(line);
             checker.add(record.with_context(|| format!("line {number} of {path} is no record"))?);
         }
     }
     let verdict = checker.finish();
+    ensure!(verdict.records > 0, "{path} is empty");
     crate::print(args.json, &verdict)?;
     Ok(verdict.count == 0)
 }

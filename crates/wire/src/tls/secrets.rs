@@ -192,7 +192,8 @@ fn machine_folder(name: &str) -> Result<PathBuf, TlsError> {
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, TlsError> {
-    fs::read(path).map_err(|error| TlsError::Unreadable(path.to_owned(), error))
+    let text = crate::text::read(path).map(String::into_bytes);
+    text.map_err(|error| TlsError::Unreadable(path.to_owned(), error))
 }
 
 fn write_private(path: &Path, text: &str) -> io::Result<()> {

@@ -3,23 +3,23 @@
 //! Columns are found by their headers, and rows may be in any order. The same folder can be
 //! replayed twice on one cluster: it funds its wallets once, and its transfers are then resends.
 
+mod files;
+mod funding;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs,
     ops::Range,
-    path::Path,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail, ensure};
-use foldhash::{HashMap, HashSet};
+use anyhow::{Context, Result, ensure};
+use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollgate_client::{HttpAnswer, ask_gateway};
-use tollgate_ledger::{Amount, Key, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use serde::{Deserialize, Serialize};
+use tollgate_client::{Client, HttpAnswer, Outcome, ask_gateway};
+use tollgate_ledger::{Amount, Key, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, FaultRequest};
 use tollgate_wire::Refusal;
-use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     history::Record,
@@ -28,43 +28,11 @@ use crate::{
 
 const LOOKUPS_AT_ONCE_MAX: usize = 2_048;
 
-/// Later than this, a time is more likely Unix time than an offset.
-const AT_US_MAX: u64 = 30 * 86_400 * 1_000_000;
-
-#[derive(Deserialize)]
-struct FundingRow {
-    wallet: WalletId,
-    amount: Amount,
-}
-
-#[derive(Deserialize)]
-struct TransferRow {
-    at_us: u64,
-    id: String,
-    from: WalletId,
-    to: WalletId,
-    amount: Amount,
-    tier: Option<Tier>,
-    after: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct ReadRow {
-    at_us: u64,
-    wallet: WalletId,
-}
-
-#[derive(Deserialize)]
-struct FaultRow {
-    at_us: u64,
-    action: Action,
-    shard: ShardId,
-}
-
 pub struct Replay {
     pub funding: BTreeMap<WalletId, Amount>,
-    /// Made from the files' contents.
     pub funding_key: Key,
+    /// The keys under which the first release may have funded this folder.
+    former_keys: Vec<Key>,
     /// Of the funding, the transfers and the reads.
     pub hash: u64,
     pub orders: Vec<Order>,
@@ -73,46 +41,6 @@ pub struct Replay {
 }
 
 impl Replay {
-    pub fn read(dir: &Path, shards: u16) -> Result<Self> {
-        let (mut funding, mut orders, mut faults) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let mut hash = Xxh3::new();
-        let offset = |at_us| {
-            ensure!(at_us <= AT_US_MAX, "at_us counts from the start of the replay");
-            Ok(at_us)
-        };
-        hash.update(&rows(&dir.join("funding.csv"), |FundingRow { wallet, amount }| {
-            let sum: &mut Amount = funding.entry(wallet).or_default();
-            *sum = sum.checked_add(amount).context("the wallet's funding is beyond 64 bits")?;
-            Ok(())
-        })?);
-        hash.update(&rows(&dir.join("transfers.csv"), |row: TransferRow| {
-            let id = TransferId { wallet: row.from, key: row.id.parse()? };
-            let transfer = Transfer { id, kind: Kind::Payment(row.to), amount: row.amount };
-            let order = Order::new(offset(row.at_us)?, transfer, row.tier.unwrap_or(Tier::Safe));
-            let after = row.after.map(|id| id.parse().map(Box::new)).transpose()?;
-            orders.push(Order { after, ..order });
-            Ok(())
-        })?);
-        check_no_circle(&orders)?;
-        let funding_key = format!("funding-{:016x}", hash.digest()).parse()?;
-        let mut reads = Vec::new();
-        if dir.join("reads.csv").exists() {
-            hash.update(&rows(&dir.join("reads.csv"), |ReadRow { at_us, wallet }| {
-                reads.push(ReadOrder { due_us: offset(at_us)?, wallet });
-                Ok(())
-            })?);
-        }
-        if dir.join("faults.csv").exists() {
-            rows(&dir.join("faults.csv"), |FaultRow { at_us, action, shard }| {
-                ensure!(shard < shards, "the cluster's last shard is {}", shards - 1);
-                faults.push((offset(at_us)?, FaultRequest::new(action, shard)));
-                Ok(())
-            })?;
-        }
-        faults.sort_by_key(|&(at_us, _)| at_us);
-        Ok(Self { funding, funding_key, hash: hash.digest(), orders, reads, faults })
-    }
-
     /// Just after the last row's time.
     pub fn end(&self) -> Duration {
         let dues_us = self.orders.iter().map(|it| it.due_us);
@@ -152,10 +80,9 @@ impl Replay {
         let suspects = by_payer().zip(balances).filter_map(|(ids, balance)| {
             (balance.is_some() || !self.funding.contains_key(&ids[0].wallet)).then_some(ids)
         });
-        let look_up = async |id: &TransferId| {
-            let outcome = match context.client.lookup(id.clone(), None, Tier::Safe).await {
-                Err(error) if error.refusal() == Some(&Refusal::NotFound) => return Ok(None),
-                found => found.with_context(|| format!("cannot learn whether {id} was used"))?,
+        let earlier = async |id: &TransferId| {
+            let Some(outcome) = look_up(&context.client, id.clone()).await? else {
+                return Ok(None);
             };
             let (transfer, status) = (outcome.transfer, &outcome.status);
             context
@@ -164,7 +91,7 @@ impl Replay {
             Ok(Some(transfer))
         };
         stream::iter(suspects.flatten())
-            .map(|id| look_up(id))
+            .map(|id| earlier(id))
             .buffer_unordered(LOOKUPS_AT_ONCE_MAX)
             .try_filter_map(|found| std::future::ready(Ok(found)))
             .try_collect()
@@ -172,38 +99,12 @@ impl Replay {
     }
 }
 
-/// Fails if some row would wait for ever, because of rows that name each other in `after`.
-fn check_no_circle(orders: &[Order]) -> Result<()> {
-    let mut waiting = HashMap::<&TransferId, Vec<&TransferId>>::default();
-    let ids: HashSet<_> = orders.iter().map(|order| &order.transfer.id).collect();
-    let mut sent = Vec::new();
-    for order in orders {
-        match order.after.as_deref().filter(|funding| ids.contains(funding)) {
-            Some(funding) => waiting.entry(funding).or_default().push(&order.transfer.id),
-            None => sent.push(&order.transfer.id),
-        }
+/// How a transfer ended, if its ID has been used.
+async fn look_up(client: &Client, id: TransferId) -> Result<Option<Outcome>> {
+    match client.lookup(id.clone(), None, Tier::Safe).await {
+        Err(error) if error.refusal() == Some(&Refusal::NotFound) => Ok(None),
+        found => found.map(Some).with_context(|| format!("cannot learn whether {id} was used")),
     }
-    while let Some(id) = sent.pop() {
-        sent.extend(waiting.remove(id).into_iter().flatten());
-    }
-    match waiting.keys().min() {
-        Some(id) => bail!("{id} would never be sent: rows name each other in `after` in a circle"),
-        None => Ok(()),
-    }
-}
-
-/// Passes each row of a file to `take`, and gives the file's bytes.
-fn rows<Row: DeserializeOwned>(
-    path: &Path,
-    mut take: impl FnMut(Row) -> Result<()>,
-) -> Result<Vec<u8>> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(&bytes[..]);
-    for (row, number) in reader.deserialize().zip(1..) {
-        let taken = row.map_err(anyhow::Error::from).and_then(&mut take);
-        taken.with_context(|| format!("row {number} of {} is wrong", path.display()))?;
-    }
-    Ok(bytes)
 }
 
 /// A fault that was asked for, and what came of it.
@@ -277,6 +178,8 @@ impl Saboteur {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn read(transfers: &str) -> Result<Replay> {
@@ -315,6 +218,16 @@ mod tests {
         for circle in ["0,a,1,2,1,1:a", "0,a,1,2,1,2:b\n0,b,2,1,1,1:a"] {
             assert!(read(&format!("{head}{circle}")).err().unwrap().to_string().contains("circle"));
         }
+    }
+
+    /// Bug 314. Clusters remember the key, so its value must stay as it is.
+    #[test]
+    fn the_funding_key_depends_only_on_the_money_that_moves() {
+        let key = |transfers| read(transfers).unwrap().funding_key.to_string();
+        let clean = key("at_us,id,from,to,amount\n0,a,1,2,3\n1,b,2,1,1\n");
+        assert_eq!(clean, "funding-cf9ee0e93f8a9103");
+        assert_eq!(clean, key("ID;At_us;From;To;Amount;Tier\r\nb;1;2;1;1;Fast\r\na;0;1;2;3;"));
+        assert_ne!(clean, key("at_us,id,from,to,amount\n0,a,1,2,3\n1,c,2,1,1\n"));
     }
 
     #[test]
