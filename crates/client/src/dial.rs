@@ -4,12 +4,14 @@ use std::{
     io,
     net::SocketAddr,
     sync::{Arc, PoisonError, RwLock},
+    time::Duration,
 };
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpSocket, TcpStream, lookup_host},
+    time::timeout,
 };
 use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 use tollgate_wire::{
@@ -23,6 +25,8 @@ use crate::{Error, router::Loss, socket::Socket};
 
 /// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+/// How long one of a name's addresses is tried alone, before the next is tried beside it.
+const HEAD_START: Duration = Duration::from_millis(100);
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -102,7 +106,7 @@ pub(crate) async fn open(
     port: u16,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 ) -> Result<Transport, Loss> {
-    let socket = connect(host, port).await?;
+    let socket = connect_tcp(host, port).await?;
     let Some((connector, name)) = tls else { return Ok(Box::new(socket)) };
     match connector.connect(name, socket).await {
         Ok(stream) => Ok(Box::new(stream)),
@@ -113,16 +117,24 @@ pub(crate) async fn open(
     }
 }
 
-/// Tries each of the host's addresses in turn.
-async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
-    let mut last = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host((host, port)).await? {
-        last = connect_to(address).await;
-        if last.is_ok() {
-            break;
+/// Connects to whichever of the host's addresses answers first.
+pub async fn connect_tcp(host: &str, port: u16) -> io::Result<TcpStream> {
+    connect_to_any(lookup_host((host, port)).await?).await
+}
+
+/// Each attempt begins when another fails or the last has had its head start, as in RFC 8305.
+async fn connect_to_any(mut addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::new();
+    let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+    loop {
+        attempts.extend(addresses.next().map(connect_to));
+        match timeout(HEAD_START, attempts.next()).await {
+            Ok(Some(Ok(stream))) => return Ok(stream),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_elapsed) => {}
         }
     }
-    last
 }
 
 /// The socket is tuned first, since a connection's first timeout is fixed by its handshake.
@@ -131,4 +143,29 @@ async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     tcp::tune(&socket)?;
     tcp::limit_unsent(&socket, KERNEL_UNSENT_BYTES);
     socket.connect(address).await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_drops_or_refuses_does_not_hide_the_next() {
+        let sockets = [(); 3].map(|()| tcp::bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap());
+        let [drops, refuses, answers] =
+            sockets.each_ref().map(|it| it.local_addr().unwrap().as_socket().unwrap());
+        // Linux drops the packets for a port whose queue is full.
+        sockets[0].listen(0).unwrap();
+        let _queued = TcpStream::connect(drops).await.unwrap();
+        assert!(timeout(HEAD_START, connect_to(drops)).await.is_err());
+        sockets[2].listen(8).unwrap();
+
+        let dial = connect_to_any([drops, refuses, answers].into_iter());
+        let stream = timeout(crate::router::SILENCE_MAX, dial).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), answers);
+        let error = connect_to_any([refuses; 2].into_iter()).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+    }
 }

@@ -62,6 +62,7 @@ pub use audit::Audit;
 pub use backing::Backing;
 pub use checkpoint::{Checkpoint, Missing};
 pub use client::{Client, Options, new_key};
+pub use dial::connect_tcp;
 pub use error::{Effect, Error, ErrorKind};
 pub use handle::Handle;
 pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};

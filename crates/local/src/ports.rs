@@ -6,12 +6,12 @@
 //! clusters, and the claim ends with the process, however that ends.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener},
+    net::{Ipv4Addr, TcpListener},
     ops::Range,
 };
 
 use anyhow::{Result, bail};
-use tollgate_wire::Machine;
+use tollgate_wire::tcp;
 
 /// Above what `tollgate init` uses by default, and below the usual ephemeral ports.
 const RANGE: Range<u16> = 16_384..32_768;
@@ -53,24 +53,10 @@ fn is_free(port: u16) -> bool {
     try_bind((Ipv4Addr::LOCALHOST, port).into()).is_ok()
 }
 
-/// Where a machine's gateway listens: on loopback if that is where others look for it, and
-/// otherwise on every interface, since its host may be an address that is translated on the way.
-pub fn listen_ip(machine: &Machine) -> IpAddr {
-    match machine.host.parse::<IpAddr>() {
-        Ok(ip) if ip.is_loopback() => ip,
-        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-        _ if machine.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-        _ => Ipv4Addr::UNSPECIFIED.into(),
-    }
-}
-
 /// Whether a server could listen at `address`. This never listens itself, so nobody who is waiting
 /// for the port to answer is misled.
 pub(crate) fn try_bind(address: std::net::SocketAddr) -> std::io::Result<()> {
-    use tokio::net::TcpSocket;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)
+    tcp::bind(address).map(drop)
 }
 
 #[cfg(test)]

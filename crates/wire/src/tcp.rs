@@ -1,19 +1,51 @@
-//! Tunes a TCP socket for thin streams between machines that may vanish.
+//! Binds TCP sockets, and tunes them for thin streams between machines that may vanish.
 //!
 //! Most connections carry a few small frames a second. No later packet reveals a lost one, so plain
 //! TCP waits 200 ms to send it again, and doubles the wait for as long as a partition lasts. Linux
 //! lets both be shortened, fully from 6.15 on. Elsewhere the stream is as correct, and slower,
 //! unless the operator sets the same on the route.
 
-use std::{io, os::fd::AsFd, time::Duration};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    os::fd::AsFd,
+    time::Duration,
+};
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// How long a connection may be silent before the kernel asks whether the other end is there.
 const IDLE: Duration = Duration::from_secs(2);
 /// The same, for one of very many connections that are seldom used.
 const SELDOM_USED_IDLE: Duration = Duration::from_secs(300);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Where to listen in order to be reached as `host`: on loopback if that is where others look, and
+/// otherwise on every interface, since a machine often does not hold the address by which it is known.
+/// A name may stand for addresses of both families.
+pub fn listen_ip(host: &str) -> IpAddr {
+    let has_ipv6 = || bind((Ipv6Addr::UNSPECIFIED, 0).into()).is_ok();
+    match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        Err(_) if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        Err(_) if has_ipv6() => Ipv6Addr::UNSPECIFIED.into(),
+        Ok(IpAddr::V4(_)) | Err(_) => Ipv4Addr::UNSPECIFIED.into(),
+    }
+}
+
+/// A socket that does not block, and is ready to listen at `address`. At `[::]` it takes IPv4 too.
+pub fn bind(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_nonblocking(true)?;
+    // A restarted process must not wait for its predecessor's connections to time out.
+    socket.set_reuse_address(true)?;
+    if address.ip() == Ipv6Addr::UNSPECIFIED {
+        socket.set_only_v6(false)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket)
+}
 
 /// Tunes a socket, connected or not.
 pub fn tune(socket: &impl AsFd) -> io::Result<()> {
@@ -98,6 +130,23 @@ mod linux {
         // SAFETY: the descriptor is open, and the kernel only reads `length` bytes of `value`.
         unsafe {
             libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, length) == 0
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_machine_that_is_known_by_name_is_reached_in_each_family_that_it_has() {
+        let socket = bind((listen_ip("db1"), 0).into()).unwrap();
+        socket.listen(8).unwrap();
+        let port = socket.local_addr().unwrap().as_socket().unwrap().port();
+        for ip in [IpAddr::from(Ipv4Addr::LOCALHOST), Ipv6Addr::LOCALHOST.into()] {
+            assert_eq!(TcpStream::connect((ip, port)).is_ok(), TcpListener::bind((ip, 0)).is_ok());
         }
     }
 }

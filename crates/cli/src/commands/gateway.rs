@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_local::{listen_ip, read_cluster};
+use tollgate_local::read_cluster;
+use tollgate_wire::tcp;
 
 use crate::{exit::Exit, logging::Logging, signals};
 
@@ -58,7 +59,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
     let machine = cluster.machine(&name).with_context(|| format!("there is no machine {name}"))?;
-    let ip: IpAddr = listen_ip(machine);
+    let ip: IpAddr = tcp::listen_ip(&machine.host);
     let listen = args.listen.unwrap_or((ip, machine.gateway_port).into());
     // A dev cluster has one gateway, which reports the replicas of all its machines.
     let machine = (!cluster.dev).then_some(name);

@@ -129,13 +129,13 @@ fn explain(cluster: &Cluster, out: &Folder) {
         println!("  {start} --insecure");
         return;
     }
-    let (secrets, Machine { host, gateway_port, .. }) = (out.secrets(), &cluster.machines[0]);
+    let secrets = out.secrets();
     let token = birth::root_token_path(&secrets);
     println!("Give each machine cluster.toml, secrets/ca.pem and its own secrets/machines/NAME/.");
     println!("Keep secrets/ca.key and secrets/root.token to yourself.");
     println!("Start each machine for the first time with:\n");
     println!("  {start}\n\nThen, from here:\n");
-    println!("  export TOLLGATE_URL=https://{host}:{gateway_port}");
+    println!("  export TOLLGATE_URL=https://{}", cluster.machines[0].gateway());
     println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());
     println!("  export TOLLGATE_TOKEN=$(cat {})", token.display());
     println!("  tollgate status");
