@@ -4,19 +4,7 @@ use foldhash::HashMap;
 use tollgate_ledger::{Books, Scope, TokenHash};
 use tollgate_wire::{Refusal, Token};
 
-use crate::Session;
-
-/// Tells one valid token from another, so that a replica can be shared fairly among them. The default
-/// stands for all who have none, which on a cluster without tokens is everybody.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TokenId(u64);
-
-impl TokenId {
-    /// The ID of the token with this hash.
-    pub fn of(hash: &TokenHash) -> Self {
-        Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
-    }
-}
+use crate::{Session, TokenId};
 
 /// Which token each session has shown. Rights are looked up anew for every request, so a
 /// revocation takes effect as soon as it is applied.

@@ -8,64 +8,26 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId, Stretch, Term};
+use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId};
+pub(crate) use tollgate_shard::Record;
 
 use crate::witnesses::short_nonce;
 
-/// The last commit and the last leader of another shard that are recorded here.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Record {
-    pub commit: (Term, u64),
-    pub leader: (Term, Nonce),
-}
-
-impl Record {
-    pub fn of(books: &Books, peer: ShardId) -> Self {
-        let channel = books.channel(peer);
-        Self { commit: (channel.peer_term, channel.peer_index), leader: books.last_leader_of(peer) }
-    }
-
-    /// As the books do, it keeps the first leader that it hears of in a term.
-    pub fn followed_by(self, next: Self) -> Self {
-        let leader = if next.leader.0 > self.leader.0 { next.leader } else { self.leader };
-        Self { commit: self.commit.max(next.commit), leader }
-    }
-
-    /// Whether the `books` of that shard are from another history.
-    pub fn contradicts(&self, books: &Books) -> bool {
-        books.have_gone_on_without(self.commit) || books.had_another_leader(self.leader)
-    }
-
-    /// Whether it is known to lie on the way to a `later` record, of which that is the `lineage`.
-    pub fn leads_to(&self, later: &Self, lineage: &[Stretch]) -> bool {
-        let (term, index) = self.commit;
-        let has_it = |it: &Stretch| {
-            (it.term, it.nonce) == self.leader && it.end.is_some_and(|end| index <= end)
-        };
-        let is_of_later = lineage.first().is_some_and(|it| (it.term, it.nonce) == later.leader);
-        let are_named = self.leader.0 == term && later.leader.0 == later.commit.0;
-        let is_on_the_way =
-            self.leader == later.leader || (is_of_later && lineage.iter().any(has_it));
-        term == 0 || self.precedes_restore(later.commit.0) || (are_named && is_on_the_way)
-    }
-
-    /// Whether a replica of that shard has this commit, in its `books` or in the rest of its log.
-    pub fn is_held(&self, (applied, books): (Position, &Books), consensus: &Consensus) -> bool {
-        let (term, index) = self.commit;
-        let is_its_leader =
-            |it: Position| self.leader.0 != term || self.leader.1 == short_nonce(it.nonce);
-        // Entries that it only relays are not its own.
-        let positions = consensus.unapplied_after(applied).map(|entry| entry.position);
-        let mut rest = positions.filter(|&it| consensus.can_continue(it));
-        self.precedes_restore(consensus.last_position().term)
-            || (self.commit <= (applied.term, applied.index) && !self.contradicts(books))
-            || rest.any(|it| it.term == term && it.index >= index && is_its_leader(it))
-    }
-
-    /// The upper half of a term counts restores, and a restore gives all shards one history.
-    fn precedes_restore(&self, term: Term) -> bool {
-        self.commit.0 >> 32 < term >> 32
-    }
+/// Whether a replica of the recorded shard has that commit, in its `books` or in the rest of its log.
+pub(crate) fn is_held(
+    record: &Record,
+    (applied, books): (Position, &Books),
+    consensus: &Consensus,
+) -> bool {
+    let (term, index) = record.commit;
+    let is_its_leader =
+        |it: Position| record.leader.0 != term || record.leader.1 == short_nonce(it.nonce);
+    // Entries that it only relays are not its own.
+    let positions = consensus.unapplied_after(applied).map(|entry| entry.position);
+    let mut rest = positions.filter(|&it| consensus.can_continue(it));
+    record.precedes_restore(consensus.last_position().term)
+        || (record.commit <= (applied.term, applied.index) && !record.contradicts(books))
+        || rest.any(|it| it.term == term && it.index >= index && is_its_leader(it))
 }
 
 /// One replica's side of a channel, with all that it holds, committed or not.

@@ -12,8 +12,9 @@ use std::{
 };
 
 use tollgate_consensus::{MAX_SEATS, Position};
-use tollgate_ledger::{Books, Cut, ShardId};
-use tollgate_wire::{Node, Refusal, Reply, Seat};
+use tollgate_ledger::{Books, Cut};
+use tollgate_shard::Sums;
+use tollgate_wire::{Node, Reply, Seat};
 
 use crate::{
     Output,
@@ -90,21 +91,6 @@ impl Checkpoints {
         self.asked = self.asked.max(number);
     }
 
-    /// A [part](Cut::part) of a checkpoint that `books` have passed, unless it is still being summed.
-    pub fn cut(&self, books: &Books, number: u64, from: ShardId) -> Option<Result<Cut, Refusal>> {
-        let covers = |after, through| after < number && number <= through;
-        if let Some(cut) = self.cuts.iter().find(|cut| covers(cut.after, cut.of.number)) {
-            return Some(Ok(Cut { number, ..cut.of.part(from) }));
-        }
-        (!self.is_summing(number)).then_some(Err(Refusal::CheckpointGone(books.checkpoint())))
-    }
-
-    pub fn is_summing(&self, number: u64) -> bool {
-        let covers = |after, through| after < number && number <= through;
-        self.summing.iter().any(|it| covers(it.after, it.of))
-            || self.unsummed.iter().any(|it| covers(it.after, it.of.checkpoint()))
-    }
-
     /// Some pages of the books as they were at a checkpoint.
     pub fn pages(&mut self, now: Instant, number: u64, from: u32) -> Option<Reply> {
         let frozen = self.frozen.iter_mut().find(|each| number <= each.of.0.checkpoint());
@@ -153,6 +139,18 @@ impl Checkpoints {
             out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
         }
         push_bounded(&mut self.cuts, Since { after, at, of: cut });
+    }
+}
+
+impl Sums for Checkpoints {
+    fn get(&self, number: u64) -> Option<&Cut> {
+        self.cuts.iter().find(|it| it.after < number && number <= it.of.number).map(|it| &it.of)
+    }
+
+    fn is_summing(&self, number: u64) -> bool {
+        let covers = |after, through| after < number && number <= through;
+        self.summing.iter().any(|it| covers(it.after, it.of))
+            || self.unsummed.iter().any(|it| covers(it.after, it.of.checkpoint()))
     }
 }
 

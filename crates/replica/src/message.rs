@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
+use tollgate_shard::LinkMessage;
 use tollgate_wire::{Cluster, Node, Seat};
 
 use crate::{
     fetch::CatchUp,
     joiner::CopyReport,
-    leader::LinkMessage,
     routing::RoutingMessage,
     witnesses::{Progress, Question, Testimony},
 };
@@ -105,5 +105,11 @@ impl PeerMessage {
 impl From<Body> for PeerMessage {
     fn from(body: Body) -> Self {
         Self(body)
+    }
+}
+
+impl From<LinkMessage> for PeerMessage {
+    fn from(message: LinkMessage) -> Self {
+        Self(Body::Link(message))
     }
 }

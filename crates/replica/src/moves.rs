@@ -12,9 +12,10 @@
 //! leads nobody to its shard, so it may be replaced as long as one known seat stays.
 
 use tollgate_consensus::{Consensus, Position};
+use tollgate_shard::{Leader, seal_key};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
 
-use crate::{joiner::CopyReport, leader::Leader, newcomers::seal_key};
+use crate::joiner::CopyReport;
 
 /// A copy that is not recent will do if it lacks no more entries than this.
 const BEHIND_ENTRIES_MAX: u64 = 500;

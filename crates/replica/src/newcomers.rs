@@ -5,12 +5,8 @@
 
 use tollgate_consensus::Recovered;
 use tollgate_ledger::{Batch, Books, Op};
+use tollgate_shard::seal_key;
 use tollgate_wire::{Cluster, Introduction, Node};
-
-/// The key with which a shard seals its moves. Other shards are told it, but never the `secret`.
-pub(crate) fn seal_key(secret: &[u8; 32]) -> [u8; 32] {
-    blake3::derive_key("tollgate seat seal", secret)
-}
 
 pub(crate) struct Newcomers {
     /// The shard's secret as the log had it at boot. The books lack it until that entry is known to

@@ -4,6 +4,7 @@ use tollgate_consensus::{Disk, Entry, Limits, Record, Recovered};
 use tollgate_ledger::{
     Amount, Batch, Event, Fact, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
 };
+use tollgate_shard::Sums;
 use tollgate_wire::{Placement, Shard};
 
 use super::*;
@@ -510,7 +511,7 @@ fn a_shard_that_has_forgotten_a_term_is_told_of_it_by_one_that_has_met_its_leade
     for step in 0..2_000 {
         now += Duration::from_millis(5);
         if step == 200 {
-            let hello = Body::Link(crate::leader::LinkMessage::Hello(500, None));
+            let hello = Body::Link(tollgate_shard::LinkMessage::Hello(500, None));
             replicas[1].handle_peer(now, Node { shard: 0, seat: 0 }, hello.into());
         }
         for shard in [0, 1] {

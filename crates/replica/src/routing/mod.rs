@@ -26,7 +26,7 @@ pub(crate) use self::{
     relay::{Arrival, Relay},
     table::{Peer, RouteTable},
 };
-use crate::leader::LinkMessage;
+use tollgate_shard::LinkMessage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RoutingMessage {

@@ -124,13 +124,13 @@ impl Leader {
             }
             Decision::Refused(refusal) => {
                 cx.counters.refused += 1;
-                cx.out.answer(submission.sender.caller, Err(refusal));
+                cx.answer(submission.sender.caller, Err(refusal));
                 // The ID is free again. A resend that had joined now has a turn of its own.
                 let mut joined = self.inflight.abandon(&transfer.id);
                 for watcher in joined.by_ref().take(JOINED_SERVED_MAX) {
                     self.answer_inquiry(cx, transfer.id.clone(), watcher);
                 }
-                joined.for_each(|watcher| cx.out.answer(watcher.caller, Err(Refusal::Undecided)));
+                joined.for_each(|watcher| cx.answer(watcher.caller, Err(Refusal::Undecided)));
             }
         }
     }

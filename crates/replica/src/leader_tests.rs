@@ -1,13 +1,21 @@
-//! Roll calls among whole replicas, where no story reaches: a halted channel, 64 shards, thousands
-//! of wallets, and zones that are far apart.
+//! Leaders inside whole replicas, where no story reaches: a halted channel, 64 shards, thousands of
+//! overdrafts, and the checks that a replica makes before its leader sees a call.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Kind, MemoryArchive, Reason, Status, Tier, Transfer, TransferId,
+    Amount, Books, Kind, MemoryArchive, Op, Reason, ShardId, Status, Tier, Transfer, TransferId,
+    WalletId,
 };
-use tollgate_wire::{Call, Cluster, Node, Refusal, Reply, Request};
+use tollgate_shard::{Leader, LinkMessage};
+use tollgate_wire::{
+    Call, Cluster, Node, Placement, Refusal, Reply, Request, Settings, Shard, Token,
+};
 
-use super::*;
 use crate::{Boot, Output, PeerMessage, Replica};
 
 const STEP: Duration = Duration::from_millis(1);
@@ -30,6 +38,11 @@ struct TestCluster {
 
 impl TestCluster {
     fn start(shards: u16, seats: u8, delay: Duration) -> Self {
+        Self::start_with_root(shards, seats, delay, None)
+    }
+
+    /// Session 0 shows the root token, if there is one.
+    fn start_with_root(shards: u16, seats: u8, delay: Duration, root: Option<&Token>) -> Self {
         let list = |items: Vec<String>| format!("[{}]", items.join(","));
         let machine = |seat| {
             format!("{{ name = 'm{seat}', host = 'm{seat}', zone = 'z', gateway_port = 1 }}")
@@ -43,13 +56,16 @@ impl TestCluster {
             list((0..seats).map(machine).collect()),
             list((0..shards).map(shard).collect())
         );
-        let (now, cluster) =
-            (Instant::now(), std::sync::Arc::<Cluster>::new(file.parse().unwrap()));
+        let root_token_hash = root.map(|root| blake3::Hash::from(root.hash()).to_string());
+        let cluster = std::sync::Arc::new(Cluster { root_token_hash, ..file.parse().unwrap() });
+        let now = Instant::now();
         let boot = |node: Node| {
             let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
             let (recovered, entropy) = (Recovered::new(Disk::Founding, snapshot), [node.seat; 32]);
             let boot = Boot { cluster: cluster.clone(), node, books, snapshot, recovered, entropy };
-            Replica::new(boot, MemoryArchive::default(), now)
+            let mut replica = Replica::new(boot, MemoryArchive::default(), now);
+            replica.handle_call(now, 0, Call::Token(root.cloned()));
+            replica
         };
         let nodes = (0..shards).flat_map(|shard| (0..seats).map(move |seat| Node { shard, seat }));
         let (replicas, messages, answers) =
@@ -316,7 +332,8 @@ fn at_64_shards_a_halted_channel_stops_no_declines_and_a_shard_that_is_away_hold
 #[test]
 fn more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_channel() {
     let mut cluster = TestCluster::start(3, 1, STEP);
-    let wallets = cluster.open(0, 3 * WALLETS_MAX);
+    // A roll call names 1,024 wallets at most.
+    let wallets = cluster.open(0, 3 * 1_024);
     cluster.halt(0, 2);
     // So many are called directly at first, which shows that the shard is silent.
     assert_eq!(cluster.overdraw(&wallets[..10]), [DECLINED; 10]);
@@ -335,8 +352,8 @@ fn more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_cha
 fn a_notice_of_a_halt_does_not_outlast_an_answer_over_that_channel() {
     let mut cluster = TestCluster::start(2, 1, STEP);
     let is_halted = |it: &mut TestCluster| it.leader(0).leader.as_ref().unwrap().is_halted(1);
-    let term = cluster.leader(1).leader.as_ref().unwrap().term + 5;
-    let notice = crate::message::Body::Link(crate::leader::LinkMessage::Halted(term));
+    let term = cluster.leader(1).leader.as_ref().unwrap().term() + 5;
+    let notice = crate::message::Body::Link(LinkMessage::Halted(term));
     let now = cluster.now;
     cluster.leader(0).handle_peer(now, Node { shard: 1, seat: 0 }, notice.into());
     assert!(is_halted(&mut cluster));
@@ -353,4 +370,87 @@ fn but_it_stands_for_as_long_as_the_halt() {
         cluster.step();
         assert!(cluster.leader(0).leader.as_ref().unwrap().is_halted(1));
     }
+}
+
+/// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
+fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
+    let shard = Shard::new(vec![Placement::first("m", 1)]);
+    let cluster = Cluster {
+        id: "ours".into(),
+        revision: 1,
+        dev: false,
+        root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
+        restored_from: None,
+        machine_versions: Default::default(),
+        settings: Settings::default(),
+        machines: Vec::new(),
+        shards: vec![shard; 2],
+    };
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    for op in [Op::Begin(1, [0; 32], 0), Op::Cut(checkpoint)] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
+    let recovered = Recovered::new(Disk::Founding, snapshot);
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
+    let mut replica = Replica::new(boot, archive, now);
+    let cx = &mut replica.state.at(now);
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Hello(1, None));
+    replica.leader = Some(leader);
+    replica
+}
+
+#[test]
+fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
+    let root = Token::from("root");
+    let mut cluster = TestCluster::start_with_root(2, 1, STEP, Some(&root));
+    let (payer, payee) = (cluster.open(0, 1)[0], cluster.open(1, 1)[0]);
+    let submit = |key: u64, kind, amount| {
+        let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
+        let transfer = Transfer { id, kind, amount: Amount(amount) };
+        Request::Submit { transfer, tier: Tier::Instant, downgrade: false, after: Vec::new() }
+    };
+    cluster.ask(vec![(0, submit(0, Kind::Issue, 100))]).remove(0).unwrap();
+    let (now, mut replica) = (cluster.now, cluster.replicas.remove(0));
+    let has_sent = |replica: &mut Replica<_>| {
+        let mut out = Output::default();
+        replica.poll(now, 0, &mut out);
+        !out.peers.is_empty()
+    };
+    // No time passes, so the budget runs out.
+    assert!((1..100).any(|key| {
+        replica.handle_call(now, 0, Call::Request(key, submit(key, Kind::Payment(payee), 1)));
+        !has_sent(&mut replica)
+    }));
+    let mut hurry = |token, to| {
+        replica.handle_call(now, 7, Call::Token(token));
+        replica.handle_call(now, 7, Call::Hurry(to));
+        has_sent(&mut replica)
+    };
+    assert!(!hurry(None, 1) && !hurry(Some("guess".into()), 1));
+    assert!(!hurry(Some(root.clone()), 0) && !hurry(Some(root.clone()), ShardId::MAX));
+    assert!(hurry(Some(root.clone()), 1));
+    assert!(!hurry(Some(root), 1), "nothing is left to hurry");
+}
+
+#[test]
+fn the_checkpoint_with_the_last_number_can_be_asked_for() {
+    let (now, root) = (Instant::now(), Token::from("root"));
+    let mut replica = linked_replica(now, &root, u64::MAX);
+    replica.handle_call(now, 7, Call::Token(Some(root)));
+    replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
+    let (leader, cx) = (replica.leader.as_mut().unwrap(), &mut replica.state.at(now));
+    leader.handle_read_index(cx, 1);
+    (0..2).for_each(|_| _ = replica.lead(0));
+    // It was cut before this replica started, so there is no sum.
+    let answers = Vec::from_iter(replica.state.out.clients.iter().map(|(_, it, _)| &it.result));
+    assert_eq!(answers, [&Err(Refusal::CheckpointGone(u64::MAX))]);
+}
+
+#[test]
+fn a_status_claims_no_office_that_consensus_does_not_hold() {
+    let now = Instant::now();
+    let status = linked_replica(now, &Token::from("root"), 1).status(now);
+    assert!(status.leader.is_none() && status.role != tollgate_wire::Role::Leader);
 }

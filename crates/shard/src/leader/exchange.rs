@@ -27,7 +27,7 @@ use super::{
     reads::Read,
     roll::{Poll, PollReply, PollRequest, PollResult, RollCall},
 };
-use crate::{Context, accounts::Record, message::Body, newcomers::seal_key};
+use crate::{Context, Record};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -202,7 +202,7 @@ impl Leader {
     }
 
     /// Whether either end has halted the channel with `peer`.
-    pub(super) fn is_halted(&self, peer: ShardId) -> bool {
+    pub fn is_halted(&self, peer: ShardId) -> bool {
         let state = &self.peers[usize::from(peer)];
         state.halted || state.halted_in >= Some(self.links.link(peer).peer_term())
     }
@@ -256,8 +256,10 @@ impl Leader {
     pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
         let peer = from.shard;
         if self.peer(peer).halted {
-            let reply = message.seeks_leader().then_some(LinkMessage::Halted(self.term));
-            return cx.out.peers.extend(reply.map(|reply| (from, Body::Link(reply).into())));
+            if message.seeks_leader() {
+                cx.network.send(from, LinkMessage::Halted(self.term));
+            }
+            return;
         }
         if let LinkMessage::Halted(term) = message {
             self.peer(peer).halted_in = self.peer(peer).halted_in.max(Some(term));
@@ -270,7 +272,7 @@ impl Leader {
         let reaction =
             self.links.change(peer, |link| link.handle(cx.now, self.term, from.seat, message));
         if let Some((seat, reply)) = reaction.reply {
-            cx.out.peers.push((Node { seat, ..from }, Body::Link(reply).into()));
+            cx.network.send(Node { seat, ..from }, reply);
         }
         if reaction.is_new_term {
             self.roll.expect_back(cx.now, peer);
@@ -822,9 +824,14 @@ impl Leader {
         self.reads.defer(now, Read::Suspicion(peer));
     }
 
-    pub(super) fn halt(&mut self, peer: ShardId) {
+    pub fn halt(&mut self, peer: ShardId) {
         tracing::error!(peer, "a channel has halted: its two ends disagree on the receipts so far");
         self.peer(peer).halted = true;
         self.speculation.outlet_mut(peer).allow(Amount::ZERO);
     }
+}
+
+/// The key with which a shard seals its moves. Other shards are told it, but never the `secret`.
+pub fn seal_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("tollgate seat seal", secret)
 }

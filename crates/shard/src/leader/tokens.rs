@@ -106,7 +106,7 @@ impl Leader {
         drop(permit);
         let result = self.check_unrevoked(caller).and_then(|()| self.serve(cx, caller, request));
         if let Err(refusal) = result {
-            cx.out.answer(caller, Err(refusal));
+            cx.answer(caller, Err(refusal));
         }
     }
 

@@ -20,7 +20,7 @@ use super::{
     exchange::Item,
     link::{Link, LinkMessage},
 };
-use crate::{Context, message::Body};
+use crate::Context;
 
 /// How many frames of unused budget can be saved up.
 const BURST_FRAMES: u32 = 16;
@@ -218,7 +218,7 @@ impl Links {
                 let frame =
                     lane.link.frame((self.term, self.committed), cx.books.checkpoint(), items);
                 let to = Node { shard: peer, seat: lane.link.seat };
-                cx.out.peers.push((to, Body::Link(LinkMessage::Frame(frame)).into()));
+                cx.network.send(to, LinkMessage::Frame(frame));
             }
         }
         if is_batch {
@@ -229,8 +229,8 @@ impl Links {
     fn hello(&mut self, cx: &mut Context) {
         for shard in self.peers() {
             if let Some(seat) = self.lanes[usize::from(shard)].link.poll_hello(cx.now) {
-                let hello = Body::Link(LinkMessage::Hello(self.term, Some(self.link(shard).fence)));
-                cx.out.peers.push((Node { shard, seat }, hello.into()));
+                let hello = LinkMessage::Hello(self.term, Some(self.link(shard).fence));
+                cx.network.send(Node { shard, seat }, hello);
             }
         }
         self.hello_at = self.peers().filter_map(|peer| self.link(peer).hello_at()).min();
@@ -248,7 +248,6 @@ mod tests {
     use tollgate_wire::Counters;
 
     use super::*;
-    use crate::Output;
 
     #[test]
     fn withdrawals_leave_in_batches_however_they_trickle_in() {
@@ -257,7 +256,7 @@ mod tests {
         for peer in links.peers() {
             links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Hello(1, None)));
         }
-        let (counters, out) = (&mut Counters::default(), &mut Output::default());
+        let (counters, out) = (&mut Counters::default(), &mut Vec::new());
         let frames_by_ms = (0..=50).map(|number| {
             let now = start + Duration::from_millis(number);
             for peer in links.peers() {
@@ -265,7 +264,14 @@ mod tests {
                 links.send(now, peer, Priority::Spreading, [withdrawal]);
             }
             links.flush(
-                &mut Context { now, books: &books, archive: &archive, counters, out },
+                &mut Context {
+                    now,
+                    books: &books,
+                    archive: &archive,
+                    counters,
+                    responses: out,
+                    network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+                },
                 |_, _| {},
             );
             counters.withdrawal_frames

@@ -103,14 +103,14 @@ impl Watcher {
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
             Interest::Resender(other, ..) if **other != *transfer => {
                 let decided = news.status != Status::Tentative;
-                decided.then(|| cx.out.answer(self.caller, Err(Refusal::Conflict)));
+                decided.then(|| cx.answer(self.caller, Err(Refusal::Conflict)));
                 return !decided;
             }
             // Its revert must be committed first, which `lookup` sees to when it is shown again.
             Interest::Ticket(ticket)
                 if ticket.transfer.is_superseded_by(transfer, &news.status) =>
             {
-                cx.out.answer(self.caller, Err(Refusal::Undecided));
+                cx.answer(self.caller, Err(Refusal::Undecided));
                 return false;
             }
             Interest::Ticket(ticket) if ticket.transfer != *transfer => return true,
@@ -130,7 +130,7 @@ impl Watcher {
         let stays = follows && !answer.status.is_terminal();
         let haste =
             if self.told && answer.status.reason().is_none() { Haste::Soon } else { Haste::Now };
-        cx.out.respond(self.caller, Ok(Reply::Answer(answer)), haste);
+        cx.respond(self.caller, Ok(Reply::Answer(answer)), haste);
         self.told = true;
         stays
     }
@@ -283,7 +283,7 @@ impl InFlightTable {
         // A burst must not leave a table that outgrows the cache.
         self.entries.shrink_to(2 * self.entries.len() + 256);
         expired.sort_unstable();
-        expired.into_iter().for_each(|caller| cx.out.answer(caller, Err(Refusal::Undecided)));
+        expired.into_iter().for_each(|caller| cx.answer(caller, Err(Refusal::Undecided)));
     }
 
     pub fn into_callers(self) -> Vec<Caller> {
@@ -362,7 +362,7 @@ impl Leader {
         transfer.flaw().map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
         check_wallets(cx.books, &[transfer.id.wallet])?;
         if cx.books.knows(&transfer.id, cx.archive) {
-            cx.out.answer(caller, Ok(Reply::Done));
+            cx.answer(caller, Ok(Reply::Done));
             return Ok(());
         }
         let id = transfer.id.clone();
@@ -440,7 +440,7 @@ impl Leader {
         if cx.books.has_recorded_superseded(&transfer, cx.archive) {
             let status = Status::Reverted { reason: Reason::Superseded, cause: None };
             let answer = Answer { transfer: Some(Box::new(transfer)), ..status.into() };
-            cx.out.answer(caller, Ok(Reply::Answer(answer)));
+            cx.answer(caller, Ok(Reply::Answer(answer)));
             return Ok(());
         }
         if !self.is_overloaded(cx) && self.inflight.superseding.insert(transfer.clone()) {
@@ -476,13 +476,13 @@ impl Leader {
                 && let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee))
                 && self.roll.is_absent(cx.now, peer)
             {
-                return cx.out.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
+                return cx.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
             }
             let waits = status.is_none_or(|status| watcher.tell(cx, &transfer, &status.into()));
             if waits && watcher.told {
                 // A resend has what it asked for. If it stayed, the retries of payments to a dead
                 // shard would use up the budget that every ticket needs.
-                cx.out.answer(watcher.caller, Err(Refusal::Undecided));
+                cx.answer(watcher.caller, Err(Refusal::Undecided));
             } else if waits {
                 self.inflight.attach(id, true, Some(watcher));
             }
@@ -506,7 +506,7 @@ impl Leader {
             _ => self.check_unexpired(cx.books, &id),
         };
         if let Err(refusal) = verdict {
-            return cx.out.answer(watcher.caller, Err(refusal));
+            return cx.answer(watcher.caller, Err(refusal));
         }
         match &watcher.interest {
             Interest::Ticket(ticket) if planted::bug("no-tombstone") => {
@@ -528,9 +528,7 @@ impl Leader {
                 let sender = Watcher { interest: Interest::Sender, ..watcher };
                 self.admit(cx, Submission { transfer, downgrade, after, sender });
             }
-            Interest::None | Interest::Sender => {
-                cx.out.answer(watcher.caller, Err(Refusal::NotFound))
-            }
+            Interest::None | Interest::Sender => cx.answer(watcher.caller, Err(Refusal::NotFound)),
         }
     }
 
@@ -575,7 +573,7 @@ impl Leader {
                 // Payments to a dead shard must not keep out those to all the others.
                 if self.is_crowded() && !self.can_answer(peer) {
                     for watcher in self.inflight.abandon(&transfer.id) {
-                        cx.out.answer(watcher.caller, Err(Refusal::Undecided));
+                        cx.answer(watcher.caller, Err(Refusal::Undecided));
                     }
                 }
                 awaited

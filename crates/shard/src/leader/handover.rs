@@ -6,10 +6,10 @@
 
 use std::time::Instant;
 
-use tollgate_consensus::Consensus;
 use tollgate_wire::Seat;
 
 use super::Leader;
+use crate::Log;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -61,18 +61,18 @@ impl Leader {
     }
 
     /// Says whether consensus has been given work.
-    pub(super) fn poll_handover(&mut self, now: Instant, consensus: &mut Consensus) -> bool {
+    pub(super) fn poll_handover(&mut self, now: Instant, log: &mut dyn Log) -> bool {
         match self.handover.stage {
             Stage::Draining(to)
                 if self.speculation.exposure().count == 0
                     || planted::bug("hand-over-without-draining") =>
             {
-                consensus.hand_over(now, to);
+                log.hand_over(now, to);
                 self.handover.stage = Stage::Leaving;
                 true
             }
             // Nobody took over.
-            Stage::Leaving if !consensus.is_handing_over() => {
+            Stage::Leaving if !log.is_handing_over() => {
                 self.handover.stage = Stage::Staying;
                 self.speculation.set_willing(true);
                 false

@@ -9,12 +9,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::Consensus;
 use tollgate_ledger::{Batch, Op};
 use tollgate_wire::Settings;
 
 use super::strain::Strain;
-use crate::Context;
+use crate::{Context, Log};
 
 /// The most ops in one round.
 const ROUND_OPS_MAX: usize = 2_048;
@@ -91,19 +90,20 @@ impl Rounds {
         cx: &mut Context,
         at_ms: u64,
         queued: &mut Vec<Op>,
-        consensus: &mut Consensus,
+        log: &mut dyn Log,
     ) -> bool {
-        self.blocked = consensus.is_handing_over();
+        self.blocked = log.is_handing_over();
         let before = self.in_flight.len();
         while self.next_wake(queued).is_some_and(|due| due <= cx.now) {
             let mut round = queued.drain(..queued.len().min(ROUND_OPS_MAX));
             while let count @ 1.. = ops_in_entry(round.as_slice()) {
                 let batch = Batch { at_ms, ops: round.by_ref().take(count).collect() };
-                let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
+                let index = log.propose(batch.encode());
                 self.backlog += count;
                 self.entries.push_back((index, batch));
             }
-            self.in_flight.push_back((consensus.last_index(), cx.now));
+            let &(last, _) = self.entries.back().expect("a round has an entry");
+            self.in_flight.push_back((last, cx.now));
             self.last_at = cx.now;
             cx.counters.rounds += 1;
         }

@@ -26,7 +26,7 @@ const HELLO_PAUSE: Duration = Duration::from_millis(40);
 const HELLO_PAUSE_STEPS_MAX: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum LinkMessage {
+pub enum LinkMessage {
     /// The leader of this term is looking for yours. With its fence, unless a route stands for the hello.
     Hello(Term, Option<u32>),
     /// I am not the leader.
@@ -53,7 +53,7 @@ impl LinkMessage {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Frame {
+pub struct Frame {
     pub(super) term: Term,
     pub(super) link: u64,
     pub(super) to_term: Term,

@@ -1,17 +1,24 @@
 //! What a leader does in corners that no story reaches.
 
-use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Attempt, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
+    Attempt, Cut, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
 };
-use tollgate_speculation::{Offer, PeerUpdate};
-use tollgate_wire::{
-    Call, Caps, Cluster, Counters, FeedItem, Node, Placement, Seal, Shard, Ticket, Token,
-    frame::FRAME_BYTES_MAX,
-};
+use tollgate_speculation::Offer;
+use tollgate_wire::{Caps, Counters, FeedItem, Node, Seal, Ticket, frame::FRAME_BYTES_MAX};
 
 use super::{exchange::Item, *};
-use crate::{Boot, Replica, TokenId};
+use crate::TokenId;
+
+/// At most one checkpoint, which has been summed.
+impl Sums for Option<Cut> {
+    fn get(&self, checkpoint: u64) -> Option<&Cut> {
+        self.as_ref().filter(|cut| cut.number == checkpoint)
+    }
+
+    fn is_summing(&self, _: u64) -> bool {
+        false
+    }
+}
 
 fn caller(request: u64) -> Caller {
     Caller { session: 0, request, token: TokenId::default() }
@@ -23,8 +30,15 @@ fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
     for op in [&Op::Begin(1, [0; 32], 0), op] {
         books.apply(op, 0, &mut archive).unwrap();
     }
-    let (counters, out) = (&mut Counters::default(), &mut Output::default());
-    let mut cx = Context { now: Instant::now(), books: &books, archive: &archive, counters, out };
+    let (counters, out) = (&mut Counters::default(), &mut Vec::new());
+    let mut cx = Context {
+        now: Instant::now(),
+        books: &books,
+        archive: &archive,
+        counters,
+        responses: out,
+        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+    };
     test(&mut Leader::new(&cx, 0, 1, (0, 1), &Settings::default()), &mut cx);
 }
 
@@ -44,11 +58,11 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
             let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
             let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
             leader.submit(cx, caller(request), transfer, Tier::Safe, false, Vec::new()).unwrap();
-            if !cx.out.clients.is_empty() {
+            if !cx.responses.is_empty() {
                 break;
             }
         }
-        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
         assert_eq!(leader.speculation.effects.ops, []);
     });
@@ -68,7 +82,7 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
         let claim = inflight::Interest::Resender(Box::new(transfer.clone()), true, Box::default());
         let resender = inflight::Watcher::new(cx.now, caller(1), Tier::Instant, claim);
         leader.answer_inquiry(cx, transfer.id, resender);
-        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::UndatedKey)]);
     });
 }
@@ -124,10 +138,10 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
         let rejection = Op::Reject(rent, Reason::Cancelled, None);
         assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
         leader.review_waiting(cx);
-        assert!(leader.waiting.is_empty() && cx.out.clients.is_empty());
+        assert!(leader.waiting.is_empty() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
-        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         let cancelled = tollgate_ledger::Status::Rejected(Reason::Cancelled);
         assert_eq!(answers, [&Ok(Reply::Answer(cancelled.into())); 2]);
         assert_eq!(leader.inflight.len(), 0);
@@ -146,10 +160,10 @@ fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_get
         let rejection = Op::Reject(other, Reason::Cancelled, None);
         assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
         leader.review_waiting(cx);
-        assert!(leader.waiting.is_empty() && cx.out.clients.is_empty());
+        assert!(leader.waiting.is_empty() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
-        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Conflict)]);
     });
 }
@@ -185,7 +199,7 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
             }
             assert!(!leader.is_overloaded(cx), "{tier:?}, {is_known_dead}");
             // Each sender that was dropped has been told to ask again.
-            let told = cx.out.clients.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
+            let told = cx.responses.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
             assert_eq!(told.count() + leader.inflight.len(), count as usize);
         });
     }
@@ -315,7 +329,7 @@ fn flood(
             Transfer { id, kind: Kind::Payment("1".parse().unwrap()), amount: Amount(1) };
         let caller = Caller { token: TokenId::of(&[token; 32]), ..caller(*request) };
         leader.submit(cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
-        cx.out.clients.pop().is_none()
+        cx.responses.pop().is_none()
     };
     (0..).zip(payers).take_while(waits).count()
 }
@@ -392,7 +406,7 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
 #[test]
 fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
     lead(&Op::Cut(1), |leader, cx| {
-        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+        let checkpoints = None::<Cut>;
         let mut read = |after, away| {
             cx.now += away;
             leader.serve_reads(cx, &checkpoints);
@@ -400,7 +414,7 @@ fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
             leader.serve(cx, caller(0), request).unwrap();
             cx.now += Duration::from_secs(1);
             leader.serve_reads(cx, &checkpoints);
-            match cx.out.clients.pop().map(|(_, response, _)| response.result) {
+            match cx.responses.pop().map(|(_, response, _)| response.result) {
                 Some(Ok(Reply::Feed(feed))) => feed,
                 other => panic!("a feed gave {other:?}"),
             }
@@ -434,7 +448,7 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
 fn more_lots_than_a_frame_holds_are_not_listed() {
     let payee = "2".parse().unwrap();
     lead(&Op::Open(vec![payee]), |leader, cx| {
-        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+        let checkpoints = None::<Cut>;
         let mut list_after = |numbers, read_index| {
             for number in numbers {
                 let id = format!("1:{number:064}").parse().unwrap();
@@ -444,10 +458,10 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
             }
             leader.serve(cx, caller(0), Request::Lots).unwrap();
             leader.handle_read_index(cx, read_index);
-            while cx.out.clients.is_empty() {
+            while cx.responses.is_empty() {
                 leader.serve_reads(cx, &checkpoints);
             }
-            let (_, response, _) = cx.out.clients.pop().unwrap();
+            let (_, response, _) = cx.responses.pop().unwrap();
             let bytes = postcard::to_stdvec(&response).unwrap().len();
             assert!(bytes < FRAME_BYTES_MAX, "the reply has {bytes} bytes");
             response.result
@@ -465,8 +479,15 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payee])] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
-    let (now, counters, out) = (Instant::now(), &mut Counters::default(), &mut Output::default());
-    let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+    let (now, counters, out) = (Instant::now(), &mut Counters::default(), &mut Vec::new());
+    let cx = &mut Context {
+        now,
+        books: &books,
+        archive: &archive,
+        counters,
+        responses: out,
+        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+    };
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     for number in 0..=100_000 {
         let id = format!("1:{number}").parse().unwrap();
@@ -476,19 +497,23 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     }
     leader.cut(cx, 1);
     books.apply(&Op::Cut(1), 0, &mut archive).unwrap();
-    let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
-    checkpoints.begin(now, (0, Default::default()), &books, true);
-    checkpoints.poll(now, out);
-    checkpoints.handle_summed(books.cut(), out);
+    let checkpoints = Some(books.cut());
 
-    let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+    let cx = &mut Context {
+        now,
+        books: &books,
+        archive: &archive,
+        counters,
+        responses: out,
+        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+    };
     let beyond = Request::CutFrom { checkpoint: 1, from: ShardId::MAX };
     for request in [beyond, Request::Lots] {
         (0..10).for_each(|number| leader.serve(cx, caller(number), request.clone()).unwrap());
         leader.handle_read_index(cx, 1);
         for _ in 0..10 {
             leader.serve_reads(cx, &checkpoints);
-            assert_eq!(cx.out.clients.drain(..).count(), 1, "a turn's answers to {request:?}");
+            assert_eq!(cx.responses.drain(..).count(), 1, "a turn's answers to {request:?}");
         }
     }
 }
@@ -540,22 +565,26 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
     for channel in &mut cut.channels[2..62] {
         (channel.outbox, channel.hashes) = (vec![Amount(1_000); 100_000], vec![u64::MAX; 100_000]);
     }
-    let (counters, out) = (&mut Counters::default(), &mut Output::default());
-    let cx = &mut Context { now: Instant::now(), books: &books, archive: &archive, counters, out };
-    let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
-    checkpoints.begin(cx.now, (0, Default::default()), &books, true);
-    checkpoints.poll(cx.now, cx.out);
-    checkpoints.handle_summed(cut.clone(), cx.out);
+    let (counters, out) = (&mut Counters::default(), &mut Vec::new());
+    let cx = &mut Context {
+        now: Instant::now(),
+        books: &books,
+        archive: &archive,
+        counters,
+        responses: out,
+        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+    };
+    let checkpoints = Some(cut.clone());
 
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     let (mut request, mut channels) = (Request::Checkpoint(1), Vec::new());
     while channels.len() < 64 {
         leader.serve(cx, caller(0), request).unwrap();
         leader.handle_read_index(cx, 1);
-        while cx.out.clients.is_empty() {
+        while cx.responses.is_empty() {
             leader.serve_reads(cx, &checkpoints);
         }
-        let (_, response, _) = cx.out.clients.pop().unwrap();
+        let (_, response, _) = cx.responses.pop().unwrap();
         let bytes = postcard::to_stdvec(&response).unwrap().len();
         assert!(bytes < FRAME_BYTES_MAX / 32, "a reply has {bytes} bytes");
         let Ok(Reply::Cut(part, _)) = response.result else { panic!("{response:?}") };
@@ -563,88 +592,6 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
         request = Request::CutFrom { checkpoint: 1, from: channels.len() as ShardId };
     }
     assert!(channels == cut.channels);
-}
-
-/// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
-fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
-    let shard = Shard::new(vec![Placement::first("m", 1)]);
-    let cluster = Cluster {
-        id: "ours".into(),
-        revision: 1,
-        dev: false,
-        root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
-        restored_from: None,
-        machine_versions: Default::default(),
-        settings: Settings::default(),
-        machines: Vec::new(),
-        shards: vec![shard; 2],
-    };
-    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    for op in [Op::Begin(1, [0; 32], 0), Op::Cut(checkpoint)] {
-        books.apply(&op, 0, &mut archive).unwrap();
-    }
-    let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
-    let recovered = Recovered::new(Disk::Founding, snapshot);
-    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
-    let mut replica = Replica::new(boot, archive, now);
-    let cx = &mut replica.state.at(now);
-    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
-    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Hello(1, None));
-    replica.leader = Some(leader);
-    replica
-}
-
-#[test]
-fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
-    let (now, root) = (Instant::now(), Token::from("root"));
-    let mut replica = linked_replica(now, &root, 1);
-    let has_sent = |replica: &mut Replica<_>| {
-        replica.leader.as_mut().unwrap().flush_links(&mut replica.state.at(now));
-        !std::mem::take(&mut replica.state.out.peers).is_empty()
-    };
-    // No time passes, so the budget runs out.
-    while has_sent(&mut replica) {
-        let (id, payee) = ("2:a".parse().unwrap(), "1".parse().unwrap());
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-        let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 0 };
-        replica
-            .leader
-            .as_mut()
-            .unwrap()
-            .speculation
-            .effects
-            .news
-            .push((1, PeerUpdate::Offer(offer)));
-    }
-    let mut hurry = |token, to| {
-        replica.handle_call(now, 7, Call::Token(token));
-        replica.handle_call(now, 7, Call::Hurry(to));
-        has_sent(&mut replica)
-    };
-    assert!(!hurry(None, 1) && !hurry(Some("guess".into()), 1));
-    assert!(!hurry(Some(root.clone()), 0) && !hurry(Some(root.clone()), ShardId::MAX));
-    assert!(hurry(Some(root.clone()), 1));
-    assert!(!hurry(Some(root), 1), "nothing is left to hurry");
-}
-
-#[test]
-fn the_checkpoint_with_the_last_number_can_be_asked_for() {
-    let (now, root) = (Instant::now(), Token::from("root"));
-    let mut replica = linked_replica(now, &root, u64::MAX);
-    replica.handle_call(now, 7, Call::Token(Some(root)));
-    replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
-    let (leader, cx) = (replica.leader.as_mut().unwrap(), &mut replica.state.at(now));
-    leader.handle_read_index(cx, 1);
-    leader.serve_reads(cx, &replica.checkpoints);
-    replica.serve_confirmed(now);
-    assert_eq!(replica.leader.unwrap().auditors.len(), 1);
-}
-
-#[test]
-fn a_status_claims_no_office_that_consensus_does_not_hold() {
-    let now = Instant::now();
-    let status = linked_replica(now, &Token::from("root"), 1).status(now);
-    assert!(status.leader.is_none() && status.role != tollgate_wire::Role::Leader);
 }
 
 #[test]

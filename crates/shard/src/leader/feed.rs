@@ -139,7 +139,7 @@ impl Feeds {
         let Some(mut cursor) = after else {
             let mut cursor = Cursor { notice: (term, self.last_notice), ..Cursor::default() };
             skip_to_end(&mut cursor, cx.books);
-            cx.out.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
+            cx.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
             return None;
         };
         let knows_successor = cursor.notice.0 > term;
@@ -359,15 +359,21 @@ mod tests {
     use tollgate_wire::Counters;
 
     use super::*;
-    use crate::{Output, TokenId};
+    use crate::TokenId;
 
     #[test]
     fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         books.apply(&Op::Begin(6, [0; 32], 0), 0, &mut archive).unwrap();
-        let (counters, out, now) =
-            (&mut Counters::default(), &mut Output::default(), Instant::now());
-        let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+        let (counters, out, now) = (&mut Counters::default(), &mut Vec::new(), Instant::now());
+        let cx = &mut Context {
+            now,
+            books: &books,
+            archive: &archive,
+            counters,
+            responses: out,
+            network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+        };
         let (id, payee) = ("1:gift".parse().unwrap(), "2".parse().unwrap());
         let gift = Transfer { id, kind: Kind::Payment(payee), amount: Amount(5) };
 
@@ -419,12 +425,18 @@ mod tests {
         after: Cursor,
         wallet: Option<WalletId>,
     ) -> Result<Feed, Refusal> {
-        let (counters, out, now) =
-            (&mut Counters::default(), &mut Output::default(), Instant::now());
+        let (counters, out, now) = (&mut Counters::default(), &mut Vec::new(), Instant::now());
         let (mut feeds, caller) =
             (Feeds::new(now), Caller { session: 0, request: 0, token: TokenId::default() });
         let (books, archive) = shard_at(0);
-        let cx = &mut Context { now, books, archive, counters, out };
+        let cx = &mut Context {
+            now,
+            books,
+            archive,
+            counters,
+            responses: out,
+            network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+        };
         let term = books.last_leader().0;
         let mut reader = feeds.open(cx, caller, term, Some(after), wallet, 10).unwrap();
         let first_event = books.search_term(u64::MAX).found().unwrap().event;
@@ -432,7 +444,14 @@ mod tests {
             let query = feeds.query(&shard_at(tick).0, first_event, &mut reader);
             let (books, archive) = shard_at(tick + 1);
             let events = query.map(|it| it.run(|from, limit| archive.read(from, limit)));
-            let cx = &Context { now: now + LINGER, books, archive, counters, out };
+            let cx = &Context {
+                now: now + LINGER,
+                books,
+                archive,
+                counters,
+                responses: out,
+                network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+            };
             let reply = feeds.step(cx, events.unwrap_or_default(), &mut reader, &mut 0)?;
             if let Some(Reply::Feed(feed)) = reply {
                 return Ok(feed);
@@ -517,9 +536,15 @@ mod tests {
     #[test]
     fn a_reader_that_is_dismissed_at_any_step_gets_no_page_before_its_cursor_is_checked() {
         let (books, archive) = &forgetful(history(1, 1..21));
-        let (counters, out, now) =
-            (&mut Counters::default(), &mut Output::default(), Instant::now());
-        let cx = &mut Context { now, books, archive, counters, out };
+        let (counters, out, now) = (&mut Counters::default(), &mut Vec::new(), Instant::now());
+        let cx = &mut Context {
+            now,
+            books,
+            archive,
+            counters,
+            responses: out,
+            network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+        };
         let caller = Caller { session: 0, request: 0, token: TokenId::default() };
         for dismissal in 0..20 {
             let (mut feeds, start) = (Feeds::new(now), Some(Cursor::default()));
@@ -540,15 +565,21 @@ mod tests {
     #[test]
     fn nor_does_a_dismissed_reader_move_on_whenever_the_horizon_passes_it() {
         let (before, after) = (history(1, 1..21), forgetful(history(1, 1..21)));
-        let (counters, out, now) =
-            (&mut Counters::default(), &mut Output::default(), Instant::now());
+        let (counters, out, now) = (&mut Counters::default(), &mut Vec::new(), Instant::now());
         let caller = Caller { session: 0, request: 0, token: TokenId::default() };
         let pairs = (0..10).flat_map(|dismissal| (0..14).map(move |change| (dismissal, change)));
         for ((dismissal, change), nonce) in pairs.flat_map(|pair| [(pair, 1), (pair, 2)]) {
             let shard_at = |tick| if tick < change { &before } else { &after };
             let cursor = Cursor { event: 1, term: 1, nonce, notice: (20, 0) };
             let ((books, archive), mut feeds) = (&before, Feeds::new(now));
-            let cx = &mut Context { now, books, archive, counters, out };
+            let cx = &mut Context {
+                now,
+                books,
+                archive,
+                counters,
+                responses: out,
+                network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+            };
             let mut reader = feeds.open(cx, caller, 20, Some(cursor), None, 10).unwrap();
             let (mut query, mut answer) = (None, None);
             for tick in 0..100 {
@@ -561,7 +592,14 @@ mod tests {
                     continue;
                 }
                 let events = query.take().map(|it| it.run(|from, limit| archive.read(from, limit)));
-                let cx = &Context { now, books, archive, counters, out };
+                let cx = &Context {
+                    now,
+                    books,
+                    archive,
+                    counters,
+                    responses: out,
+                    network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+                };
                 let reply = feeds.step(cx, events.unwrap_or_default(), &mut reader, &mut 0);
                 if let Some(reply) = reply.transpose() {
                     answer = Some((reply, tick >= change));
@@ -667,9 +705,15 @@ mod tests {
         for op in [Op::Begin(6, [0; 32], 0), rejection, Op::Open(vec![payer])] {
             books.apply(&op, 0, &mut archive).unwrap();
         }
-        let (counters, out, now) =
-            (&mut Counters::default(), &mut Output::default(), Instant::now());
-        let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+        let (counters, out, now) = (&mut Counters::default(), &mut Vec::new(), Instant::now());
+        let cx = &mut Context {
+            now,
+            books: &books,
+            archive: &archive,
+            counters,
+            responses: out,
+            network: &mut Vec::<(_, crate::LinkMessage)>::new(),
+        };
         let (mut feeds, caller) =
             (Feeds::new(now), Caller { session: 0, request: 0, token: TokenId::default() });
         let cursor = Cursor { event: 1, term: 6, nonce: 0, notice: (6, 0) };

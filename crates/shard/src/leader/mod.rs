@@ -52,7 +52,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::Consensus;
 use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
@@ -60,7 +59,6 @@ use tollgate_wire::{
     Settings,
 };
 
-pub(crate) use self::link::LinkMessage;
 use self::{
     balances::BalancesRead,
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
@@ -81,7 +79,8 @@ use self::{
     tokens::Tokens,
     waiting::Waiting,
 };
-use crate::{Caller, Context, Haste, Output, checkpoints::Checkpoints};
+pub use self::{exchange::seal_key, link::LinkMessage};
+use crate::{Caller, Context, Haste, Log, Sums};
 
 /// How long a request may wait before its client is told to ask again.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -98,7 +97,7 @@ const FOLLOW_UP_BYTES: usize = 256;
 /// How far above the latest a checkpoint's number may be, so that numbers cannot be used up.
 const CHECKPOINT_LEAP_MAX: u64 = 1 << 20;
 
-pub(crate) struct Leader {
+pub struct Leader {
     term: Term,
     settings: Settings,
     secret: [u8; 32],
@@ -355,7 +354,7 @@ impl Leader {
             }
             Request::HandOver(to) => {
                 self.hand_over(cx.now, to);
-                cx.out.answer(caller, Ok(Reply::Done));
+                cx.answer(caller, Ok(Reply::Done));
                 Ok(())
             }
             Request::Pages { .. }
@@ -467,7 +466,7 @@ impl Leader {
                 wallets.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
                 let opened = matches!(op, Op::Open(_));
                 let reply = if opened { Reply::Opened { closed: wallets } } else { Reply::Done };
-                cx.out.answer(permit.caller, Ok(reply));
+                cx.answer(permit.caller, Ok(reply));
                 if let Op::Grant(_) = op {
                     self.feeds.dismiss();
                 }
@@ -475,7 +474,7 @@ impl Leader {
             Op::Move(_) => {
                 (self.is_moving, self.copy_progress) = (false, None);
                 if let Some(caller) = self.mover.take() {
-                    cx.out.respond(caller, Ok(Reply::Done), Haste::OnceClusterIsSaved);
+                    cx.respond(caller, Ok(Reply::Done), Haste::OnceClusterIsSaved);
                 }
             }
             Op::Witness(peer, ..) | Op::Lineage(peer, _) => self.witnessed(*peer),
@@ -494,8 +493,8 @@ impl Leader {
         &mut self,
         cx: &mut Context,
         wall_ms: u64,
-        consensus: &mut Consensus,
-        checkpoints: &Checkpoints,
+        log: &mut dyn Log,
+        sums: &dyn Sums,
     ) -> bool {
         (self.clock, self.stirred) = ((cx.now, wall_ms), None);
         self.unwind(cx);
@@ -508,12 +507,12 @@ impl Leader {
             self.tick(cx);
         }
         self.tend_roll(cx);
-        self.serve_reads(cx, checkpoints);
+        self.serve_reads(cx, sums);
         self.flush_links(cx);
 
         let ops = &mut self.speculation.effects.ops;
-        let proposed = self.rounds.poll(cx, wall_ms, ops, consensus);
-        proposed | self.reads.poll(consensus) | self.poll_handover(cx.now, consensus)
+        let proposed = self.rounds.poll(cx, wall_ms, ops, log);
+        proposed | self.reads.poll(log) | self.poll_handover(cx.now, log)
     }
 
     fn tick(&mut self, cx: &mut Context) {
@@ -552,7 +551,7 @@ impl Leader {
     }
 
     /// Tells everyone who is still waiting to ask the next leader.
-    pub fn depose(self, successor: Leadership, out: &mut Output) {
+    pub fn depose(self, cx: &mut Context, successor: Leadership) {
         let callers = (self.inflight.into_callers().into_iter())
             .chain(self.waiting.into_callers())
             .chain(self.reads.into_callers())
@@ -562,7 +561,7 @@ impl Leader {
             .chain(self.mover)
             .chain(self.admin_requests.into_iter().map(|(permit, _)| permit.caller))
             .chain(self.auditors.into_iter().map(|(permit, _)| permit.caller));
-        callers.for_each(|caller| out.answer(caller, Err(Refusal::Deposed(successor))));
+        callers.for_each(|caller| cx.answer(caller, Err(Refusal::Deposed(successor))));
     }
 
     pub fn lots(&self, now: Instant) -> Vec<Lot> {

@@ -32,6 +32,8 @@ const STEP_COST: Cost = 64;
 pub(super) const ITEM_COST: Cost = 32;
 /// Finding one event in the archive.
 pub(super) const LOOKUP_COST: Cost = 1 << 10;
+/// Encoding some pages of the books, or merging a cluster file.
+pub(super) const BULK_COST: Cost = 256 << 10;
 
 /// The next step of a read.
 pub(super) enum Task {

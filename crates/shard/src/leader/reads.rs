@@ -7,8 +7,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use postcard::ser_flavors::Size;
-use tollgate_consensus::Consensus;
-use tollgate_ledger::{Event, Query, ShardId, Term, WalletId};
+use tollgate_ledger::{Cut, Event, Query, ShardId, Term, WalletId};
 use tollgate_wire::{REPLY_LOTS_MAX, Refusal, Reply, Request, Response};
 
 use super::{
@@ -17,9 +16,9 @@ use super::{
     budgets::Permit,
     history::HistoryRead,
     roll::{Poll, RollCall},
-    scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
+    scheduler::{BULK_COST, Cost, ITEM_COST, LOOKUP_COST, Task},
 };
-use crate::{Caller, Context, checkpoints::Checkpoints, snapshot_transfers::PIECE_BYTES};
+use crate::{Caller, Context, Log, Sums};
 
 pub(super) enum Read {
     Client(Permit, Task),
@@ -84,18 +83,18 @@ impl Reads {
     }
 
     /// Asks for a read index if one is needed, and says whether it did.
-    pub fn poll(&mut self, consensus: &mut Consensus) -> bool {
+    pub fn poll(&mut self, log: &mut dyn Log) -> bool {
         let asks = self.queue.back().is_some_and(|(read_index, ..)| *read_index > self.asked);
         if asks {
             self.asked += 1;
-            consensus.read_index(self.asked);
+            log.read_index(self.asked);
         }
         asks
     }
 
     pub fn expire(&mut self, cx: &mut Context) {
         while let Some((_, read)) = self.pop_if(|_, since| cx.now - since >= PATIENCE) {
-            read.caller().inspect(|&caller| cx.out.answer(caller, Err(Refusal::Undecided)));
+            read.caller().inspect(|&caller| cx.answer(caller, Err(Refusal::Undecided)));
         }
     }
 
@@ -122,8 +121,8 @@ impl Leader {
 
     /// Schedules the readers whose wait is over, and takes one turn's steps. Each step is charged
     /// for what it looked at, and for the size of its answers.
-    pub(super) fn serve_reads(&mut self, cx: &mut Context, checkpoints: &Checkpoints) {
-        let is_summed = |number| number <= cx.books.checkpoint() && !checkpoints.is_summing(number);
+    pub(super) fn serve_reads(&mut self, cx: &mut Context, sums: &dyn Sums) {
+        let is_summed = |number| number <= cx.books.checkpoint() && !sums.is_summing(number);
         for (permit, checkpoint) in self.auditors.extract_if(.., |(_, number)| is_summed(*number)) {
             self.scheduler.add(permit, Task::Request(Request::CutFrom { checkpoint, from: 0 }));
         }
@@ -133,14 +132,14 @@ impl Leader {
         }
 
         for (read, events) in self.disk_reads.take_finished() {
-            self.step_and_answer(cx, checkpoints, read, events);
+            self.step_and_answer(cx, sums, read, events);
         }
         self.scheduler.begin_turn();
         while let Some((permit, mut task)) = self.scheduler.next() {
             let query = self.query(cx, &mut task);
             let cost = match query.map(|query| cx.archive.read_from_memory(&query).ok_or(query)) {
-                None => self.step_and_answer(cx, checkpoints, (permit, task), Vec::new()),
-                Some(Ok(events)) => self.step_and_answer(cx, checkpoints, (permit, task), events),
+                None => self.step_and_answer(cx, sums, (permit, task), Vec::new()),
+                Some(Ok(events)) => self.step_and_answer(cx, sums, (permit, task), events),
                 Some(Err(query)) => {
                     self.disk_reads.add(permit, task, query);
                     0
@@ -168,16 +167,16 @@ impl Leader {
     fn step_and_answer(
         &mut self,
         cx: &mut Context,
-        checkpoints: &Checkpoints,
+        sums: &dyn Sums,
         (permit, task): (Permit, Task),
         events: Vec<Event>,
     ) -> Cost {
-        let (caller, answered, mut cost) = (permit.caller, cx.out.clients.len(), 0);
-        let result = self.step(cx, checkpoints, permit, task, events, &mut cost);
+        let (caller, answered, mut cost) = (permit.caller, cx.responses.len(), 0);
+        let result = self.step(cx, sums, permit, task, events, &mut cost);
         if let Some(result) = result.transpose() {
-            cx.out.answer(caller, result);
+            cx.answer(caller, result);
         }
-        let answers = cx.out.clients[answered..].iter();
+        let answers = cx.responses[answered..].iter();
         cost + answers.map(|(_, response, _)| encoded_bytes(response)).sum::<usize>()
     }
 
@@ -185,7 +184,7 @@ impl Leader {
     fn step(
         &mut self,
         cx: &mut Context,
-        checkpoints: &Checkpoints,
+        sums: &dyn Sums,
         permit: Permit,
         task: Task,
         events: Vec<Event>,
@@ -195,14 +194,14 @@ impl Leader {
         let (reply, task) = match task {
             Task::Confirmed(request) => {
                 if matches!(request, Request::Pages { .. } | Request::Reconfigure(_)) {
-                    *cost += PIECE_BYTES;
+                    *cost += BULK_COST;
                 }
                 self.tokens.confirmed.push_back((permit.caller, request));
                 return Ok(None);
             }
             Task::Request(Request::Balances(wallets)) => {
                 let task = Task::Balances(BalancesRead::new(wallets));
-                return self.step(cx, checkpoints, permit, task, events, cost);
+                return self.step(cx, sums, permit, task, events, cost);
             }
             Task::Request(Request::History { wallet, from, limit }) => {
                 (None, Task::History(HistoryRead::new(cx.books, wallet, from, limit)?))
@@ -212,9 +211,12 @@ impl Leader {
                 return self.lookup(cx, permit, id, ticket, wait).map(|()| None);
             }
             Task::Request(Request::CutFrom { checkpoint, from }) => {
-                // A new leader may still be summing what its predecessor has begun to give.
-                let mut cut =
-                    checkpoints.cut(cx.books, checkpoint, from).ok_or(Refusal::Undecided)??;
+                let mut cut = match sums.get(checkpoint) {
+                    Some(whole) => Cut { number: checkpoint, ..whole.part(from) },
+                    // A new leader may still be summing what its predecessor has begun to give.
+                    None if sums.is_summing(checkpoint) => return Err(Refusal::Undecided),
+                    None => return Err(Refusal::CheckpointGone(cx.books.checkpoint())),
+                };
                 let pending = self.pending_cuts.get(checkpoint);
                 // However few belong to this part, all are looked at.
                 *cost += ITEM_COST * pending.map_or(0, |it| it.lots.len() + it.debits.len());

@@ -519,6 +519,4 @@ pub(super) struct Calls {
 }
 
 #[cfg(test)]
-mod cluster_tests;
-#[cfg(test)]
 mod tests;
