@@ -406,3 +406,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [309](bugs/bug-309-python-takes-anothers-answer.md) | After a fork, Python clients read each other's answers |
 | [313](bugs/bug-313-comment-repeats-an-event.md) | Python's `events()` repeated an event after a comment |
 | [314](bugs/bug-314-files-as-people-save-them.md) | Files were misread in silence, and a replay that was saved again was funded again |
+| [312](bugs/bug-312-suspended-leader-keeps-its-lease.md) | A leader whose machine was suspended kept its lease |

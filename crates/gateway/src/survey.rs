@@ -20,7 +20,7 @@ use futures::{
 use tokio::sync::Mutex;
 use tollgate_client::Client;
 use tollgate_ledger::{Scope, ShardId};
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings};
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings, clock};
 
 use crate::{
     api::{Checkpoint, Code, Problem},
@@ -103,7 +103,9 @@ impl Surveyor {
     async fn recent(&self, caller: &Client) -> Arc<Survey> {
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
-        if let Some(survey) = latest.as_ref().filter(|survey| survey.finished.elapsed() < FRESH) {
+        if let Some(survey) =
+            latest.as_ref().filter(|survey| clock::now() - survey.finished < FRESH)
+        {
             return survey.clone();
         }
         let known = latest.as_ref().and_then(|survey| survey.checkpoint.clone());
@@ -165,7 +167,7 @@ impl Surveyor {
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
         let mut survey =
-            Survey { cluster, at_ms, replicas, checkpoint: None, finished: Instant::now() };
+            Survey { cluster, at_ms, replicas, checkpoint: None, finished: clock::now() };
 
         // Among the machines, the one that leads shard 0 tells the equation.
         if self.machine.is_none() || survey.leader(0).is_some() {
@@ -175,7 +177,7 @@ impl Surveyor {
             let summed = if is_new { sum(caller, number).await } else { None };
             survey.checkpoint = summed.or(known);
         }
-        Survey { finished: Instant::now(), ..survey }
+        Survey { finished: clock::now(), ..survey }
     }
 }
 

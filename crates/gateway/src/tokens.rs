@@ -17,7 +17,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_ledger::{Scope, TokenHash};
-use tollgate_wire::Request;
+use tollgate_wire::{Request, clock};
 
 use crate::{
     api::{Code, Problem},
@@ -42,13 +42,13 @@ impl TransferTokens {
         }
         let token = bearer(headers)?;
         let hash = token.hash();
-        if self.lock().get(&hash).is_some_and(|checked| checked.elapsed() < REMEMBERED_FOR) {
+        if self.lock().get(&hash).is_some_and(|checked| clock::now() - *checked < REMEMBERED_FOR) {
             return Ok(());
         }
         authorize(&client.with_token(Some(token)), Scope::Transfer).await?;
         let mut tokens = self.lock();
-        tokens.retain(|_, checked| checked.elapsed() < REMEMBERED_FOR);
-        tokens.insert(hash, Instant::now());
+        tokens.retain(|_, checked| clock::now() - *checked < REMEMBERED_FOR);
+        tokens.insert(hash, clock::now());
         Ok(())
     }
 

@@ -21,7 +21,7 @@ use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Books;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
-use tollgate_wire::{Cluster, Node, ServerId};
+use tollgate_wire::{Cluster, Node, ServerId, clock};
 use tracing::{debug, error, info, warn};
 
 use crate::{
@@ -242,7 +242,8 @@ impl Lifecycle {
         let pool = if is_awaited { &self.loaders } else { &self.savers };
         pool.run(move || {
             let _span = tracing::error_span!("replica", %node).entered();
-            let is_urgent = is_awaited || are_others_waiting || now.elapsed() > SNAPSHOT_PATIENCE;
+            let is_urgent =
+                is_awaited || are_others_waiting || clock::now() - now > SNAPSHOT_PATIENCE;
             Event::SnapshotEnded(node, save(&snapshots, snapshot, &cluster_file, is_urgent))
         });
     }
@@ -278,7 +279,7 @@ fn load(
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
     let handle = archive.handle();
     let replica = panic::catch_unwind(AssertUnwindSafe(|| {
-        let mut replica = Replica::on_machine(machine, boot, archive, Instant::now());
+        let mut replica = Replica::on_machine(machine, boot, archive, clock::now());
         replica.replay();
         replica.search_log(|read| store.read_log(node, read)).map(|()| replica)
     }));
@@ -299,7 +300,7 @@ fn save(
     cluster_file: &SavedCluster,
     is_urgent: bool,
 ) -> Option<Position> {
-    let (start, Snapshot { position, books }) = (Instant::now(), snapshot);
+    let (start, Snapshot { position, books }) = (clock::now(), snapshot);
     loop {
         let shared = snapshots.upgrade()?;
         let mut snapshots = shared.lock().unwrap_or_else(PoisonError::into_inner);
@@ -316,7 +317,7 @@ fn save(
             }
         }
     }
-    debug!(index = position.index, took = ?start.elapsed(), "saved a snapshot");
+    debug!(index = position.index, took = ?clock::now() - start, "saved a snapshot");
     Some(position)
 }
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use tollgate_consensus::Write;
-use tollgate_wire::Node;
+use tollgate_wire::{Node, clock};
 
 use crate::{
     events::{Event, Notifier},
@@ -68,7 +68,7 @@ impl LogWriter {
     /// Takes a batch. If the caller `can_wait` it may be synced here and now, and this says so.
     /// Otherwise an [`Event::Synced`] follows, which is to be passed to [`Self::note_synced`].
     pub fn write(&mut self, batch: Vec<(Node, Write)>, can_wait: bool) -> io::Result<bool> {
-        let (now, log, slowness) = (Instant::now(), self.log.clone(), self.slowness);
+        let (now, log, slowness) = (clock::now(), self.log.clone(), self.slowness);
         assert!(self.busy_since.replace(now).is_none(), "there is one batch at a time");
         let append = move || {
             thread::sleep(slowness);
@@ -82,7 +82,7 @@ impl LogWriter {
     }
 
     pub fn note_synced(&mut self, result: io::Result<()>) -> io::Result<()> {
-        let (start, end) = (self.busy_since.take().expect("there was a batch"), Instant::now());
+        let (start, end) = (self.busy_since.take().expect("there was a batch"), clock::now());
         if end - start > SYNC_WORTH_LOGGING {
             tracing::info!(took_ms = (end - start).as_millis(), "a slow sync");
         }

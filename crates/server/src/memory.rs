@@ -71,7 +71,7 @@ mod tests {
 
     #[test]
     fn the_parts_of_the_default_budget_add_up_and_hold_forty_million_wallets() {
-        let budget = MemoryBudget::new(Instant::now(), MEMORY_BYTES_DEFAULT);
+        let budget = MemoryBudget::new(clock::now(), MEMORY_BYTES_DEFAULT);
         let Pools { log_bytes, request_bytes, .. } = budget.pools();
         let pools = (log_bytes + request_bytes) as u64 + budget.archive_bytes();
         assert_eq!(pools + budget.books_bytes(), MEMORY_BYTES_DEFAULT / 16 * 15);

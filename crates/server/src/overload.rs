@@ -34,11 +34,13 @@ impl Overload {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_wire::clock;
+
     use super::*;
 
     #[test]
     fn floods_are_shed_only_after_a_long_delay_and_only_for_a_while() {
-        let (due, mut overload) = (Instant::now(), Overload::default());
+        let (due, mut overload) = (clock::now(), Overload::default());
         overload.note_delay(due + DELAY_MIN / 2, due);
         assert!(!overload.sheds_floods(due + DELAY_MIN / 2));
 

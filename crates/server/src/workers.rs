@@ -4,15 +4,12 @@
 //! the main thread begins every wave alone, and calls for help only with what it has not finished
 //! soon. It goes on working meanwhile, so a worker that is slow to wake delays nobody.
 
-use std::{
-    num::NonZero,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{num::NonZero, thread, time::Duration};
 
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder, prelude::*};
 use tollgate_host::Turn;
 use tollgate_storage::DiskArchive;
+use tollgate_wire::clock;
 
 use crate::server::SystemClock;
 
@@ -37,12 +34,12 @@ impl Workers {
     }
 
     pub fn take_all(&self, mut turns: &mut [Turn<DiskArchive>]) {
-        let began = Instant::now();
+        let began = clock::now();
         while let Some(turn) = turns.split_off_first_mut() {
             turn.take(&SystemClock);
             if let Some(pool) = &self.0
                 && turns.len() > 1
-                && began.elapsed() > ALONE
+                && clock::now() - began > ALONE
             {
                 let turns = turns.par_iter_mut().with_max_len(1);
                 return pool.install(|| turns.for_each(|turn| _ = turn.take(&SystemClock)));

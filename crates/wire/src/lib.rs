@@ -3,6 +3,7 @@
 //! What replicas say among themselves is defined where it is understood, in the replica crate.
 
 mod buffer;
+pub mod clock;
 mod cluster;
 pub mod durable;
 pub mod frame;

@@ -26,6 +26,7 @@ mod security;
 mod shared;
 mod spare;
 mod supervision;
+mod suspend;
 mod synced_names;
 mod tiers;
 mod versions;
