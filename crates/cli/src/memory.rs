@@ -1,19 +1,14 @@
 //! `--memory`, the budget of a shared server.
 
-use tollgate_server::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN};
+use tollgate_server::MEMORY_BYTES_MIN;
 
 #[derive(clap::Args)]
 pub struct Memory {
-    /// What a server's replicas may use together, such as 8GiB or 1536MiB [default: 4GiB]. A
-    /// replica that has a process of its own has fixed limits instead
+    /// What a server's replicas may use together, such as 8GiB or 1536MiB [default: 4GiB, or three
+    /// quarters of a container's limit if that is less]. A replica that has a process of its own has
+    /// fixed limits instead
     #[arg(long, env = "TOLLGATE_MEMORY", value_name = "SIZE", value_parser = parse)]
     pub memory: Option<u64>,
-}
-
-impl Memory {
-    pub fn bytes(&self) -> u64 {
-        self.memory.unwrap_or(MEMORY_BYTES_DEFAULT)
-    }
 }
 
 fn parse(text: &str) -> Result<u64, String> {

@@ -17,6 +17,7 @@
 //! | `dns`      | one lookup of a host's name                                               |
 
 mod boot;
+mod cgroup;
 mod events;
 mod lifecycle;
 mod log_writer;
@@ -34,7 +35,7 @@ use std::path::PathBuf;
 use tollgate_wire::{Cluster, ServerId};
 
 pub use self::{
-    memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN},
+    memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, default_memory_bytes},
     orders::{Answer, GivenOrder, Order},
 };
 

@@ -4,12 +4,17 @@
 //! follower cannot refuse a wallet that its shard has opened. So books that outgrow their part take
 //! the server beyond its budget, and all that it can do is to say so.
 
-use std::time::{Duration, Instant};
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
 
 use tollgate_host::Pools;
 use tracing::warn;
 
-/// A server's budget, unless it is given another. It holds 40 million wallets.
+use crate::cgroup;
+
+/// A server's budget, unless it is given another or has less room. It holds 40 million wallets.
 pub const MEMORY_BYTES_DEFAULT: u64 = 4 << 30;
 /// With less, a leader could never admit the largest batch.
 pub const MEMORY_BYTES_MIN: u64 = 1 << 30;
@@ -17,6 +22,23 @@ pub const MEMORY_BYTES_MIN: u64 = 1 << 30;
 /// What a wallet takes on average, with what the allocator loses around it.
 const WALLET_BYTES: u64 = 64;
 const CHECK_PAUSE: Duration = Duration::from_secs(60);
+
+/// The budget of a shared server that is given none. It leaves a quarter of its control group's limit
+/// for the gateway and the page cache.
+pub fn default_memory_bytes() -> u64 {
+    default_under(Path::new("/"))
+}
+
+fn default_under(root: &Path) -> u64 {
+    let room = cgroup::memory_limit(root).unwrap_or(u64::MAX) / 4 * 3;
+    if room < MEMORY_BYTES_MIN {
+        warn!(
+            "this server may be killed under load, since its control group allows too little \
+             memory for the least budget of 1GiB; raise that limit to 1536MiB or more"
+        );
+    }
+    room.clamp(MEMORY_BYTES_MIN, MEMORY_BYTES_DEFAULT)
+}
 
 pub struct MemoryBudget {
     bytes: u64,
@@ -67,7 +89,36 @@ impl MemoryBudget {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use tollgate_wire::clock;
+
     use super::*;
+
+    #[test]
+    fn the_default_budget_fits_the_limit_of_a_control_group() {
+        let default_mib = |groups: &str, limits: &[(&str, &str)]| {
+            let root = tempfile::tempdir().unwrap();
+            let limits = limits.iter().map(|(file, text)| (format!("sys/fs/cgroup/{file}"), *text));
+            for (file, text) in limits.chain([("proc/self/cgroup".into(), groups)]) {
+                let path = root.path().join(file);
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, format!("{text}\n")).unwrap();
+            }
+            default_under(root.path()) >> 20
+        };
+        let two_gib = "2147483648";
+        assert_eq!(default_mib("0::/", &[]), 4096);
+        assert_eq!(default_mib("0::/", &[("memory.max", "max")]), 4096);
+        assert_eq!(default_mib("0::/", &[("memory.max", two_gib)]), 1536);
+        assert_eq!(default_mib("0::/", &[("memory.max", "1000000")]), 1024);
+        assert_eq!(
+            default_mib("0::/a/b", &[("a/b/memory.max", "max"), ("a/memory.max", two_gib)]),
+            1536
+        );
+        let version_1 = "5:cpu:/docker/a\n4:memory:/docker/a\n0::/";
+        assert_eq!(default_mib(version_1, &[("memory/memory.limit_in_bytes", two_gib)]), 1536);
+    }
 
     #[test]
     fn the_parts_of_the_default_budget_add_up_and_hold_forty_million_wallets() {

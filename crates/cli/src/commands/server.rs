@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tollgate_ledger::ShardId;
 use tollgate_local::read_cluster;
-use tollgate_server::{MEMORY_BYTES_DEFAULT, Options};
+use tollgate_server::{MEMORY_BYTES_DEFAULT, Options, default_memory_bytes};
 use tollgate_wire::{Node, Seat, ServerId};
 
 use crate::{exit::Exit, logging::Logging, memory::Memory};
@@ -55,17 +55,17 @@ struct Common {
 }
 
 pub fn run_server(ServerArgs { machine, memory, common }: ServerArgs) -> Result<Exit> {
-    run(ServerId::Machine(machine), None, memory.bytes(), common)
+    run(ServerId::Machine(machine), None, memory.memory, common)
 }
 
 pub fn run_replica(ReplicaArgs { shard, seat, machine, common }: ReplicaArgs) -> Result<Exit> {
-    run(ServerId::Replica(Node { shard, seat }), machine, MEMORY_BYTES_DEFAULT, common)
+    run(ServerId::Replica(Node { shard, seat }), machine, Some(MEMORY_BYTES_DEFAULT), common)
 }
 
 fn run(
     server: ServerId,
     machine: Option<String>,
-    memory_bytes: u64,
+    memory_bytes: Option<u64>,
     Common { cluster, dir, secrets, insecure, logging }: Common,
 ) -> Result<Exit> {
     logging.start();
@@ -78,7 +78,7 @@ fn run(
         dir,
         secrets,
         insecure,
-        memory_bytes,
+        memory_bytes: memory_bytes.unwrap_or_else(default_memory_bytes),
     })?;
     Ok(Exit::Done)
 }
