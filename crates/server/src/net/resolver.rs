@@ -68,7 +68,7 @@ mod tests {
     #[test]
     fn the_address_that_answered_is_tried_first_from_then_on() {
         let [dead, alive]: [IpAddr; 2] = ["::1", "127.0.0.1"].map(|it| it.parse().unwrap());
-        let now = Instant::now();
+        let now = tollgate_wire::clock::now();
         let host = Host { addresses: vec![dead, alive], asked: Some(now), lookup: None };
         let mut resolver = Resolver(HashMap::from_iter([("db".to_owned(), host)]));
         assert_eq!(
