@@ -1,0 +1,69 @@
+"""All that a released version has stored opens, whole, in this one."""
+
+import json
+
+import pytest
+from conftest import BINARY
+from released.cluster import Cluster, build
+from released.record import assert_same, check
+from released.save import BACKUPS, FOLDERS, unpack
+from released.write import INIT, rows
+
+
+def start(cluster, is_copy=False):
+    if cluster.file["dev"]:
+        cluster.dev()
+    else:
+        cluster.up()
+    if is_copy:
+        cluster.trust_disks()
+    cluster.wait_until_healthy()
+
+
+def check_in_three_lives(cluster, record, is_copy=False):
+    """The second life replaces the old snapshots, and the third starts from the new ones after a power cut."""
+    start(cluster, is_copy)
+    check(cluster, record)
+    cluster.stop()
+    cluster.change_settings(snapshot_bytes=1024)
+    for _ in range(2):
+        start(cluster)
+        check(cluster, record)
+        cluster.power_off()
+    # A replica that could not read its folder would have been filled by its peers, and answered just the same.
+    assert not list(cluster.folder.glob("**/aside")) and not list(cluster.folder.glob("**/lost-events-*"))
+    for log in cluster.folder.glob("**/logs/*.log"):
+        assert not [line for line in log.read_text().splitlines() if "ERROR" in line], log
+
+
+@pytest.mark.parametrize("name", FOLDERS)
+def test_a_saved_folder_opens(name, tmp_path):
+    record = unpack(name, tmp_path)
+    with Cluster(BINARY, tmp_path) as cluster:
+        check_in_three_lives(cluster, record, is_copy=True)
+
+
+@pytest.mark.parametrize("name", FOLDERS)
+def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
+    commit, write = FOLDERS[name]
+    with Cluster(build(commit), tmp_path) as cluster:
+        record = write(cluster)
+        cluster.binary = BINARY
+        check_in_three_lives(cluster, record)
+
+
+@pytest.mark.parametrize("name", BACKUPS)
+def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
+    record = unpack(name, tmp_path)
+    assert name == f"backup-{json.loads((tmp_path / 'backup/manifest.json').read_text())['format']}"
+    with Cluster(BINARY, tmp_path) as cluster:
+        cluster.run("backup", "backup", "--verify")
+        cluster.run("export", "again", "--from=backup")
+        for table in ["balances.csv", "history.csv", "escrow.csv"]:
+            assert_same(rows(tmp_path / "again" / table), rows(tmp_path / "export" / table), table)
+
+        cluster.run(*INIT, "--restore=backup", "--keep-tokens")
+        for machine in cluster.machines:
+            cluster.run("restore", "backup", f"--machine={machine}", f"--dir={machine}")
+        start(cluster)
+        check(cluster, record)
