@@ -403,6 +403,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
 | [307](bugs/bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
 | [308](bugs/bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |
+| [310](bugs/bug-310-parameters-ignored.md) | `?dry_run=true` was ignored, and the payment was made |
 | [309](bugs/bug-309-python-takes-anothers-answer.md) | After a fork, Python clients read each other's answers |
 | [313](bugs/bug-313-comment-repeats-an-event.md) | Python's `events()` repeated an event after a comment |
 | [314](bugs/bug-314-files-as-people-save-them.md) | Files were misread in silence, and a replay that was saved again was funded again |

@@ -8,6 +8,7 @@ pub mod api;
 mod batch;
 mod budget;
 mod connections;
+mod contract;
 mod cursor;
 mod extract;
 mod feed;
@@ -129,8 +130,8 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         feeds: Feeds::new(),
         stopping: CancellationToken::new(),
     });
-    let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
-    let middleware = Middleware { gateway: gateway.clone(), router };
+    let (router, contract) = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
+    let middleware = Middleware { gateway: gateway.clone(), router, contract };
     let listener = listener::bind(listen)
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");

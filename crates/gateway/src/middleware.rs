@@ -1,4 +1,4 @@
-//! What every request passes on its way in and out: the check of its origin, and the budget.
+//! What every request passes on its way in and out: the checks of its origin and inputs, and the budget.
 //!
 //! A body is charged as it arrives, so announcing a large one and never sending it reserves nothing.
 //! An answer is charged until it has been written, so never reading one costs no more than that.
@@ -22,6 +22,7 @@ use crate::{
     Gateway,
     api::{Code, Effect, Problem},
     budget::{Budget, Charge},
+    contract::Contract,
     extract::turned_away,
     listener::Handler,
     origin,
@@ -41,6 +42,7 @@ const SMALL_ANSWER_BYTES: u64 = 128 << 10;
 pub struct Middleware {
     pub gateway: Arc<Gateway>,
     pub router: Router,
+    pub contract: Contract,
 }
 
 /// Bytes that keep their charge for as long as anyone holds them.
@@ -138,6 +140,7 @@ impl Middleware {
             }
             read.bytes.extend_from_slice(data);
         }
+        self.contract.check(parts, &read.bytes)?;
         Ok(read)
     }
 

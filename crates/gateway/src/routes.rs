@@ -10,7 +10,7 @@ pub mod wallets;
 pub(crate) use cluster::{ClusterJson, status_by};
 use std::{net::SocketAddr, sync::Arc};
 
-use axum::{Extension, Router, http::header, routing::get};
+use axum::{Extension, Router, http::header, response::IntoResponse};
 use bytes::Bytes;
 use utoipa::{
     OpenApi,
@@ -24,6 +24,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use crate::{
     Gateway,
     api::{Code, NewTerm, Problem},
+    contract::{Contract, operations},
 };
 
 #[derive(OpenApi)]
@@ -61,8 +62,8 @@ impl RouteClass {
     }
 }
 
-/// The whole API. It takes faults only if there is a dev `supervisor` to pass them to.
-pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
+/// The whole API, and what it takes. It takes faults only if there is a dev `supervisor` for them.
+pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router, Contract) {
     let mut api = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::batch))
@@ -84,16 +85,31 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
             OpenApiRouter::new().routes(routes!(faults::fault)).layer(Extension(supervisor)),
         );
     }
-    let (router, document) = api.split_for_parts();
-    let document = ([(header::CONTENT_TYPE, "application/json")], finish(document));
-    router
-        .route("/openapi.json", get(document))
+    let (router, mut document) = api.split_for_parts();
+    let (_, own_path, own_route) = routes!(read_document);
+    document.paths.merge(own_path);
+    let contract = Contract::new(document.clone());
+    let router = router
+        .route("/openapi.json", own_route.layer(Extension(DocumentJson(finish(document)))))
         .merge(dashboard::router())
         .fallback(async || Problem::new(Code::UnknownPath, "no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             Problem::new(Code::MethodNotAllowed, "this path does not take that method")
         })
-        .with_state(gateway)
+        .with_state(gateway);
+    (router, contract)
+}
+
+#[derive(Clone)]
+struct DocumentJson(Bytes);
+
+/// Read this document
+///
+/// Needs no token.
+#[utoipa::path(get, path = "/openapi.json", tag = "cluster", security(()),
+    responses((status = 200, description = "The OpenAPI document", body = Object)))]
+async fn read_document(Extension(document): Extension<DocumentJson>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, "application/json")], document.0)
 }
 
 /// Adds what is true of every operation: the token, and that every error is a problem.
@@ -104,9 +120,7 @@ fn finish(mut document: openapi::OpenApi) -> Bytes {
         ("4XX", "It was refused. A 429 has `Retry-After`"),
         ("503", "A shard cannot be reached, or did not answer in time. Has `Retry-After`"),
     ];
-    let paths = document.paths.paths.values_mut();
-    let operations = paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]);
-    for operation in operations.flatten() {
+    for (_, operation) in document.paths.paths.values_mut().flat_map(operations) {
         for (status, description) in errors {
             let problem = Content::new(Some(Ref::from_schema_name("Problem")));
             let response = ResponseBuilder::new()
