@@ -1,6 +1,6 @@
 //! Reading a request. Whatever is wrong with one comes out as a [`Problem`].
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use axum::{
     extract::{self, FromRequest, FromRequestParts, Request},
@@ -74,7 +74,7 @@ pub fn turned_away(method: &Method, problem: Problem) -> Problem {
     }
 }
 
-/// The body's bytes, which the middleware has already read and limited.
+/// The body as UTF-8, which the middleware has already read and limited.
 pub struct Raw(pub Bytes);
 
 impl<S: Sync> FromRequest<S> for Raw {
@@ -83,7 +83,16 @@ impl<S: Sync> FromRequest<S> for Raw {
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let body = request.into_body().collect().await;
         let body = body.map_err(|error| Problem::new(Code::BodyIncomplete, error).without_effect());
-        Ok(Self(body?.to_bytes()))
+        let bytes = body?.to_bytes();
+        // This follows a byte order mark, and drops it.
+        match encoding_rs::UTF_8.decode(&bytes) {
+            (Cow::Borrowed(text), _, false) => Ok(Self(bytes.slice_ref(text.as_bytes()))),
+            (Cow::Owned(text), _, false) => Ok(Self(text.into())),
+            (_, _, true) => {
+                let detail = "the body is not UTF-8; save it as UTF-8, and send it uncompressed";
+                Err(Problem::new(Code::MalformedJson, detail).without_effect())
+            }
+        }
     }
 }
 
@@ -111,14 +120,29 @@ pub fn decode_object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Proble
 pub fn decode<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
     serde_json::from_slice(json).map_err(|error| {
         if !error.is_data() {
-            return Problem::new(Code::MalformedJson, format_args!("not JSON: {error}"))
-                .without_effect();
+            let found = text_at(json, &error).unwrap_or_default();
+            let detail = format_args!("not JSON: {error}{found}");
+            return Problem::new(Code::MalformedJson, detail).without_effect();
         }
         // Keeping track of the field costs allocations, so only input that is bad pays for it.
         let mut again = serde_json::Deserializer::from_slice(json);
         let traced = serde_path_to_error::deserialize::<_, T>(&mut again).err();
         let detail = traced.map_or_else(|| error.to_string(), |traced| traced.to_string());
         Problem::new(Code::InvalidInput, detail).without_effect()
+    })
+}
+
+/// Quotes the text at which parsing stopped. If an editor would hide its first character, or show
+/// that like another, it gives the character's number.
+fn text_at(json: &[u8], error: &serde_json::Error) -> Option<String> {
+    if error.is_eof() {
+        return json.trim_ascii().is_empty().then(|| "; the body is empty".into());
+    }
+    let line = json.split(|&byte| byte == b'\n').nth(error.line().checked_sub(1)?)?;
+    let rest = line.get(error.column().checked_sub(1)?..)?.utf8_chunks().next()?.valid();
+    Some(match rest.chars().next()? {
+        ' '..='~' => format!(", where it has `{rest:.20}`"),
+        unusual => format!(", where it has {unusual:?} (U+{:04X})", u32::from(unusual)),
     })
 }
 

@@ -78,6 +78,46 @@ async fn every_other_error_is_a_problem_too() {
     }
 }
 
+/// Bug 314.
+#[tokio::test]
+async fn a_body_as_an_editor_saves_it_is_read_or_the_error_names_the_cause() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let payment = json!({"key": "k", "from": alice, "to": bob, "amount": 5});
+    for (path, clean) in [("transfers", payment.clone()), ("transfers/batch", json!([payment]))] {
+        let send = async |body: Vec<u8>| {
+            let request = || http.request(&format!("POST /v1/{path}")).body(body.clone());
+            let answer = until(async || request().send().await.unwrap(), |it| it.status() != 503);
+            answer.await.text().await.unwrap()
+        };
+        let clean = format!("{clean:#}\n");
+        let expected = send(clean.clone().into()).await;
+        assert!(expected.contains("completed"), "{expected}");
+
+        let marked = format!("\u{feff}{}", clean.replace('\n', "\r\n"));
+        let utf16 = |text: &str, bytes: fn(u16) -> [u8; 2]| -> Vec<u8> {
+            text.encode_utf16().flat_map(bytes).collect()
+        };
+        let [little, big] = [u16::to_le_bytes, u16::to_be_bytes].map(|it| utf16(&marked, it));
+        for body in [marked.into(), little, big] {
+            assert_eq!(send(body).await, expected);
+        }
+        let flawed = [
+            (clean.replace('"', "“").into(), "U+201C"),
+            (clean.replace(": ", ":\u{a0}").into(), "U+00A0"),
+            (utf16(&clean, u16::to_le_bytes), "U+0000"),
+            ([b"\xa0", clean.as_bytes()].concat(), "UTF-8"),
+            (format!("// rent\n{clean}").into(), "`// rent`"),
+            (Vec::new(), "empty"),
+        ];
+        for (body, cause) in flawed {
+            let answer = send(body).await;
+            assert!(answer.contains("malformed_json") && answer.contains(cause), "{answer}");
+        }
+    }
+    assert_eq!(dev.finals([alice, bob]).await, [95, 5]);
+}
+
 /// A request that announces a large body, sends `bytes` of it, and stalls.
 async fn hog(dev: &Dev, bytes: usize) -> TcpStream {
     let mut hog = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
