@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{Request, request::Parts},
+    http::{HeaderValue, Request, header::CACHE_CONTROL, request::Parts},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -60,7 +60,13 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
 
 impl Handler for Middleware {
     async fn handle(&self, request: Request<Incoming>) -> Response {
-        let response = self.answer(request).await.unwrap_or_else(Problem::into_response);
+        let is_read = request.method().is_safe();
+        let mut response = self.answer(request).await.unwrap_or_else(Problem::into_response);
+        if is_read {
+            // A cache could otherwise repeat an old balance, or a 404 for a payment made since.
+            let no_store = HeaderValue::from_static("no-store");
+            response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
+        }
         if let Some(&code) = response.extensions().get() {
             self.gateway.meters.count_problem(code);
         }

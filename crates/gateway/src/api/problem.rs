@@ -24,7 +24,7 @@ pub enum Code {
     InvalidInput,
     /// The ticket was not given for this transfer by this cluster.
     InvalidTicket,
-    /// The cursor was not given for this stream by this cluster.
+    /// The cursor was not given for this stream or history by this cluster.
     InvalidCursor,
     /// The cluster has a retention, and the key is not a UUIDv7, or is dated too far ahead.
     InvalidKey,

@@ -1,6 +1,6 @@
 //! Opening, reading and closing wallets.
 
-use std::sync::Arc;
+use std::{fmt, str::FromStr, sync::Arc};
 
 use axum::{Json, extract::State};
 use serde::Deserialize;
@@ -98,13 +98,48 @@ pub async fn close(
     Ok(Json(Closed { id, closed: true }))
 }
 
+/// Where a page of history begins: `<event>-<wallet>`. An event can be in two wallets' histories, so
+/// its number alone would let one wallet's cursor skip part of the other's history.
+struct HistoryCursor {
+    event: u64,
+    /// Cursors that the first release gave have none.
+    wallet: Option<WalletId>,
+}
+
+impl HistoryCursor {
+    fn event_of(self, wallet: WalletId) -> Result<u64, Problem> {
+        let Some(other) = self.wallet.filter(|&it| it != wallet) else { return Ok(self.event) };
+        let detail = format_args!("that cursor is from the history of wallet {other}");
+        Err(Problem::new(Code::InvalidCursor, detail))
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (event, wallet) = text.split_once('-').unzip();
+        match (event.unwrap_or(text).parse(), wallet.map(str::parse).transpose()) {
+            (Ok(event), Ok(wallet)) => Ok(Self { event, wallet }),
+            _ => Err("pass a page's `next` as it was given"),
+        }
+    }
+}
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.event)?;
+        self.wallet.map_or(Ok(()), |wallet| write!(f, "-{wallet}"))
+    }
+}
+
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Paging {
     /// The previous page's `next`.
     #[param(value_type = Option<String>)]
-    cursor: Option<Text<u64>>,
+    cursor: Option<Text<HistoryCursor>>,
     /// The most events in the page: 100 unless given.
     #[param(minimum = 1, maximum = 1_000)]
     limit: Option<u16>,
@@ -128,12 +163,14 @@ pub async fn history(
             format_args!("limit is from 1 to {PAGE_MAX}"),
         ));
     }
-    let page = client.history(wallet, paging.cursor.map(|cursor| cursor.0), limit).await?;
+    let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet)).transpose()?;
+    let page = client.history(wallet, from, limit).await?;
     let shard = client.shard_of(wallet);
     let events = page.events.into_iter().filter_map(|(number, event)| {
         let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
         let place = Place { shard, number, at_ms: event.at_ms };
         Some(Event::committed(place, transfer, step, Some(wallet)))
     });
-    Ok(Json(History { events: events.collect(), next: page.next.map(|next| next.to_string()) }))
+    let next = page.next.map(|event| HistoryCursor { event, wallet: Some(wallet) }.to_string());
+    Ok(Json(History { events: events.collect(), next }))
 }

@@ -11,6 +11,7 @@ mod operations;
 mod outage;
 mod retention;
 mod transfers;
+mod wallets;
 
 use reqwest::{Certificate, Method, RequestBuilder, header::HeaderMap};
 use serde_json::{Value, json};

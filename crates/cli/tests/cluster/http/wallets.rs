@@ -1,0 +1,45 @@
+//! Reading wallets and their histories.
+
+use serde_json::json;
+
+use super::Http;
+use crate::harness::Dev;
+
+#[tokio::test]
+async fn no_cache_may_keep_a_read_or_its_error() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    http.pay("k", alice, bob, 5, "safe").await;
+    let paths = [
+        format!("/v1/wallets/{alice}"),
+        format!("/v1/wallets/{alice}/history"),
+        format!("/v1/wallets/{}", dev.unopened(0)),
+        format!("/v1/transfers/{alice}:k"),
+        format!("/v1/transfers/{alice}:unsent"),
+        "/v1/status".into(),
+        "/healthz".into(),
+    ];
+    for path in paths {
+        assert_eq!(http.get(&path).await.headers["cache-control"], "no-store", "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_history_cursor_serves_only_its_own_wallet() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    for key in ["a", "b"] {
+        http.pay(key, alice, bob, 5, "safe").await;
+    }
+    let page = async |wallet, query: &str| {
+        http.get(&format!("/v1/wallets/{wallet}/history?limit=1{query}")).await
+    };
+    let cursor = format!("&cursor={}", page(alice, "").await.ok()["next"].as_str().unwrap());
+    let second = page(alice, &cursor).await.ok();
+    assert_eq!(second["events"][0]["key"], json!("a"));
+    page(bob, &cursor).await.problem(422, "invalid_cursor");
+
+    // The first release gave the bare number of the event.
+    let released = format!("&cursor={}", second["events"][0]["number"]);
+    assert_eq!(page(alice, &released).await.ok(), second);
+}
