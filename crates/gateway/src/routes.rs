@@ -23,7 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
     Gateway,
-    api::{Code, NewTerm, Problem},
+    api::{Code, Problem},
     contract::{Contract, operations},
 };
 
@@ -34,8 +34,9 @@ use crate::{
         description = "A sharded wallet ledger in which each transfer picks how much certainty to \
             wait for. A transfer that was decided, even as rejected, is a 200 with its `status`."
     ),
+    servers((url = "/", description = "The gateway that serves this document")),
     security(("token" = [])),
-    components(schemas(Problem, NewTerm))
+    components(schemas(Problem))
 )]
 struct Document;
 

@@ -19,12 +19,11 @@ use futures::{
     stream::{self, BoxStream, SelectAll},
 };
 use serde::{Deserialize, Serialize, de::value::StrDeserializer};
-use serde_json::json;
 use tokio::{sync::OwnedSemaphorePermit, time::Interval};
 use tollgate_client::Client;
 use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
@@ -55,6 +54,28 @@ pub struct Subscription {
     cursor: Option<String>,
 }
 
+/// The data of one message of the event stream.
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+#[schema(as = StreamData)]
+enum Data {
+    Event(Event),
+    Term(NewTerm),
+    Marker(Marker),
+    Error(Problem),
+}
+
+/// News of the stream itself.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+#[schema(as = StreamMarker)]
+enum Marker {
+    /// Where a reader would resume.
+    Cursor { cursor: String },
+    /// This shard cannot be reached.
+    Stalled { shard: u16 },
+}
+
 /// Follow events
 ///
 /// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`, and
@@ -62,8 +83,8 @@ pub struct Subscription {
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Subscription),
-    responses((status = 200, description = "An endless stream", content_type = "text/event-stream",
-        body = String)))]
+    responses((status = 200, description = "An endless stream. The schema is that of each `data`",
+        content_type = "text/event-stream", body = Data)))]
 pub async fn events(
     State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
@@ -226,7 +247,7 @@ impl Reader {
                 let place = Place { shard, number, at_ms: event.at_ms };
                 match event.fact {
                     Fact::Term(term, ..) => {
-                        return Some(self.message("term", NewTerm { term, place }));
+                        return Some(self.message("term", Data::Term(NewTerm { term, place })));
                     }
                     Fact::Transfer { transfer, step, .. } => {
                         Event::committed(place, transfer, step, self.wallet)
@@ -240,22 +261,22 @@ impl Reader {
                 return None;
             }
             FeedUpdate::Stalled => {
-                return Some(self.message("stalled", json!({"type": "stalled", "shard": shard})));
+                return Some(self.message("stalled", Data::Marker(Marker::Stalled { shard })));
             }
             FeedUpdate::Refused(problem) => {
                 self.feeds.clear();
-                return Some(self.message("error", problem));
+                return Some(self.message("error", Data::Error(problem)));
             }
         };
         let wanted = self.types.as_ref().is_none_or(|types| types.contains(&event.r#type));
-        wanted.then(|| self.message(event.r#type.name(), event))
+        wanted.then(|| self.message(event.r#type.name(), Data::Event(event)))
     }
 
     fn cursor_message(&self) -> sse::Event {
-        self.message("cursor", json!({"type": "cursor", "cursor": self.cursor.text()}))
+        self.message("cursor", Data::Marker(Marker::Cursor { cursor: self.cursor.text() }))
     }
 
-    fn message(&self, name: &str, data: impl Serialize) -> sse::Event {
+    fn message(&self, name: &str, data: Data) -> sse::Event {
         let data = serde_json::to_string(&data).expect("the API's types are JSON");
         sse::Event::default().id(self.cursor.text()).event(name).data(data)
     }
