@@ -80,7 +80,8 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(cluster::checkpoint))
         .routes(routes!(cluster::describe))
         .routes(routes!(cluster::metrics))
-        .routes(routes!(cluster::healthz));
+        .routes(routes!(cluster::healthz))
+        .routes(routes!(cluster::readyz));
     if let Some(supervisor) = supervisor {
         api = api.merge(
             OpenApiRouter::new().routes(routes!(faults::fault)).layer(Extension(supervisor)),

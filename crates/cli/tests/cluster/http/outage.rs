@@ -59,6 +59,23 @@ async fn a_dead_shard_is_not_waited_for_and_payments_to_it_enter_escrow() {
     http.get(&format!("/v1/transfers/{bob}:from")).await.problem(404, "not_found");
 }
 
+#[tokio::test]
+async fn a_gateway_is_ready_exactly_while_it_reaches_some_leader() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let http = Http::new(&dev);
+    let until_status = async |status| {
+        until(async || http.once("GET /readyz", "").await, |answer| answer.status == status).await
+    };
+    until_status(200).await;
+    for shard in 0..2 {
+        dev.fault(Action::PauseLeader, shard).await.unwrap();
+    }
+    until_status(503).await.problem(503, "unavailable");
+    http.once("GET /healthz", "").await.ok();
+    dev.fault(Action::Heal, 1).await.unwrap();
+    until_status(200).await;
+}
+
 /// Bug 224. A leader that is cut off answers pings, and so is slow and not down.
 #[tokio::test]
 async fn a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait() {
