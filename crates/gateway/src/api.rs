@@ -21,4 +21,4 @@ pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, Movement, Outcome, RedemptionRequest, Status,
     TransferKind, TransferRequest,
 };
-pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet};
+pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet, Wallets};

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_client::Client;
+use tollgate_ledger::Scope;
 use tollgate_wire::Token;
 
 use crate::{
@@ -42,7 +43,7 @@ impl FromRequestParts<Arc<Gateway>> for KnownCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
-        let known = state.transfer_tokens.check(&state.client, &parts.headers).await;
+        let known = state.known_tokens.check(&state.client, &parts.headers, Scope::Transfer).await;
         known.map_err(|why| turned_away(&parts.method, why))?;
         Ok(Self(Caller::from_request_parts(parts, state).await?.0))
     }

@@ -51,7 +51,7 @@ use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
     budget::Budgets, feed::Feeds, metrics::Meters, middleware::Middleware, routes::ClusterJson,
-    survey::Surveyor, tokens::TransferTokens,
+    survey::Surveyor, tokens::KnownTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -93,7 +93,7 @@ struct Gateway {
     nearby: Surveyor,
     meters: Meters,
     budgets: Budgets,
-    transfer_tokens: TransferTokens,
+    known_tokens: KnownTokens,
     cluster_json: ClusterJson,
     /// Places for lookups that wait long. They may hold a fifth of the connections.
     long_polls: Semaphore,
@@ -124,7 +124,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
         budgets: Budgets::new(),
-        transfer_tokens: TransferTokens::default(),
+        known_tokens: KnownTokens::default(),
         cluster_json: ClusterJson::default(),
         long_polls: Semaphore::new(connections_max / 5),
         feeds: Feeds::new(),

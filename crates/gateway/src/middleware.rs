@@ -125,7 +125,7 @@ impl Middleware {
 
     async fn read(&self, parts: &Parts, body: &mut Incoming) -> Result<Charged<Vec<u8>>, Problem> {
         self.check_origin(parts)?;
-        let Gateway { client, transfer_tokens, budgets, .. } = &*self.gateway;
+        let Gateway { client, known_tokens, budgets, .. } = &*self.gateway;
         let mut read = Charged::<Vec<u8>>::default();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| Problem::new(Code::BodyIncomplete, error))?;
@@ -140,7 +140,7 @@ impl Middleware {
                 None => {
                     let _unread = parts.extensions.get().map(UnreadBodies::add);
                     // Only batches and bulk openings need a large body, and both need this scope.
-                    transfer_tokens.check(client, &parts.headers).await?;
+                    known_tokens.check(client, &parts.headers, Scope::Transfer).await?;
                     read.charge = Some(budgets.writes.charge(size)?);
                 }
             }

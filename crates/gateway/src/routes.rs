@@ -72,7 +72,7 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(transfers::lookup))
         .routes(routes!(transfers::issue))
         .routes(routes!(transfers::redeem))
-        .routes(routes!(wallets::open))
+        .routes(routes!(wallets::open, wallets::wallets))
         .routes(routes!(wallets::wallet, wallets::close))
         .routes(routes!(wallets::history))
         .routes(routes!(events::events))

@@ -4,7 +4,7 @@
 //! replicas still check every request, and refuse a revoked token at once.
 
 use std::{
-    collections::HashMap,
+    collections::BTreeMap,
     sync::{
         Mutex, MutexGuard,
         atomic::{AtomicU16, Ordering},
@@ -29,30 +29,35 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// How long one shard has to answer before the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(100);
 
-/// The tokens that were lately found to have the `transfer` scope, and when. The cluster's limit on
-/// tokens bounds it.
+/// The tokens that were lately found to have a scope, and when. The cluster's limit on tokens
+/// bounds it.
 #[derive(Default)]
-pub struct TransferTokens(Mutex<HashMap<TokenHash, Instant>>);
+pub struct KnownTokens(Mutex<BTreeMap<(TokenHash, Scope), Instant>>);
 
-impl TransferTokens {
-    /// Fails unless the request's token has the `transfer` scope, or had it moments ago.
-    pub async fn check(&self, client: &Client, headers: &HeaderMap) -> Result<(), Problem> {
+impl KnownTokens {
+    /// Fails unless the request's token has `scope`, or had it moments ago.
+    pub async fn check(
+        &self,
+        client: &Client,
+        headers: &HeaderMap,
+        scope: Scope,
+    ) -> Result<(), Problem> {
         if !has_tokens(client) {
             return Ok(());
         }
         let token = bearer(headers)?;
-        let hash = token.hash();
-        if self.lock().get(&hash).is_some_and(|checked| clock::now() - *checked < REMEMBERED_FOR) {
+        let right = (token.hash(), scope);
+        if self.lock().get(&right).is_some_and(|checked| clock::now() - *checked < REMEMBERED_FOR) {
             return Ok(());
         }
-        authorize(&client.with_token(Some(token)), Scope::Transfer).await?;
+        authorize(&client.with_token(Some(token)), scope).await?;
         let mut tokens = self.lock();
         tokens.retain(|_, checked| clock::now() - *checked < REMEMBERED_FOR);
-        tokens.insert(hash, clock::now());
+        tokens.insert(right, clock::now());
         Ok(())
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<TokenHash, Instant>> {
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<(TokenHash, Scope), Instant>> {
         self.0.lock().expect("nothing panics with it")
     }
 }

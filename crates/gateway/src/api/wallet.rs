@@ -67,6 +67,13 @@ pub struct Wallet {
     pub closed: bool,
 }
 
+/// Many wallets, each as it was at some moment during the request.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Wallets {
+    /// One for each that was asked for, in that order. It is null if it was never opened.
+    pub wallets: Vec<Option<Wallet>>,
+}
+
 impl Wallet {
     /// The JSON for what a leader said of wallet `id`.
     pub fn new(id: WalletId, balance: Balance) -> Self {

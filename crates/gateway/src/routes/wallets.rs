@@ -2,16 +2,16 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use axum::{Json, extract::State};
+use axum::{Json, extract::State, http::HeaderMap};
 use serde::Deserialize;
-use tollgate_ledger::{Fact, WalletId};
+use tollgate_ledger::{Fact, Scope, WalletId};
 use utoipa::IntoParams;
 
 use crate::{
     Gateway,
     api::{
         Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
-        Wallet,
+        Wallet, Wallets,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     hint::Hinted,
@@ -20,6 +20,10 @@ use crate::{
 const OPEN_MAX: usize = 100_000;
 /// About what one wallet holds while it is being opened.
 const WALLET_BYTES: usize = 32;
+/// So many of the longest numbers fit in the head of a request.
+const READ_MAX: usize = 1_000;
+/// About what one wallet holds while it is being read.
+const BALANCE_BYTES: usize = 256;
 const PAGE_DEFAULT: u16 = 100;
 const PAGE_MAX: u16 = 1_000;
 
@@ -82,6 +86,50 @@ pub async fn wallet(
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
     let balance = client.balance(id.into()).await?.ok_or_else(never)?;
     Ok(Hinted::new(&client, id.into(), Wallet::new(id.into(), balance)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Selection {
+    /// The numbers of 1 to 1,000 wallets, separated by commas.
+    #[param(example = "1,2,3", pattern = "^[1-9][0-9]{0,19}(,[1-9][0-9]{0,19})*$")]
+    ids: String,
+}
+
+impl Selection {
+    fn wallets(&self) -> Result<Vec<WalletId>, Problem> {
+        if self.ids.split(',').count() > READ_MAX {
+            let detail = format_args!("a request reads 1 to {READ_MAX} wallets");
+            return Err(Problem::new(Code::BatchTooLarge, detail));
+        }
+        let parse = |id: &str| {
+            let invalid =
+                |bad| Problem::new(Code::InvalidInput, format_args!("ids: {bad}, not `{id}`"));
+            id.parse().map_err(invalid)
+        };
+        self.ids.split(',').map(parse).collect()
+    }
+}
+
+/// Read many wallets
+///
+/// Each is read linearizably, but not all at the same moment. If the shard of any of them cannot be
+/// reached, the whole request fails. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/wallets", tag = "wallets", params(Selection),
+    responses((status = 200, description = "Their balances", body = Wallets)))]
+pub async fn wallets(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+    headers: HeaderMap,
+    Query(selection): Query<Selection>,
+) -> Result<Json<Wallets>, Problem> {
+    // This asks many shards and takes from a budget, which a false token must not bring about.
+    gateway.known_tokens.check(&client, &headers, Scope::Read).await?;
+    let ids = selection.wallets()?;
+    let _charge = gateway.budgets.reads.charge(ids.len() * BALANCE_BYTES)?;
+    let balances = client.balances(ids.clone()).await?;
+    let wallets = ids.into_iter().zip(balances).map(|(id, it)| Some(Wallet::new(id, it?)));
+    Ok(Json(Wallets { wallets: wallets.collect() }))
 }
 
 /// Close a wallet, for good

@@ -43,3 +43,26 @@ async fn a_history_cursor_serves_only_its_own_wallet() {
     let released = format!("&cursor={}", second["events"][0]["number"]);
     assert_eq!(page(alice, &released).await.ok(), second);
 }
+
+#[tokio::test]
+async fn many_wallets_are_read_in_the_order_asked_and_only_with_a_token() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let bearing = |token| Http::new(&dev).with("authorization", format!("Bearer {token}"));
+    let root = dev.root_token().unwrap();
+    let http = bearing(root.expose());
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 7).await);
+    let alone = async |wallet| http.get(&format!("/v1/wallets/{wallet}")).await.ok();
+
+    let path = format!("/v1/wallets?ids={bob},{}%2C{alice},{bob}", dev.unopened(0));
+    let expected = json!([alone(bob).await, null, alone(alice).await, alone(bob).await]);
+    assert_eq!(http.get(&path).await.ok()["wallets"], expected);
+    bearing("guess").get(&path).await.problem(401, "unauthenticated");
+
+    let longest =
+        |count| format!("/v1/wallets?ids={}", vec![u64::MAX.to_string(); count].join(","));
+    assert_eq!(http.get(&longest(1_000)).await.ok()["wallets"], json!(vec![(); 1_000]));
+    http.get(&longest(1_001)).await.problem(422, "batch_too_large");
+    for query in ["", "?ids=", "?ids=0", "?ids=1,,2", "?ids=1;2", "?ids=1&ids=2"] {
+        http.get(&format!("/v1/wallets{query}")).await.problem(422, "invalid_input");
+    }
+}
