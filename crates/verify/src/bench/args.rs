@@ -91,6 +91,8 @@ pub(super) enum MixName {
     Wallet,
     /// Funded payments alone. It never changes, so that versions can be compared
     Brief,
+    /// The wallet mix with --cross-shard 0.98 --reads 5 --declines 0.07
+    National,
 }
 
 #[derive(Debug, clap::Args)]
@@ -118,8 +120,9 @@ pub(super) struct Drawn {
     #[arg(long, value_enum)]
     pub keys: Option<Keys>,
     /// The share that crosses shards, the merchant's payments included. Salaries add to it
-    #[arg(long, value_name = "SHARE", value_parser = share, default_value = "0.3")]
-    pub cross_shard: f64,
+    /// [default: 0.3, or 0.98 in the national mix]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub cross_shard: Option<f64>,
     /// The share that goes to one merchant, on shard 0
     #[arg(long, value_name = "SHARE", value_parser = share, default_value = "0.16")]
     pub merchant: f64,
@@ -142,13 +145,13 @@ pub(super) struct Drawn {
     /// The tier of those chains [default: any, by --tiers, or instant in the brief mix]
     #[arg(long, value_name = "TIER")]
     pub onward_tier: Option<Tier>,
-    /// In the wallet mix, the share that empty wallets send, to be declined [default: 0.05]
+    /// The share that empty wallets send, to be declined [default: 0.05, or 0.07 in the national mix]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub declines: Option<f64>,
-    /// In the wallet mix, the share that one employer sends as safe salaries [default: 0.1]
+    /// The share that one employer sends as safe salaries [default: 0.1]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub salaries: Option<f64>,
-    /// In the wallet mix, the balance reads for each transfer [default: 1]
+    /// The balance reads for each transfer [default: 1, or 5 in the national mix]
     #[arg(long, value_name = "N", value_parser = ratio)]
     pub reads: Option<f64>,
     /// Multiply the rate for this long, in the middle of the run
@@ -183,8 +186,9 @@ pub(super) struct Spread {
 }
 
 impl Args {
+    /// Whether it is the wallet mix, or one that is made from it.
     pub(super) fn is_wallet_mix(&self) -> bool {
-        self.replay.is_none() && self.drawn.mix == MixName::Wallet
+        self.replay.is_none() && self.drawn.mix != MixName::Brief
     }
 
     pub(super) fn is_part_of_replay(&self) -> bool {
@@ -207,6 +211,9 @@ impl Drawn {
         let us = |time: Duration| time.as_micros() as u64;
         let base = match self.mix {
             MixName::Wallet => Mix::wallet(rate, shards),
+            MixName::National => {
+                Mix { cross_shard: 0.98, reads: 5.0, declines: 0.07, ..Mix::wallet(rate, shards) }
+            }
             MixName::Brief => {
                 let is_plain = self.declines.or(self.salaries).or(self.reads).is_none();
                 ensure!(is_plain, "--declines, --salaries and --reads need --mix wallet");
@@ -216,7 +223,7 @@ impl Drawn {
         Ok(Mix {
             end_us: us(warmup + self.duration),
             burst: (us(burst_at)..us(burst_at + burst), self.burst_factor.into()),
-            cross_shard: self.cross_shard,
+            cross_shard: self.cross_shard.unwrap_or(base.cross_shard),
             merchant,
             hot_payer,
             tiers: self.tiers,
@@ -292,6 +299,15 @@ mod tests {
     struct Line {
         #[command(flatten)]
         drawn: Drawn,
+    }
+
+    #[test]
+    fn the_national_mix_is_the_wallet_mix_with_three_flags() {
+        let mix = |line: &str| {
+            format!("{:?}", Line::parse_from(line.split(' ')).drawn.mix(4, Duration::ZERO).unwrap())
+        };
+        let flags = "bench --cross-shard 0.98 --reads 5 --declines 0.07";
+        assert_eq!(mix("bench --mix national"), mix(flags));
     }
 
     #[test]

@@ -133,6 +133,7 @@ fn describe(
         (Some(_), _) => "replay",
         (None, MixName::Wallet) => "wallet",
         (None, MixName::Brief) => "brief",
+        (None, MixName::National) => "national",
     };
     let (apart, dependents_apart) = (args.apart.clone(), mix != "brief");
     Description {

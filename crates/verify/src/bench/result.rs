@@ -32,7 +32,7 @@ pub struct Description {
     pub shards: u16,
     pub replicas: u8,
     pub via: String,
-    /// `wallet`, `brief` or `replay`.
+    /// The name of the mix, or `replay`.
     pub mix: String,
     /// A hash of a replay's files, so that parts of different replays are not merged.
     pub replay_hash: Option<u64>,
