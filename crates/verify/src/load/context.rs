@@ -43,6 +43,8 @@ pub struct LoadContext {
     pub follows_hints: bool,
     /// The least time between two wake-ups of a lane's timer.
     pub tick_us: u64,
+    /// How many lanes share the gateways.
+    pub lanes: usize,
     pub clock: Clock,
     pub recorder: Recorder,
 }
@@ -60,6 +62,7 @@ impl LoadContext {
             http_version: HttpVersion::Http1,
             follows_hints: true,
             tick_us: Self::TICK_US,
+            lanes: 1,
             clock,
             recorder,
         }

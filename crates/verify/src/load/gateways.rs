@@ -43,10 +43,7 @@ pub struct Answered {
 
 impl Gateways {
     pub fn new(context: &LoadContext) -> Result<Self> {
-        let pools = context
-            .gateways
-            .iter()
-            .map(|url| Pool::new(url, context.http_version, &context.options).map(Arc::new));
+        let pools = context.gateways.iter().map(|url| Pool::new(url, context).map(Arc::new));
         Ok(Self {
             pools: pools.collect::<Result<_>>()?,
             follows_hints: context.follows_hints,
@@ -74,7 +71,7 @@ impl Gateways {
             biased;
             answer = &mut first_answer => match answer {
                 Ok(answer) => return Ok(Answered { answer, is_resend: false }),
-                Err(why) if self.pools.len() == 1 => return Err(why),
+                Err(why) if self.pools.len() == 1 || why == Unanswered::Shed => return Err(why),
                 Err(why) => why == Unanswered::Lost,
             },
             () = self.silence(first), if self.pools.len() > 1 => true,

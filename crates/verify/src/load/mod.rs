@@ -171,6 +171,7 @@ impl Load {
         traffic: Vec<Box<dyn Traffic>>,
         at: Option<SystemTime>,
     ) -> Result<Self> {
+        let context = LoadContext { lanes: traffic.len(), ..context.clone() };
         let meter = Arc::<Meter>::default();
         let (connecting, mut connected) = mpsc::channel::<()>(1);
         let (go, start) = watch::channel(0);

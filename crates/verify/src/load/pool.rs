@@ -1,6 +1,10 @@
 //! Requests to one gateway, over a pool of keep-alive connections.
 //!
 //! A connection of HTTP/2 is in the pool many times, once for each request that it may carry.
+//!
+//! Both the pool and the queue for it are bounded. A gateway that is given more connections than it
+//! allows closes some, and spends its time on their next handshakes. A queue without a bound keeps
+//! every request late for long after a burst has ended.
 
 use std::{
     sync::{Arc, Mutex},
@@ -13,10 +17,13 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
-use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, Options};
+use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer};
 
-/// The most connections, and so the most requests under way. Others wait, and are late.
-const CONNECTIONS_MAX: usize = 2_048;
+use super::LoadContext;
+
+/// The most connections to one gateway, and so the most requests under way there. The lanes share
+/// them equally. As many requests again may wait for one, and any more are shed.
+const CONNECTIONS_MAX: usize = 4_096;
 
 /// A handshake takes two round trips, so a request that waits for one is late. This many are
 /// opened before the load starts, and more whenever fewer than `IDLE_MIN` are idle.
@@ -36,8 +43,20 @@ const GRACE: Duration = Duration::from_secs(2);
 /// Why a request has no answer.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Unanswered {
+    /// The queue for a connection was full.
+    Shed,
     Unsent,
     Lost,
+}
+
+impl Unanswered {
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Shed => "backlog",
+            Self::Unsent => "unreachable",
+            Self::Lost => "timeout",
+        }
+    }
 }
 
 /// With its place among the [`CONNECTIONS_MAX`].
@@ -54,18 +73,22 @@ pub struct Pool {
     free: Semaphore,
     room: Arc<Semaphore>,
     dials: Arc<Semaphore>,
+    /// A permit for each request that may be under way or waiting.
+    requests: Semaphore,
 }
 
 impl Pool {
-    pub fn new(url: &str, version: HttpVersion, options: &Options) -> Result<Self> {
-        let url = GatewayUrl::parse(url, version, options)?;
+    pub fn new(url: &str, context: &LoadContext) -> Result<Self> {
+        let url = GatewayUrl::parse(url, context.http_version, &context.options)?;
+        let connections = (CONNECTIONS_MAX / context.lanes).max(1);
         Ok(Self {
             address: url.address(),
             url: url.into(),
-            deadline: options.deadline + GRACE,
+            deadline: context.options.deadline + GRACE,
             idle: Mutex::default(),
             free: Semaphore::new(0),
-            room: Semaphore::new(CONNECTIONS_MAX).into(),
+            room: Semaphore::new(connections).into(),
+            requests: Semaphore::new(2 * connections),
             dials: Semaphore::new(DIALS_MAX).into(),
         })
     }
@@ -82,6 +105,7 @@ impl Pool {
         path: &str,
         json: Option<String>,
     ) -> Result<HttpAnswer, Unanswered> {
+        let _place = self.requests.try_acquire().map_err(|_| Unanswered::Shed)?;
         let mut why = Unanswered::Unsent;
         let exchange = async {
             let mut connection = self.connection().await?;

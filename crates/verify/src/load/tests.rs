@@ -259,3 +259,59 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
     let verdict = check(recording.finish().await.unwrap().records);
     assert_eq!(verdict.count, 0, "{verdict}");
 }
+
+/// Bug 320. The gateway answers nothing until the burst is over.
+#[tokio::test]
+async fn a_burst_through_http_takes_a_bounded_pool_and_leaves_a_bounded_backlog() {
+    const BURST: u64 = 20_000;
+    const AFTERWARDS: u64 = 40;
+    const LANES: u64 = 4;
+    tollgate_local::raise_open_files_limit();
+    let client = Client::new(cluster(&Arc::default()).await, Options::default()).unwrap();
+    let options = Options { deadline: Duration::from_secs(100), ..Options::default() };
+    let mut context = LoadContext::new(client, options, Recorder::default());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    context.gateways.push(format!("http://{}", listener.local_addr().unwrap()));
+    let (connections, clock) = (Arc::new(AtomicU64::new(0)), context.clock);
+    let accepted = connections.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            accepted.fetch_add(1, Ordering::Relaxed);
+            tokio::spawn(complete_every_payment(socket, clock, 3_000_000));
+        }
+    });
+
+    let grid = Grid::new(SHARDS, 1, 100, (0, 1)).unwrap();
+    let order = |due_us| {
+        let id = TransferId { wallet: grid.customer(0, 0), key: tollgate_client::new_key() };
+        let transfer = Transfer { id, kind: Kind::Payment(grid.merchant()), amount: Amount(1) };
+        Order::new(due_us, transfer, Tier::Safe)
+    };
+    let lane = |_| {
+        let burst = (0..BURST / LANES).map(|index| index * 400);
+        let orders = burst.chain((0..AFTERWARDS / LANES).map(|_| 8_000_000)).map(order);
+        Box::new(Script::new(orders.collect(), Vec::new(), Default::default())) as _
+    };
+    let (traffic, accounts) = ((0..LANES).map(lane).collect(), Accounts::new(Arc::new(grid)));
+    let load = Load::start(&context, &accounts, &Scoring::default(), traffic, None).await;
+    let tally = load.unwrap().finish().await.unwrap();
+
+    let connections = connections.load(Ordering::Relaxed);
+    assert!(connections <= 4_096, "{connections}");
+    assert_eq!(Vec::from_iter(tally.refusals.keys()), ["backlog"]);
+    assert_eq!(tally.completed + tally.refusals["backlog"], BURST + AFTERWARDS);
+    assert_eq!(tally.seconds[8].waits.count(), AFTERWARDS);
+}
+
+/// A gateway that is silent until `from_us`.
+async fn complete_every_payment(mut socket: TcpStream, clock: Clock, from_us: u64) {
+    let answer = b"HTTP/1.1 200 OK\r\ncontent-length: 22\r\n\r\n{\"status\":\"completed\"}";
+    clock.sleep_until(from_us).await;
+    let mut request = Vec::with_capacity(512);
+    while socket.read_buf(&mut request).await.is_ok_and(|count| count > 0) {
+        if request.ends_with(b"}") {
+            request.clear();
+            socket.write_all(answer).await.unwrap();
+        }
+    }
+}

@@ -235,10 +235,8 @@ async fn post(
     let again = || Sent { at_us: clock.now_us(), call: recorder.next_call(), ..sent.clone() };
     let on_resend = || recorder.record(|| Record::Sent(again()));
     let answered = gateways.request(shard, "/v1/transfers", Some(&body), on_resend).await;
-    let Answered { answer, is_resend } = answered.map_err(|why| match why {
-        Unanswered::Unsent => ("unreachable".into(), true),
-        Unanswered::Lost => ("timeout".into(), false),
-    })?;
+    let Answered { answer, is_resend } =
+        answered.map_err(|why| (why.code().into(), why != Unanswered::Lost))?;
     let posted =
         read(&answer, clock.now_us()).unwrap_or_else(|_| Err(("bad_answer".into(), false)));
     // That a resend had no effect says nothing of the sending before it.
@@ -288,10 +286,7 @@ async fn get(
     wallet: WalletId,
 ) -> Result<Option<Balance>, SmolStr> {
     let answered = gateways.request(shard, &format!("/v1/wallets/{wallet}"), None, || ()).await;
-    let answered = answered.map_err(|why| match why {
-        Unanswered::Unsent => "unreachable",
-        Unanswered::Lost => "timeout",
-    })?;
+    let answered = answered.map_err(Unanswered::code)?;
     read_wallet(&answered.answer).unwrap_or_else(|_| Err("bad_answer".into()))
 }
 
