@@ -408,3 +408,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [313](bugs/bug-313-comment-repeats-an-event.md) | Python's `events()` repeated an event after a comment |
 | [314](bugs/bug-314-files-as-people-save-them.md) | Files were misread in silence, and a replay that was saved again was funded again |
 | [312](bugs/bug-312-suspended-leader-keeps-its-lease.md) | A leader whose machine was suspended kept its lease |
+| [320](bugs/bug-320-http-load-never-recovered.md) | After a burst, `bench --via http` held 20,000 connections and never recovered |

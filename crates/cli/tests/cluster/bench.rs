@@ -208,3 +208,18 @@ async fn replay_in_two_parts(via: &str) {
     }
     dev.run(&merge).await.says(3, "wallet 9004 showed 51");
 }
+
+#[tokio::test]
+async fn the_national_mix_with_a_burst_accounts_for_every_transfer() {
+    let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
+    let report =
+        dev.run(&format!("{WALLET} --mix national --burst 400ms")).await.says(0, "").json();
+    let sum = |outcomes: &Value| -> u64 {
+        outcomes.as_object().unwrap().values().filter_map(Value::as_u64).sum()
+    };
+    let (burst, offered) = (&report["burst"], sum(&report["outcomes"]));
+    assert_eq!((&report["mix"], &report["offered"]), (&json!("national"), &json!(offered)));
+    assert_eq!([&burst["from_s"], &burst["to_s"]], [0.3, 0.7]);
+    assert!((offered / 3..offered).contains(&sum(&burst["outcomes"])), "{report}");
+    assert!(count(&report["reads"]) > 4 * offered, "{report}");
+}

@@ -57,7 +57,8 @@ impl Plan {
         let mix = drawn.mix(context.shards(), warmup)?;
         // A part needs two rows of relays that pass money on, and one that stays empty.
         ensure!(mix.declines == 0.0 || parts <= 85, "with declines there may be 85 parts at most");
-        let factor = if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
+        let (burst_us, warmup_us) = (&mix.burst.0, warmup.as_micros() as u64);
+        let factor = if burst_us.is_empty() { 1.0 } else { mix.burst.1 };
         let peak = mix.peak_requests_per_s() * factor;
         let threads = threads(args, context, peak / f64::from(parts));
         let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
@@ -75,6 +76,8 @@ impl Plan {
             saboteur: Saboteur::default(),
             description: Description {
                 seeds: vec![seed],
+                burst_us: Some(burst_us.start - warmup_us..burst_us.end - warmup_us)
+                    .filter(|it| !it.is_empty()),
                 ..describe(args, context, warmup, drawn.duration, threads)
             },
         })
@@ -150,6 +153,7 @@ fn describe(
         replay_hash: None,
         scoring: Scoring { network: args.network, warmup_us, apart, dependents_apart },
         duration_us: duration.as_micros() as u64,
+        burst_us: None,
         start_at: args.spread.start_at,
         part,
         parts,

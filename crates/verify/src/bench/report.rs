@@ -9,11 +9,8 @@ use super::{
 };
 use crate::{
     check::Verdict,
-    load::{Counts, Latencies, Network, Score, Tally},
+    load::{Counts, HELD_SHARE, Latencies, Network, Outcomes, Score, Tally},
 };
-
-/// The on-time share that each tier must have for a rate to be held.
-const HELD_SHARE: f64 = 0.99;
 
 #[derive(Serialize)]
 pub struct BenchReport<'a> {
@@ -35,6 +32,10 @@ pub struct BenchReport<'a> {
     pub duration_s: f64,
     pub warmup_s: f64,
     pub warmup_excluded: u64,
+    /// How the offered transfers ended, and how long it took to refuse those that were refused.
+    pub outcomes: Outcomes,
+    pub refused_after: Spread,
+    pub burst: Option<Burst>,
     pub tiers: Tiers,
     pub cross_shard: Tiers,
     /// The transfers that touched none of the shards in `apart`.
@@ -162,6 +163,33 @@ impl Escrow {
     }
 }
 
+/// The time during which the rate was multiplied.
+#[derive(Clone, Copy, Serialize)]
+pub struct Burst {
+    pub from_s: f64,
+    pub to_s: f64,
+    /// The transfers a second that completed meanwhile.
+    pub goodput: f64,
+    /// How those that were due meanwhile ended.
+    pub outcomes: Outcomes,
+    /// From its end to the first whole second in which every class was on time, if there was one.
+    pub recovered_after_ms: Option<u64>,
+}
+
+impl Burst {
+    fn new(description: &Description, Tally { timeline, .. }: &Tally) -> Option<Self> {
+        let period_us = description.burst_us.as_ref()?;
+        let recovery_us = timeline.recovery_us(period_us.end, description.duration_us);
+        Some(Self {
+            from_s: period_us.start as f64 / 1e6,
+            to_s: period_us.end as f64 / 1e6,
+            goodput: timeline.goodput(period_us),
+            outcomes: timeline.outcomes(period_us),
+            recovered_after_ms: recovery_us.map(|us| us / 1_000),
+        })
+    }
+}
+
 /// The transfers whose payer lives on one shard.
 #[derive(Serialize)]
 pub struct Shard {
@@ -180,6 +208,9 @@ pub struct Second {
     pub on_time: f64,
     pub p99_ms: f64,
     pub escrow: Option<u64>,
+    pub outcomes: Outcomes,
+    /// The transfers that completed in it, whenever they were due.
+    pub goodput: f64,
 }
 
 impl<'a> BenchReport<'a> {
@@ -211,6 +242,9 @@ impl<'a> BenchReport<'a> {
             duration_s,
             warmup_s: scoring.warmup_us as f64 / 1e6,
             warmup_excluded: tally.warmup,
+            outcomes: tally.timeline.outcomes(&(0..u64::MAX)),
+            refused_after: (&tally.refusal_waits).into(),
+            burst: Burst::new(description, tally),
             tiers: (&tally.tiers).into(),
             cross_shard: (&tally.cross_shard).into(),
             unaffected: (!scoring.apart.is_empty()).then(|| (&tally.unaffected).into()),
@@ -264,12 +298,17 @@ fn shards(tally: &Tally) -> Vec<Shard> {
 }
 
 fn timeline(tally: &Tally, escrow: &[u64]) -> Vec<Second> {
-    let second = |(second, score): (usize, &Score)| Second {
-        second,
-        count: score.count,
-        on_time: score.share(),
-        p99_ms: score.waits.quantile_ms(0.99),
-        escrow: escrow.get(second).copied(),
+    let second = |(second, score): (usize, &Score)| {
+        let period_us = second as u64 * 1_000_000..(second as u64 + 1) * 1_000_000;
+        Second {
+            second,
+            count: score.count,
+            on_time: score.share(),
+            p99_ms: score.waits.quantile_ms(0.99),
+            escrow: escrow.get(second).copied(),
+            outcomes: tally.timeline.outcomes(&period_us),
+            goodput: tally.timeline.goodput(&period_us),
+        }
     };
     tally.seconds.iter().enumerate().map(second).collect()
 }

@@ -5,6 +5,7 @@
 
 use std::{
     fmt, fs,
+    ops::Range,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -38,6 +39,8 @@ pub struct Description {
     pub replay_hash: Option<u64>,
     pub scoring: Scoring,
     pub duration_us: u64,
+    /// When the rate was multiplied, since the end of the warm-up.
+    pub burst_us: Option<Range<u64>>,
     pub start_at: Option<SystemTime>,
     pub part: u16,
     pub parts: u16,

@@ -2,8 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::report::{BenchReport, Escrow, Figures, Reverts, Second, Shard, Spread, Tiers};
-use crate::load::{Counts, named_counts};
+use super::report::{BenchReport, Burst, Escrow, Figures, Reverts, Second, Shard, Spread, Tiers};
+use crate::load::{Counts, Outcomes, named_counts};
 
 /// How many of the worst shards and seconds are shown. The JSON has them all.
 const WORST_SHOWN: usize = 3;
@@ -22,6 +22,7 @@ impl Display for BenchReport<'_> {
         writeln!(f, "\n")?;
         self.table(f)?;
         writeln!(f)?;
+        self.endings(f)?;
         self.exceptions(f)?;
         self.worst(f)?;
         self.checks(f)
@@ -47,8 +48,25 @@ impl BenchReport<'_> {
             figures(f, "onward spends", &self.onward.figures)?;
             writeln!(f, "{:44}{}", "their chains, end to end", self.onward.chain)?;
         }
+        if self.outcomes.refused > 0 {
+            writeln!(f, "{:44}{}", "refusals", self.refused_after)?;
+        }
         writeln!(f, "{:44}{}", "bare round trip", self.round_trip)?;
         writeln!(f, "{:44}{}", "generator's own lateness", self.generator_lateness)
+    }
+
+    fn endings(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        line(f, "outcomes", self.outcomes)?;
+        let Some(Burst { from_s, to_s, goodput, outcomes, recovered_after_ms }) = self.burst else {
+            return Ok(());
+        };
+        let recovery = match recovered_after_ms {
+            Some(ms) => format!("all on time again {ms} ms after its end"),
+            None => "NOT on time for a whole second afterwards".into(),
+        };
+        let period = format!("from {from_s:.1} to {to_s:.1} s");
+        line(f, "burst", format!("{period}, goodput {goodput:.0}/s, {recovery}"))?;
+        line(f, "burst", outcomes)
     }
 
     fn exceptions(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -135,6 +153,14 @@ impl BenchReport<'_> {
             writeln!(f, "But reads, declines or dependent spends were NOT 99% on time.")?;
         }
         f.write_str(&self.verdict.findings())
+    }
+}
+
+impl Display for Outcomes {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { completed, unpaid, refused, shed, timed_out } = self;
+        write!(f, "{completed} completed, {unpaid} unpaid, {refused} refused with no effect, ")?;
+        write!(f, "{shed} shed by the client, {timed_out} timed out")
     }
 }
 

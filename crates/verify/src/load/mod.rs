@@ -18,6 +18,7 @@ mod script;
 mod tally;
 #[cfg(test)]
 mod tests;
+mod timeline;
 mod via;
 mod workload;
 
@@ -36,7 +37,8 @@ use futures::future::try_join_all;
 pub use grid::Grid;
 pub use latencies::Latencies;
 pub use script::{Dealer, Listed, Script};
-pub use tally::{Counts, Network, Score, Scoring, Tally, named_counts};
+pub use tally::{Counts, HELD_SHARE, Network, Score, Scoring, Tally, named_counts};
+pub use timeline::Outcomes;
 use tokio::sync::{mpsc, watch};
 use tollgate_ledger::{Tier, Transfer, TransferId, WalletId};
 pub use workload::{Keys, Mix, Workload};

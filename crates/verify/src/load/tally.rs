@@ -13,11 +13,17 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tollgate_ledger::{ShardId, Tier};
 
-use super::{Latencies, Order, ReadOrder};
+use super::{
+    Latencies, Order, ReadOrder,
+    timeline::{Class, Outcomes, Timeline},
+};
 use crate::{
     check::{Rule, Verdict},
     history::{Failed, Outcome, Stage},
 };
+
+/// The on-time share that each class must have for a rate to be held.
+pub const HELD_SHARE: f64 = 0.99;
 
 /// The network between the machines, which sets the budgets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
@@ -90,11 +96,14 @@ impl Score {
         }
     }
 
-    /// Counts one that waited this long, if it has a wait, and was answered well or not.
-    fn record(&mut self, waited_us: Option<u64>, is_good: bool, budget_us: u64) {
+    /// Counts one that waited this long, if it has a wait, and was answered well or not. Gives
+    /// whether it was on time.
+    fn record(&mut self, waited_us: Option<u64>, is_good: bool, budget_us: u64) -> bool {
+        let is_on_time = is_good && waited_us.is_some_and(|us| us <= budget_us);
         self.count += 1;
-        self.on_time += u64::from(is_good && waited_us.is_some_and(|us| us <= budget_us));
+        self.on_time += u64::from(is_on_time);
         waited_us.into_iter().for_each(|us| self.waits.record(us));
+        is_on_time
     }
 
     fn leave_out(&mut self) {
@@ -160,6 +169,11 @@ pub struct Tally {
     pub stalls_us: Vec<u64>,
     /// By the second in which they were due, from the end of the warm-up.
     pub seconds: Vec<Score>,
+    #[serde(default)]
+    pub timeline: Timeline,
+    /// From when a transfer was due until the cluster had refused it with no effect.
+    #[serde(default)]
+    pub refusal_waits: Latencies,
     /// The spends of money that had only just been acknowledged, and those on pending value.
     pub onward: Score,
     pub on_pending: u64,
@@ -209,10 +223,18 @@ impl Tally {
         let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
         if let Ending::Decided(_, outcome, funded) = ending {
             self.rejected_spends += u64::from(is_onward && *funded && outcome.is_decline());
+            if outcome.status == Stage::Completed && at_us >= scoring.warmup_us {
+                self.timeline.count_completion(at_us - scoring.warmup_us);
+            }
         }
         let Some(since_us) = order.due_us.checked_sub(scoring.warmup_us) else {
             return self.warmup += 1;
         };
+        let outcome = Outcomes::of(ending);
+        self.timeline.count_outcome(since_us, outcome);
+        if outcome.refused > 0 {
+            self.refusal_waits.record(wait_us(at_us));
+        }
         let (waited_us, good, is_overdrawn, is_conflict) = match ending {
             Ending::Decided(first, outcome, funded) => {
                 self.count_outcome(first, outcome);
@@ -235,14 +257,21 @@ impl Tally {
             (scoring.budget_us(order), is_overdrawn || order.is_overdraft);
         let is_dependent = scoring.needs_two_commits(order) && !is_decline && !is_conflict;
         if is_decline {
-            self.declines.record(waited_us, is_overdrawn, scoring.network.budget_us(Tier::Safe));
+            let budget_us = scoring.network.budget_us(Tier::Safe);
+            let is_on_time = self.declines.record(waited_us, is_overdrawn, budget_us);
+            self.timeline.score(since_us, Class::Decline, is_on_time);
         } else if is_dependent {
-            self.dependents[order.tier as usize].record(waited_us, good, budget_us);
+            let is_on_time =
+                self.dependents[order.tier as usize].record(waited_us, good, budget_us);
+            self.timeline.score(since_us, Class::Dependent(order.tier), is_on_time);
+        } else if !is_conflict {
+            let is_on_time = good && waited_us.is_some_and(|us| us <= budget_us);
+            self.timeline.score(since_us, Class::Tier(order.tier), is_on_time);
         }
         match (is_onward, is_conflict) {
             (false, _) => {}
             (true, true) => self.onward.leave_out(),
-            (true, false) => self.onward.record(waited_us, good, budget_us),
+            (true, false) => _ = self.onward.record(waited_us, good, budget_us),
         }
         for score in self.scores(scoring, order, since_us).into_iter().flatten() {
             if is_decline || is_dependent || is_conflict {
@@ -269,7 +298,9 @@ impl Tally {
         }
         let has_wait = failure.is_none_or(|code| code == "timeout");
         let waited_us = has_wait.then(|| at_us.saturating_sub(order.due_us));
-        self.reads.record(waited_us, failure.is_none(), scoring.network.budget_us(Tier::Fast));
+        let budget_us = scoring.network.budget_us(Tier::Fast);
+        let is_on_time = self.reads.record(waited_us, failure.is_none(), budget_us);
+        self.timeline.score(order.due_us - scoring.warmup_us, Class::Read, is_on_time);
     }
 
     fn count_outcome(&mut self, first: &Acknowledgment, outcome: &Outcome) {
@@ -359,6 +390,8 @@ impl Tally {
         for (ours, theirs) in self.stalls_us.iter_mut().zip(other.stalls_us) {
             *ours = theirs.max(*ours);
         }
+        self.timeline += &other.timeline;
+        self.refusal_waits += &other.refusal_waits;
         self.onward += &other.onward;
         self.on_pending += other.on_pending;
         self.rejected_spends += other.rejected_spends;
