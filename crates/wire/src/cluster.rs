@@ -5,6 +5,7 @@ mod joining;
 mod merge;
 mod seats;
 mod server_id;
+mod stored;
 #[cfg(test)]
 mod tests;
 
@@ -14,8 +15,9 @@ use std::{
     str::FromStr,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollgate_ledger::{ShardId, TokenHash};
+use toml::de::{DeTable, DeValue};
 
 pub use self::{
     joining::{ASIDE, Joining, LOST_EVENTS, LogEnd, REPLACED_MARK},
@@ -304,14 +306,33 @@ impl FromStr for Cluster {
     type Err = BadCluster;
 
     fn from_str(text: &str) -> Result<Self, BadCluster> {
-        // The parser's own report quotes the line, and a secret's file may have been given by mistake.
-        let describe = |error: toml::de::Error| {
-            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
-            let line = 1 + before.filter(|&byte| byte == b'\n').count();
-            BadCluster(format!("line {line}: {}", error.message()))
-        };
-        let cluster: Self = toml::from_str(text).map_err(describe)?;
+        let cluster: Self = parse_toml(text, Settings::RETIRED)?;
         cluster.check().map(|()| cluster)
+    }
+}
+
+/// Reads a document as if its `[settings]` lacked those that are `retired`.
+fn parse_toml<T: DeserializeOwned>(text: &str, retired: &[&str]) -> Result<T, BadCluster> {
+    // The parser's own report quotes the line, and a secret's file may have been given by mistake.
+    let describe = |error: toml::de::Error| {
+        let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+        let line = 1 + before.filter(|&byte| byte == b'\n').count();
+        BadCluster(format!("line {line}: {}", error.message()))
+    };
+    let mut document = DeTable::parse(text).map_err(describe)?;
+    for name in retired {
+        remove_key(document.get_mut(), &format!("settings.{name}"));
+    }
+    T::deserialize(toml::Deserializer::from(document)).map_err(describe)
+}
+
+fn remove_key(table: &mut DeTable<'_>, dotted: &str) {
+    let Some((first, rest)) = dotted.split_once('.') else {
+        table.remove(dotted);
+        return;
+    };
+    if let Some(DeValue::Table(inner)) = table.get_mut(first).map(toml::Spanned::get_mut) {
+        remove_key(inner, rest);
     }
 }
 

@@ -97,6 +97,10 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The names of the settings that an earlier release had and this one lacks. Its cluster files and
+    /// logs list every setting, so a name that is removed above must be added here, to be passed over.
+    pub const RETIRED: &[&str] = &[];
+
     /// The settings that `tollgate set` can override. Only a leader goes by them, so the shard's log
     /// can carry them from one leader to the next.
     pub const CHANGEABLE: &[&str] = &[

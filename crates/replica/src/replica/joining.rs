@@ -61,7 +61,7 @@ impl<A: Archive> Replica<A> {
         let entries = self.consensus.unapplied_after(self.applied).take(UNAPPLIED_ENTRIES_MAX);
         let ops = entries.filter_map(|entry| Batch::decode(&entry.data)).flat_map(|it| it.ops);
         let files = ops.filter_map(|op| match op {
-            Op::Move(file) => postcard::from_bytes::<Cluster>(&file).ok(),
+            Op::Move(file) => Cluster::from_stored(&file).ok(),
             _ => None,
         });
         match files.filter(|file| file.is_on(self.node, &self.machine)).last() {

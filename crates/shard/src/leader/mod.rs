@@ -395,10 +395,8 @@ impl Leader {
         if self.is_moving {
             return Err(Refusal::Invalid("another move on this shard is being committed".into()));
         }
-        let mut file = Vec::new();
-        tollgate_ledger::encode(next, &mut file);
         (self.is_moving, self.mover) = (true, caller);
-        self.propose(Op::Move(file.into()));
+        self.propose(Op::Move(next.to_stored()));
         self.rounds.mark_urgent();
         Ok(())
     }

@@ -42,7 +42,7 @@ impl JoinerOrder {
 impl Oracle {
     /// A shard has committed a move.
     pub(super) fn check_move(&mut self, shard: ShardId, file: &[u8]) -> Check {
-        let file: Cluster = postcard::from_bytes(file).expect("a leader has encoded it");
+        let file = Cluster::from_stored(file).expect("a leader has encoded it");
         let mut moved = 0;
         for node in file.nodes().filter(|node| node.shard == shard) {
             let placement = file.placement(node).expect("it has that seat");
