@@ -71,6 +71,14 @@ fn a_replica_stops_at_a_committed_entry_that_it_cannot_decode() {
 }
 
 #[test]
+fn a_replica_stops_at_a_move_that_it_cannot_decode() {
+    let unreadable = Batch { at_ms: 0, ops: vec![Op::Move([0, 99].into())] }.encode();
+    let status = run(3, vec![open("1"), unreadable, open("3")]).status(Instant::now());
+    assert_eq!((status.applied_index, status.wallets), (1, 1));
+    assert_eq!(status.trouble, Some(Trouble::UnreadableEntry { index: 2 }));
+}
+
+#[test]
 fn a_replica_says_for_how_long_it_has_had_no_leader() {
     let [leader, alone] = [1, 3].map(|seats| run(seats, Vec::new()).leadership());
     assert_eq!((leader.leader, leader.leaderless_ms), (Some(0), 0));
@@ -451,7 +459,7 @@ fn a_joiner_counts_once_it_is_in_the_log_and_until_it_is_called_off_there() {
     let is_replaced = |files: &[&Cluster]| {
         let mut recovered = Recovered::new(Disk::Founding, snapshot);
         for (index, file) in (1..).zip(files) {
-            let ops = vec![Op::Move(postcard::to_stdvec(file).unwrap().into())];
+            let ops = vec![Op::Move(file.to_stored())];
             let data = Batch { at_ms: 0, ops }.encode().into();
             let position = Position { term: 1, index, nonce: 10 };
             recovered.replay(Record::Entry(Entry { position, data }));
