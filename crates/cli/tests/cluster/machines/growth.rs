@@ -511,7 +511,8 @@ async fn a_machine_stays_until_the_shard_of_its_joiner_has_a_leader_to_call_that
     assert!(refused.code != Some(0) && says_why, "{refused:?}");
     assert!(site.cluster().has_member("d"));
 
-    site.healthy().await;
+    let check = async || site.run("status --check --no-gateways=d").await;
+    until(check, |status| status.code == Some(0)).await;
     site.run("shrink d").await.says(0, "Done");
     assert!(site.cluster().has_removed("d") && site.cluster().generation(node) == Some(0));
 }
