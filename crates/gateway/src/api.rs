@@ -6,6 +6,7 @@
 mod event;
 mod fault;
 mod problem;
+mod readiness;
 mod scalar;
 mod status;
 mod transfer;
@@ -14,6 +15,7 @@ mod wallet;
 pub use event::{Event, EventType, History, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use problem::{Code, Effect, Problem};
+pub use readiness::Readiness;
 pub use scalar::{Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText};
 pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble};

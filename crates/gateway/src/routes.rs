@@ -4,6 +4,7 @@ mod cluster;
 mod dashboard;
 mod events;
 mod faults;
+mod ready;
 pub mod transfers;
 pub mod wallets;
 
@@ -80,8 +81,8 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(cluster::checkpoint))
         .routes(routes!(cluster::describe))
         .routes(routes!(cluster::metrics))
-        .routes(routes!(cluster::healthz))
-        .routes(routes!(cluster::readyz));
+        .routes(routes!(ready::readyz))
+        .routes(routes!(cluster::healthz));
     if let Some(supervisor) = supervisor {
         api = api.merge(
             OpenApiRouter::new().routes(routes!(faults::fault)).layer(Extension(supervisor)),

@@ -53,7 +53,7 @@ pub enum Command {
     /// Print events as they happen
     Watch(watch::Args),
 
-    /// Show every shard and replica
+    /// Show every shard, replica and gateway
     Status(status::Args),
     /// Take a checkpoint, and fail unless it balances
     Audit(audit::Args),

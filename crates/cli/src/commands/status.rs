@@ -1,4 +1,6 @@
-//! `tollgate status`: every shard and replica, with the dead in red.
+//! `tollgate status`: every shard, replica and gateway, with the dead in red.
+
+mod gateways;
 
 use std::{
     collections::BTreeMap,
@@ -13,6 +15,7 @@ use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::Remote;
 use tollgate_wire::Role;
 
+use self::gateways::{Exemptions, Gateway};
 use crate::{
     exit::Exit,
     output::{BOLD, Format, GREEN, RED, YELLOW, counted},
@@ -27,9 +30,12 @@ const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit with 3 unless every shard has a leader that reaches all others, and no replica has trouble
+    /// Exit with 3 unless every shard has a leader that reaches all others, no replica has trouble, and
+    /// every gateway can take payments for every shard
     #[arg(long)]
     check: bool,
+    #[command(flatten)]
+    exempt: Exemptions,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -42,16 +48,32 @@ fn plain(text: impl Display) -> Cell {
     Cell(Style::new(), text.to_string())
 }
 
-pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
+/// The HTTP API's status, with the gateways. Its `healthy` covers them too.
+#[derive(serde::Serialize)]
+struct Health {
+    #[serde(flatten)]
+    status: ClusterStatus,
+    gateways: Vec<Gateway>,
+}
+
+pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
-    let (mut status, start) = (tollgate_gateway::status(&client).await?, Instant::now());
-    while check && is_nearly_healthy(&status) && start.elapsed() < PATIENCE {
+    let start = Instant::now();
+    let health = loop {
+        let mut status = tollgate_gateway::status(&client).await?;
+        let gateways = gateways::survey(&client.cluster(), remote.options()?, &exempt).await;
+        // A gateway takes a moment to start, and to find a new leader.
+        let may_soon_pass = status.healthy || is_nearly_healthy(&status);
+        status.healthy &= gateways.iter().all(Gateway::is_ready);
+        if !check || status.healthy || !may_soon_pass || start.elapsed() >= PATIENCE {
+            break Health { status, gateways };
+        }
         sleep(PATIENCE / 10).await;
-        status = tollgate_gateway::status(&client).await?;
-    }
-    let named = client.cluster().machines.len() > 1;
-    let (table, troubles) = (table(&status, named), troubles(&status));
-    format.report(&status, format_args!("{table}\n{troubles}{}", summary(&status)));
+    };
+    let Health { status, gateways } = &health;
+    let table = table(status, client.cluster().machines.len() > 1);
+    let troubles = troubles(status) + &gateways::troubles(gateways);
+    format.report(&health, format_args!("{table}\n{troubles}{}", summary(status, gateways)));
     Ok(Exit::unless(status.healthy || !check))
 }
 
@@ -133,7 +155,7 @@ fn troubles(status: &ClusterStatus) -> String {
     paragraphs.chain(warnings).collect()
 }
 
-fn summary(status: &ClusterStatus) -> String {
+fn summary(status: &ClusterStatus, gateways: &[Gateway]) -> String {
     let replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
     let (up, all) = (replicas.clone().filter(|replica| replica.up).count(), replicas.count());
     let led = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
@@ -144,5 +166,10 @@ fn summary(status: &ClusterStatus) -> String {
     };
     let (shards, all) =
         (counted(status.shards.len() as u64, "shard"), counted(all as u64, "replica"));
-    format!("{style}{verdict}{style:#}: {led} of {shards} led, {up} of {all} up")
+    let ready = gateways.iter().filter(|gateway| gateway.is_ready()).count();
+    let gateways = match gateways.len() as u64 {
+        0 => String::new(),
+        asked => format!(", {ready} of {} ready", counted(asked, "gateway")),
+    };
+    format!("{style}{verdict}{style:#}: {led} of {shards} led, {up} of {all} up{gateways}")
 }

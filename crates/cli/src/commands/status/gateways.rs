@@ -1,0 +1,90 @@
+//! Whether each machine's gateway can take payments, asked over HTTP as a user would reach it.
+//!
+//! The request carries no token. A gateway can use any token that it sees, and the operator's may be root.
+
+use std::{collections::HashSet, time::Duration};
+
+use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
+use serde::Serialize;
+use tollgate_client::{Options, ask_gateway};
+use tollgate_gateway::api::Readiness;
+use tollgate_wire::{Cluster, Machine};
+
+use crate::output::YELLOW;
+
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Exemptions {
+    /// Ask no gateway, or with =A,B none on those machines. For machines that run none on purpose
+    #[arg(long, value_name = "MACHINES", num_args = 0..=1, require_equals = true)]
+    #[arg(value_delimiter = ',')]
+    no_gateways: Option<Vec<String>>,
+}
+
+impl Exemptions {
+    fn covers(&self, machine: &Machine) -> bool {
+        let names = self.no_gateways.as_ref();
+        names.is_some_and(|names| names.is_empty() || names.contains(&machine.name))
+    }
+}
+
+#[derive(Serialize)]
+pub struct Gateway {
+    machine: String,
+    url: String,
+    /// Why it cannot take payments for every shard, if it cannot.
+    trouble: Option<String>,
+}
+
+impl Gateway {
+    pub fn is_ready(&self) -> bool {
+        self.trouble.is_none()
+    }
+}
+
+/// Asks all gateways at once.
+pub async fn survey(cluster: &Cluster, options: Options, exempt: &Exemptions) -> Vec<Gateway> {
+    let options = Options { token: None, deadline: ANSWER_WAIT, ..options };
+    let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
+    let ask = async |machine: &Machine| {
+        let url = format!("{scheme}://{}", machine.gateway());
+        let trouble = check(&url, cluster, &options).await.err().map(|error| error.to_string());
+        Gateway { machine: machine.name.clone(), url, trouble }
+    };
+    // The machines of a dev cluster share one gateway.
+    let mut addresses = HashSet::new();
+    let machines = cluster.machines.iter().filter(|machine| {
+        cluster.has_member(&machine.name)
+            && !exempt.covers(machine)
+            && addresses.insert(machine.gateway())
+    });
+    join_all(machines.map(ask)).await
+}
+
+async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<()> {
+    let answer = ask_gateway(url, "/readyz", None, options).await?;
+    let readiness: Readiness = match (answer.status, serde_json::from_slice(&answer.body)) {
+        (200, Ok(readiness)) => readiness,
+        (503, _) => bail!("it reaches no shard's leader"),
+        (status, _) => bail!("{url} answered {status}, and not as a gateway of this release does"),
+    };
+    ensure!(readiness.cluster == cluster.id, "{url} is a gateway of another cluster");
+    let unreachable = readiness.unreachable;
+    ensure!(unreachable.is_empty(), "it reaches no leader of the shards {unreachable:?}");
+    Ok(())
+}
+
+/// A paragraph on the gateways that are not ready, or nothing.
+pub fn troubles(gateways: &[Gateway]) -> String {
+    let line = |Gateway { machine, trouble, .. }: &Gateway| {
+        Some(format!("{YELLOW}The gateway on {machine}{YELLOW:#}: {}\n", trouble.as_ref()?))
+    };
+    let lines = String::from_iter(gateways.iter().filter_map(line));
+    if lines.is_empty() {
+        return lines;
+    }
+    lines
+        + "  If every shard has a leader, read the gateway's log before you stop another machine.\n\n"
+}
