@@ -49,6 +49,7 @@ export const problem = z.object({
   id: text.nullish(),
   cap: text.nullish(),
   shard: count.nullish(),
+  existing: outcome.nullish(),
 });
 export type Problem = z.infer<typeof problem>;
 

@@ -1,4 +1,4 @@
-import type { Problem } from "./answers.js";
+import type { Outcome, Problem } from "./answers.js";
 
 type Effect = "none" | "unknown";
 type Fields = Omit<Problem, "status"> & { status?: number | null };
@@ -19,6 +19,8 @@ export class TollgateError extends Error {
   readonly cap: string | null;
   /** The shard that does not answer. */
   readonly shard: number | null;
+  /** With `conflict`: the transfer that has the key, if the token may read it. */
+  readonly existing: Outcome | null;
 
   constructor(fields: Fields, options?: ErrorOptions) {
     super(`${fields.detail} (${fields.code})`, options);
@@ -29,6 +31,7 @@ export class TollgateError extends Error {
     this.id = fields.id ?? null;
     this.cap = fields.cap ?? null;
     this.shard = fields.shard ?? null;
+    this.existing = fields.existing ?? null;
   }
 
   /** Whether the same request may succeed later. A cap is what `downgrade: false` asks for. */

@@ -102,6 +102,14 @@ test("doubt outlasts later tries that surely failed", async () => {
   await assert.rejects(client.transfer(other), { code: "conflict", effect: "unknown" });
 });
 
+test("a conflict shows what its key has paid", async () => {
+  const payment = await order();
+  const existing = await ledger.transfer(payment);
+  await assert.rejects(ledger.transfer({ ...payment, amount: 11 }), { code: "conflict", existing });
+  const [row] = await ledger.batch([{ ...payment, amount: 11 }]);
+  assert.deepEqual((row as TollgateError).existing, existing);
+});
+
 test("an answer that is for another request is never taken", async () => {
   const payment = await order();
   const overdraft = { ...payment, key: "overdraft", amount: 1000 };

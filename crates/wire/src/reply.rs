@@ -203,7 +203,10 @@ pub enum Refusal {
     FundsPending(Option<ShardId>),
     #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]
     Capped(Cap),
-    #[error("that ID belongs to a transfer with another payee or amount; use a new key")]
+    #[error(
+        "that key already belongs to a transfer with another payee or amount, which may have been \
+         paid; look that transfer up first, and use a new key only if you mean to make a second"
+    )]
     Conflict,
     #[error("there is no such transfer or wallet")]
     NotFound,

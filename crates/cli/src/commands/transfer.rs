@@ -8,14 +8,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tollgate_client::{Effect, Error, Handle, Outcome, new_key};
+use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
 use crate::{
     exit::{Exit, NoVerdict},
-    output::{Format, note},
+    output::{Format, RED, note},
 };
 
 #[derive(clap::Args)]
@@ -100,11 +100,7 @@ fn amount(text: &str) -> Result<Amount, String> {
 pub async fn run(args: Args) -> Result<Exit> {
     let transfer = args.common.transfer(args.from, Kind::Payment(args.to));
     if args.cancel {
-        let doubt = format!("{} is still in doubt", transfer.id);
-        let outcome = args.common.remote.connect().await?.cancel(transfer).await;
-        // Whatever this request did, it has not ruled out the earlier one.
-        let outcome = outcome.map_err(|error| Error { effect: Effect::Unknown, ..error });
-        return Ok(args.common.format.outcome(&outcome.context(doubt)?));
+        return args.common.cancel(transfer).await;
     }
     args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
 }
@@ -127,6 +123,18 @@ impl Common {
     fn transfer(&self, wallet: WalletId, kind: Kind) -> Transfer {
         let id = TransferId { wallet, key: self.key.clone() };
         Transfer { id, kind, amount: self.amount }
+    }
+
+    async fn cancel(&self, transfer: Transfer) -> Result<Exit> {
+        let id = transfer.id.clone();
+        let client = self.remote.connect().await?;
+        match client.cancel(transfer).await {
+            Ok(outcome) => Ok(self.format.outcome(&outcome)),
+            Err(error) if is_conflict(&error) => Ok(report_conflict(&client, &id, &error).await),
+            // Whatever this request did, it has not ruled out the earlier one.
+            Err(error) => Err(Error { effect: Effect::Unknown, ..error })
+                .context(format!("{id} is still in doubt")),
+        }
     }
 
     async fn send(
@@ -156,13 +164,30 @@ impl Common {
         let client = self.remote.connect().await?;
         let submit = || client.submit_after(transfer.clone(), tier, downgrade, after.clone());
         let (handle, acknowledgment) =
-            retry_while_funds_pending(client.deadline(), submit).await.map_err(failed)?;
+            match retry_while_funds_pending(client.deadline(), submit).await {
+                Err(error) if is_conflict(&error) => {
+                    return Ok(report_conflict(&client, &id, &error).await);
+                }
+                answer => answer.map_err(failed)?,
+            };
         let exit = self.format.outcome(&acknowledgment);
         if !follow || acknowledgment.status.is_terminal() {
             return Ok(exit);
         }
         Ok(self.format.outcome(&handle.settled().await.map_err(failed)?))
     }
+}
+
+fn is_conflict(error: &Error) -> bool {
+    error.refusal() == Some(&Refusal::Conflict)
+}
+
+/// Another transfer has committed under the ID, so no try of this one was made, or ever will be.
+async fn report_conflict(client: &Client, id: &TransferId, error: &Error) -> Exit {
+    let conflict = client.explain_conflict(id, error).await;
+    let why = conflict.map_or_else(|| error.to_string(), |conflict| conflict.to_string());
+    note(format_args!("{RED}error:{RED:#} {id}: this moved nothing, because {why}"));
+    Exit::No
 }
 
 /// Sends a transfer, and again for as long as `patience` while its money may still arrive.

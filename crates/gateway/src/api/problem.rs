@@ -12,7 +12,7 @@ use tollgate_ledger::{ShardId, TransferId};
 use tollgate_wire::Refusal;
 use utoipa::ToSchema;
 
-use super::Text;
+use super::{Outcome, Text};
 
 /// What went wrong, for programs. These never change their meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
@@ -147,6 +147,10 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<u16>)]
     pub shard: Option<ShardId>,
+    /// With `conflict`: the transfer that has this ID, if the token has the `read` scope and the shard
+    /// answers in time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub existing: Option<Box<Outcome>>,
 }
 
 impl Problem {
@@ -164,6 +168,7 @@ impl Problem {
             id: None,
             cap: None,
             shard: None,
+            existing: None,
         }
     }
 
@@ -179,6 +184,21 @@ impl Problem {
             client::Effect::Unknown => Effect::Unknown,
         };
         Self { effect: Some(effect), id: Some(Box::new(Text(id))), ..error.into() }
+    }
+
+    /// Like [`of_transfer`](Self::of_transfer), but a conflict shows the transfer that has the ID.
+    pub(crate) async fn explained(
+        caller: &client::Client,
+        id: TransferId,
+        error: client::Error,
+    ) -> Self {
+        let conflict = caller.explain_conflict(&id, &error).await;
+        let mut problem = Self::of_transfer(id, error);
+        if let Some(conflict) = conflict {
+            problem.detail = conflict.to_string();
+            problem.existing = Some(Box::new(conflict.existing.into()));
+        }
+        problem
     }
 
     /// Whether the same request may succeed a little later.

@@ -67,8 +67,10 @@ pub async fn cancel(
 ) -> Result<Json<Outcome>, Problem> {
     let Submission { transfer, .. } = Submission::of_payment(request, header)?;
     let id = transfer.id.clone();
-    let outcome = client.cancel(transfer).await.map_err(|error| Problem::of_transfer(id, error))?;
-    Ok(Json(outcome.into()))
+    match client.cancel(transfer).await {
+        Ok(outcome) => Ok(Json(outcome.into())),
+        Err(error) => Err(Problem::explained(&client, id, error).await),
+    }
 }
 
 /// Make many payments at once
@@ -215,8 +217,10 @@ impl Submission {
         let wait = Wait::of(&client, &self.transfer, self.tier);
         let sent = client.submit_after(self.transfer, wait.tier(), self.downgrade, self.after);
         async move {
-            let acknowledged = wait.until_over(&client, sent).await;
-            acknowledged.map(Outcome::from).map_err(|error| Problem::of_transfer(id, error))
+            match wait.until_over(&client, sent).await {
+                Ok(outcome) => Ok(outcome.into()),
+                Err(error) => Err(Box::pin(Problem::explained(&client, id, error)).await),
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_input;
+mod conflicts;
 mod contract;
 mod events;
 mod funding;

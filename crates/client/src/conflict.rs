@@ -1,0 +1,48 @@
+//! What a key has already been used for. A caller who is only told to use a new key may pay twice.
+
+use std::{fmt, time::Duration};
+
+use tollgate_ledger::{Kind, Tier, TransferId};
+use tollgate_wire::Refusal;
+
+use crate::{Client, Error, Outcome};
+
+/// The refusal is already certain, so its explanation must not delay it for long.
+const LOOKUP_WAIT: Duration = Duration::from_secs(2);
+
+/// The transfer that holds an ID under which another was sent. It displays as advice to the sender.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Conflict {
+    /// That transfer, and how far it has got.
+    pub existing: Outcome,
+}
+
+impl Client {
+    /// If `error` refuses the transfer `id` as a conflict, looks up the one that has that ID. This
+    /// gives nothing if the token lacks the `read` scope, or if the shard does not answer soon.
+    pub async fn explain_conflict(&self, id: &TransferId, error: &Error) -> Option<Conflict> {
+        if error.refusal() != Some(&Refusal::Conflict) {
+            return None;
+        }
+        let client = self.with_deadline(self.deadline().min(LOOKUP_WAIT));
+        let existing = client.lookup(id.clone(), None, Tier::Fast).await.ok()?;
+        Some(Conflict { existing })
+    }
+}
+
+impl fmt::Display for Conflict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Outcome { transfer, status, .. } = &self.existing;
+        let amount = transfer.amount.0;
+        let what = match transfer.kind {
+            Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),
+            Kind::Issue => format!("an issue of {amount}"),
+            Kind::Redemption => format!("a redemption of {amount}"),
+        };
+        write!(
+            f,
+            "that key already belongs to {what}, which is {status}; check first whether that is \
+             the transfer you meant, and use a new key only if you mean to make a second"
+        )
+    }
+}
