@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_ledger::{
-    Books, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer, TransferId, WalletId,
+    Books, Change, Event, Fact, Kind, Posting, Reason, Receipt, ShardId, Step, Transfer,
 };
 use tollgate_wire::durable;
 
@@ -82,7 +82,7 @@ fn bring_forward(
         books.wallets().map(|(id, it)| (id, i128::from(it.balance.0))).collect();
     for event in events {
         if let Fact::Transfer { transfer, step, .. } = event?.fact {
-            for (wallet, change) in changes(books, &transfer, &step).into_iter().flatten() {
+            for (wallet, change) in step.changes(&transfer).into_iter().flat_map(Change::signed) {
                 *balances.entry(wallet).or_default() -= change;
             }
         }
@@ -96,10 +96,15 @@ fn bring_forward(
 /// One row for each wallet that the event concerns.
 fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> Result<()> {
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return Ok(()) };
-    let (name, reason, cause) = describe(step);
+    let (name, (reason, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
     let columns = Columns(transfer);
-    for (wallet, change) in changes(books, transfer, step).into_iter().flatten() {
+    for wallet in step.histories(transfer).into_iter().flatten() {
+        let changes = step.changes(transfer).into_iter().flat_map(Change::signed);
+        let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
+        if change == 0 && books.remote(wallet).is_some() {
+            continue;
+        }
         table.row(format_args!(
             "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number}"
         ))?;
@@ -107,37 +112,15 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     Ok(())
 }
 
-/// What a step did to the final balances of the wallets that it concerns.
-pub(crate) fn changes(
-    books: &Books,
-    transfer: &Transfer,
-    step: &Step,
-) -> [Option<(WalletId, i128)>; 2] {
-    let amount = i128::from(transfer.amount.0);
-    let debit = transfer.payer().map(|payer| (payer, -amount));
-    let credit = transfer.payee().map(|payee| (payee, amount));
+fn name(step: &Step) -> &'static str {
     match step {
-        Step::Completed => [debit, credit],
-        Step::Debited(_) => [debit, None],
-        Step::Credited => [None, credit],
-        Step::Refunded(_) => [Some((transfer.id.wallet, amount)), None],
-        Step::Reverted(..) => {
-            let local_payee = transfer.payee().filter(|&payee| books.remote(payee).is_none());
-            [Some((transfer.id.wallet, 0)), local_payee.map(|payee| (payee, 0))]
-        }
-        Step::Settled | Step::Rejected(_) => [Some((transfer.id.wallet, 0)), None],
-    }
-}
-
-fn describe(step: &Step) -> (&'static str, Option<Reason>, Option<&TransferId>) {
-    match step {
-        Step::Completed => ("completed", None, None),
-        Step::Debited(_) => ("debited", None, None),
-        Step::Credited => ("credited", None, None),
-        Step::Settled => ("settled", None, None),
-        Step::Refunded(reason) => ("refunded", Some(*reason), None),
-        Step::Reverted(reason, cause) => ("reverted", Some(*reason), cause.as_deref()),
-        Step::Rejected(reason) => ("rejected", Some(*reason), None),
+        Step::Completed => "completed",
+        Step::Debited(_) => "debited",
+        Step::Credited => "credited",
+        Step::Settled => "settled",
+        Step::Refunded(_) => "refunded",
+        Step::Reverted(..) => "reverted",
+        Step::Rejected(_) => "rejected",
     }
 }
 
@@ -212,13 +195,13 @@ struct Columns<'a>(&'a Transfer);
 
 impl Display for Columns<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Transfer { id, kind, amount } = self.0;
-        let kind = match kind {
+        let (id, [Posting { from, to, amount }]) = (&self.0.id, self.0.postings());
+        let kind = match self.0.kind {
             Kind::Payment(_) => "payment",
             Kind::Issue => "issue",
             Kind::Redemption => "redemption",
         };
-        write!(f, "{id},{kind},{},{},{amount}", Blank(self.0.payer()), Blank(self.0.payee()))
+        write!(f, "{id},{kind},{},{},{amount}", Blank(from.wallet()), Blank(to.wallet()))
     }
 }
 

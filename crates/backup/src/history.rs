@@ -6,9 +6,9 @@
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Result, ensure};
-use tollgate_ledger::{Books, Fact, ShardId, WalletId};
+use tollgate_ledger::{Books, Change, Fact, ShardId, WalletId};
 
-use crate::{Backup, export::changes};
+use crate::Backup;
 
 impl Backup {
     /// Fails unless one shard's events lead to its books.
@@ -29,9 +29,9 @@ impl Backup {
             match event?.fact {
                 Fact::Term(begun, ..) => term = begun,
                 Fact::Transfer { transfer, step, .. } => {
-                    for (id, change) in changes(books, &transfer, &step).into_iter().flatten() {
-                        let is_known = books.wallet(id).is_some_and(|it| it.last_event >= number);
-                        are_known &= is_known || change == 0;
+                    for (id, change) in step.changes(&transfer).into_iter().flat_map(Change::signed)
+                    {
+                        are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);
                         sum = sum.wrapping_add(weigh(id, change));
                     }
                 }

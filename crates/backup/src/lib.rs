@@ -10,6 +10,9 @@
 //! written. So books restored from it are a state that the cluster could have been in, had every
 //! replica stopped at once, and the escrow in flight resolves as it does after any restart.
 
+// A new kind of transfer, step or op must be considered wherever money is.
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod export;
 mod file;
 mod history;

@@ -46,7 +46,7 @@ pub struct Receipt {
 impl Receipt {
     /// The wallet that gets the money.
     pub fn beneficiary(&self) -> Option<WalletId> {
-        if self.returned.is_some() { self.transfer.payer() } else { self.transfer.payee() }
+        self.posting().to.wallet()
     }
 
     /// Whether this is the very receipt that comes after `head`.
@@ -149,7 +149,7 @@ impl Channel {
     }
 
     pub(crate) fn amounts(&self) -> impl Iterator<Item = Amount> {
-        self.outbox.iter().map(|escrowed| escrowed.receipt.transfer.amount)
+        self.outbox.iter().map(|escrowed| escrowed.receipt.posting().amount)
     }
 
     pub(crate) fn slot(&self, sequence: u64) -> Option<usize> {

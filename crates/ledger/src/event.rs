@@ -119,9 +119,35 @@ pub enum Step {
 }
 
 impl Step {
+    /// The wallets in whose histories this step of `transfer` belongs, if they are on its shard: the
+    /// one in the ID, and another that is paid. An event has a link for each.
+    #[inline]
+    pub fn histories(&self, transfer: &Transfer) -> [Option<WalletId>; 2] {
+        let (owner, [posting]) = (transfer.id.wallet, transfer.postings());
+        let payee = posting.to.wallet().filter(|&id| id != owner && self.concerns_payee());
+        [self.concerns_payer().then_some(owner), payee]
+    }
+
+    /// Why the transfer did not go through, and the transfer whose revert undid it, if one did.
+    pub fn failure(&self) -> (Option<Reason>, Option<&TransferId>) {
+        match self {
+            Self::Refunded(reason) | Self::Rejected(reason) => (Some(*reason), None),
+            Self::Reverted(reason, cause) => (Some(*reason), cause.as_deref()),
+            Self::Completed | Self::Debited(_) | Self::Credited | Self::Settled => (None, None),
+        }
+    }
+
     /// Whether the step belongs in the payer's history.
     pub fn concerns_payer(&self) -> bool {
-        *self != Self::Credited
+        match self {
+            Self::Credited => false,
+            Self::Completed
+            | Self::Debited(_)
+            | Self::Settled
+            | Self::Refunded(_)
+            | Self::Reverted(..)
+            | Self::Rejected(_) => true,
+        }
     }
 
     /// Whether the step belongs in the history of a payee on the same shard. A revert does,
@@ -157,11 +183,11 @@ impl Event {
         let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
-        if step.concerns_payer() && transfer.id.wallet == wallet {
+        let [owner, payee] = step.histories(transfer);
+        if owner == Some(wallet) {
             Some(payer_earlier & !SHARED)
         } else {
-            (step.concerns_payee() && transfer.payee() == Some(wallet))
-                .then_some(payee_earlier & !SHARED)
+            (payee == Some(wallet)).then_some(payee_earlier & !SHARED)
         }
     }
 
@@ -171,12 +197,13 @@ impl Event {
         let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
+        let [posting] = transfer.postings();
         let shared = |other: Option<WalletId>, link: u64| {
             let is_same = link & SHARED != 0 && shared_chain(other?) == shared_chain(wallet);
             is_same.then_some(link & !SHARED)
         };
         self.earlier(wallet)
             .or_else(|| shared(Some(transfer.id.wallet), *payer_earlier))
-            .or_else(|| shared(transfer.payee(), *payee_earlier))
+            .or_else(|| shared(posting.to.wallet(), *payee_earlier))
     }
 }

@@ -7,6 +7,9 @@
 //! What the books have decided is written as [`Event`]s to an [`Archive`], so that their memory
 //! does not grow with history.
 
+// A new kind of transfer, step or op must be considered wherever money is.
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod access;
 mod anticipate;
 mod archive;
@@ -21,6 +24,7 @@ mod money;
 mod names;
 mod op;
 mod pages;
+mod posting;
 mod table;
 mod terms;
 mod transfer;
@@ -40,6 +44,7 @@ pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
 pub use op::{Acceptance, Batch, Op, Stretch};
 pub use pages::{BadPage, Binder, PAGES};
+pub use posting::{Account, Change, Destination, Posting};
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
 pub use wallets::Wallet;

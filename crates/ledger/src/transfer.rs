@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, BadName, TransferId, WalletId};
+use crate::{Amount, BadName, Posting, TransferId, WalletId};
 
 /// One movement of money. Two with the same ID are the same transfer only if they are equal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,17 +30,17 @@ pub enum Kind {
 
 impl Transfer {
     /// The wallet that is debited. An issue has none.
+    #[inline]
     pub fn payer(&self) -> Option<WalletId> {
-        (self.kind != Kind::Issue).then_some(self.id.wallet)
+        self.source().wallet()
     }
 
-    /// The wallet that is credited. A redemption has none.
+    /// The wallet that is credited. A redemption has none. Code that moves or adds up money goes by
+    /// the [postings](Self::postings) instead.
+    #[inline]
     pub fn payee(&self) -> Option<WalletId> {
-        match self.kind {
-            Kind::Payment(payee) => Some(payee),
-            Kind::Issue => Some(self.id.wallet),
-            Kind::Redemption => None,
-        }
+        let [posting] = self.postings();
+        posting.to.wallet()
     }
 
     /// Whether an acknowledged attempt at this transfer has lost its ID, given that the ID was
@@ -58,13 +58,15 @@ impl Transfer {
 
     /// What makes this no transfer at all, whatever the books hold.
     pub fn flaw(&self) -> Option<&'static str> {
-        if self.amount.is_zero() {
-            Some("the amount must be at least 1")
-        } else if self.payer() == self.payee() {
-            Some("a wallet cannot pay itself")
-        } else {
-            None
-        }
+        self.postings().into_iter().find_map(|Posting { from, to, amount }| {
+            if amount.is_zero() {
+                Some("the amount must be at least 1")
+            } else if from == to {
+                Some("a wallet cannot pay itself")
+            } else {
+                None
+            }
+        })
     }
 }
 
@@ -141,7 +143,7 @@ impl Status {
         match self {
             Self::Tentative => tier == Tier::Instant,
             Self::Debited => tier <= Tier::Fast,
-            _ => true,
+            Self::Completed | Self::Refunded(_) | Self::Reverted { .. } | Self::Rejected(_) => true,
         }
     }
 
@@ -153,6 +155,11 @@ impl Status {
             }
             Self::Tentative | Self::Debited | Self::Completed => None,
         }
+    }
+
+    /// The transfer whose revert undid this one.
+    pub fn cause(&self) -> Option<&TransferId> {
+        if let Self::Reverted { cause, .. } = self { cause.as_deref() } else { None }
     }
 
     /// The word that users see.

@@ -1,9 +1,12 @@
 //! Events, as the stream and a wallet's history tell them.
 
+// A new kind of transfer, step or status must be given its place in the API.
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, Step, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Change, ShardId, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::Notice;
 use utoipa::ToSchema;
 
@@ -108,27 +111,20 @@ impl Event {
     /// A committed step, as `reader` sees it. Within one shard a single step pays and is paid: it
     /// is `credited` to the payee, and `completed` to anyone else.
     pub fn committed(at: Place, transfer: Transfer, step: Step, reader: Option<WalletId>) -> Self {
-        let (payer, payee) = (transfer.payer(), transfer.payee());
-        let (r#type, debit, credit) = match step {
-            Step::Completed if reader.is_some() && reader == payee => {
-                (EventType::Credited, payer, payee)
-            }
-            Step::Completed => (EventType::Completed, payer, payee),
-            Step::Debited(_) => (EventType::Debited, payer, None),
-            Step::Credited => (EventType::Credited, None, payee),
-            Step::Settled => (EventType::Completed, None, None),
-            Step::Refunded(_) => (EventType::Refunded, None, payer),
-            Step::Reverted(..) => (EventType::Reverted, None, None),
-            Step::Rejected(_) => (EventType::Rejected, None, None),
+        let [Change { debit, credit, amount: _ }] = step.changes(&transfer);
+        let r#type = match step {
+            Step::Completed if reader.is_some() && reader == credit => EventType::Credited,
+            Step::Completed | Step::Settled => EventType::Completed,
+            Step::Debited(_) => EventType::Debited,
+            Step::Credited => EventType::Credited,
+            Step::Refunded(_) => EventType::Refunded,
+            Step::Reverted(..) => EventType::Reverted,
+            Step::Rejected(_) => EventType::Rejected,
         };
-        let (reason, cause) = match step {
-            Step::Refunded(reason) | Step::Rejected(reason) => (Some(reason), None),
-            Step::Reverted(reason, cause) => (Some(reason), cause),
-            _ => (None, None),
-        };
+        let (reason, cause) = step.failure();
         Self {
             reason: reason.map(|reason| reason.name().into()),
-            caused_by: cause.map(|cause| Text(*cause)),
+            caused_by: cause.cloned().map(Text),
             debit: debit.map(Positive::from),
             credit: credit.map(Positive::from),
             number: Some(at.number),

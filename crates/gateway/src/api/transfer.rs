@@ -1,5 +1,8 @@
 //! Transfers: what is asked, and what became of it.
 
+// A new kind of transfer, step or status must be given its place in the API.
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
@@ -158,14 +161,15 @@ pub struct Movement {
 
 impl From<Transfer> for Movement {
     fn from(transfer: Transfer) -> Self {
+        let [posting] = transfer.postings();
         Self {
             kind: match transfer.kind {
                 Kind::Payment(_) => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,
                 Kind::Redemption => TransferKind::Redemption,
             },
-            from: transfer.payer().map(Positive::from),
-            to: transfer.payee().map(Positive::from),
+            from: posting.from.wallet().map(Positive::from),
+            to: posting.to.wallet().map(Positive::from),
             amount: transfer.amount.into(),
             key: Text(transfer.id.key.clone()),
             id: Text(transfer.id),
@@ -239,10 +243,7 @@ impl From<tollgate_client::Outcome> for Outcome {
             tier: outcome.tier,
             downgraded: outcome.downgraded.map(|cap| cap.name().into()),
             reason: outcome.status.reason().map(|reason| reason.name().into()),
-            caused_by: match outcome.status {
-                ledger::Status::Reverted { cause, .. } => cause.map(|cause| Text(*cause)),
-                _ => None,
-            },
+            caused_by: outcome.status.cause().cloned().map(Text),
             term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),

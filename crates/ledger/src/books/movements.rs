@@ -1,0 +1,142 @@
+//! The ops that move money: posting a transfer, crediting a receipt, and settling receipts.
+//!
+//! Each first checks all that could fail, and only then changes anything.
+
+use super::{Books, Breach, require};
+use crate::{
+    Account, Amount, Archive, Attempt, Destination, Reason, Receipt, Report, Return, ShardId, Step,
+    Term, Transfer, Wallet, WalletId,
+};
+
+const NOT_OPEN: Breach = Breach("no such open wallet");
+const OVERFLOW: Breach = Breach("money from nowhere");
+
+impl Books {
+    /// Takes the whole amount from the source, and delivers each posting or writes a receipt for it.
+    pub(super) fn post(
+        &mut self,
+        transfer: &Transfer,
+        attempt: Option<Attempt>,
+        at_ms: u64,
+    ) -> Result<Step, Breach> {
+        let legs = transfer.postings().map(|posting| (self.destination(posting), posting.amount));
+        for (destination, amount) in legs {
+            match destination {
+                Destination::Local(id) => {
+                    let wallet = self.wallet(id).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
+                    wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
+                }
+                Destination::Remote(..) | Destination::Supply => {}
+            }
+        }
+        self.withdraw(transfer.source(), transfer.amount)?;
+        // A receipt and an event each hold a whole transfer, so each can stand for only one posting.
+        let [(destination, amount)] = legs;
+        Ok(match destination {
+            Destination::Local(id) => {
+                self.deposit(id, amount).expect("the wallet was checked");
+                Step::Completed
+            }
+            Destination::Remote(peer, _) => {
+                let channel = &mut self.front.channels[usize::from(peer)];
+                Step::Debited(channel.emit(transfer, attempt, None, at_ms))
+            }
+            Destination::Supply => {
+                self.front.issued -= i128::from(amount.0);
+                Step::Completed
+            }
+        })
+    }
+
+    pub(super) fn credit(
+        &mut self,
+        source: ShardId,
+        term: Term,
+        receipt: &Receipt,
+        at_ms: u64,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        let (peer, transfer) = (usize::from(source), &receipt.transfer);
+        require(source < self.shards() && source != self.shard(), "no such channel")?;
+        require(receipt.follows(self.channel(source).received), "a receipt out of sequence")?;
+        let posting = receipt.posting();
+        let wallet = match self.destination(posting) {
+            Destination::Local(wallet) => wallet,
+            Destination::Remote(..) | Destination::Supply => {
+                return Err(Breach("a receipt for another shard"));
+            }
+        };
+
+        if let Some(Return { of, reason }) = receipt.returned {
+            let slot = self.channel(source).slot(of).ok_or(Breach("a refund of no receipt"))?;
+            let sent = &self.channel(source).outbox[slot];
+            require(sent.receipt.transfer == *transfer && !sent.refunded, "a false refund")?;
+            self.deposit(wallet, posting.amount)?;
+            self.front.channels[peer].outbox[slot].refunded = true;
+            self.record(transfer, Step::Refunded(reason), None, archive);
+        } else if let Some(reason) = unpayable(self.wallet(wallet)) {
+            let returned = Return { of: receipt.head.sequence, reason };
+            self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);
+        } else {
+            self.deposit(wallet, posting.amount)?;
+            self.record(transfer, Step::Credited, None, archive);
+        }
+        let channel = &mut self.front.channels[peer];
+        channel.received = receipt.head;
+        channel.witness(term, 0);
+        Ok(())
+    }
+
+    pub(super) fn settle(
+        &mut self,
+        peer: ShardId,
+        report: &Report,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        require(peer < self.shards(), "no such channel")?;
+        let channel = self.channel(peer);
+        require(channel.holds(report.through), "a report of receipts that were not sent")?;
+        require(report.last_return <= channel.received.sequence, "a settlement before a refund")?;
+        for _ in channel.settled()..report.through.sequence {
+            let outbox = &mut self.front.channels[usize::from(peer)].outbox;
+            let settled = outbox.pop_front().expect("the report was checked");
+            if settled.receipt.returned.is_none() && !settled.refunded {
+                self.record(&settled.receipt.transfer, Step::Settled, None, archive);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn open_wallet(&mut self, id: WalletId) -> Result<&mut Wallet, Breach> {
+        self.wallets.get_mut(id).filter(|wallet| !wallet.closed).ok_or(NOT_OPEN)
+    }
+
+    fn withdraw(&mut self, source: Account, amount: Amount) -> Result<(), Breach> {
+        match source {
+            Account::Wallet(id) => {
+                let wallet = self.open_wallet(id)?;
+                wallet.balance =
+                    wallet.balance.checked_sub(amount).ok_or(Breach("an overdraft"))?;
+            }
+            Account::Supply => {
+                require(amount <= self.issuable(), "an issue beyond the supply limit")?;
+                self.front.issued += i128::from(amount.0);
+            }
+        }
+        Ok(())
+    }
+
+    fn deposit(&mut self, id: WalletId, amount: Amount) -> Result<(), Breach> {
+        let wallet = self.open_wallet(id)?;
+        wallet.balance = wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
+        Ok(())
+    }
+}
+
+/// Why a wallet cannot be credited.
+fn unpayable(wallet: Option<&Wallet>) -> Option<Reason> {
+    match wallet {
+        None => Some(Reason::UnknownPayee),
+        Some(wallet) => wallet.closed.then_some(Reason::PayeeClosed),
+    }
+}
