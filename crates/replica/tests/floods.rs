@@ -143,21 +143,21 @@ impl Leader {
             let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
             Replica::new(boot, CountingArchive::default(), now)
         });
-        // A first start needs one answer from the other shard, which is then silent for good.
+        // A first start needs answers from the other shard, which is then silent for good.
         let pass = |from: &mut Replica<_>, to: &mut Replica<_>| {
             let mut out = Output::default();
             from.poll(now, 0, &mut out);
             out.writes.iter().for_each(|write| from.handle_synced(write.number));
             out.peers.into_iter().for_each(|(_, it)| to.handle_peer(now, from.node(), it));
         };
-        pass(&mut replica, &mut witness);
-        pass(&mut witness, &mut replica);
+        for _ in 0..10 {
+            pass(&mut replica, &mut witness);
+            pass(&mut witness, &mut replica);
+        }
+        assert!(replica.is_leader());
         let answers = Vec::new();
         let mut it =
             Self { replica, now, is_disk_stalled: false, written: 0, requests: 0, answers };
-        while !it.replica.is_leader() {
-            it.turn();
-        }
         for session in [PAYER, BYSTANDER].into_iter().chain(FLOODERS) {
             let token = if FLOODERS.contains(&session) { &flooder } else { &root };
             it.replica.handle_call(it.now, session, Call::Token(Some(token.clone())));
