@@ -11,7 +11,7 @@ use tollgate_wire::{Node, Refusal};
 
 use crate::{
     backup::{replace, rows},
-    harness::{Dev, copy_folder, payment, until},
+    harness::{Dev, Ran, copy_folder, payment, tollgate, until},
 };
 
 /// The only replicas of Alice's shard and of Bob's.
@@ -223,9 +223,15 @@ async fn a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word() {
         let dir = kept.path().join("new");
         let log = |node| fs::read_to_string(dir.join(format!("logs/replica-{node}.log")));
         let logs = async || [PAYER, PAYEE].map(|node| log(node).unwrap_or_default()).concat();
+        let halts_once_vouched_for = async {
+            until(&logs, |logs| logs.contains("books_disagree")).await;
+            assert!(!logs().await.contains("a channel has halted"));
+            Ran::of(tollgate(&dir, "vouch --dir .")).await.says(0, "spent twice");
+            until(&logs, |logs| logs.contains("a channel has halted")).await;
+        };
         tokio::select! {
             _ = Dev::start_with(2, 1, |config| config.dir = dir.clone()) => panic!("it is ready"),
-            _ = until(logs, |logs| logs.contains("a channel has halted")) => {}
+            () = halts_once_vouched_for => {}
         }
     }
 }
