@@ -50,7 +50,10 @@ pub fn run(args: Args) -> Result<Exit> {
     let backup = Backup::open(&args.backup)?;
     // A machine need not have all books, since `init` has added them up.
     match backup.flaw().unwrap_or_default() {
-        Some(flaw) if args.unbalanced => warn(format!("in the restored cluster {flaw}")),
+        Some(flaw) if args.unbalanced => warn(format!(
+            "in the restored cluster {flaw}; a shard that shows `books_disagree` serves only after \
+             `tollgate vouch` on a majority of its machines"
+        )),
         Some(flaw) => return Ok(refuse(&flaw)),
         None => {}
     }

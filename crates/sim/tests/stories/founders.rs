@@ -56,3 +56,32 @@ fn a_shard_that_has_served_since_it_was_founded_again_is_not_taken_for_one_that_
         "
     ));
 }
+
+/// Bug 311. Erin's first leader never meets Grace's, and her money gets there through Frank. Then his
+/// shard and hers go back to before their first start, and only Grace's records her commit.
+#[test]
+fn a_first_leader_does_not_serve_while_another_shard_records_a_commit_that_it_lacks() {
+    let found_all = found_all();
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 1
+        slow disks of alice by 200ms
+        {found_all}; wait 900ms; separate alice from carol; separate alice from dave; slow disks of alice by 0ms; wait 4000ms => breaks P12
+        vouch for seat 0 of alice; vouch for seat 1 of alice; vouch for seat 2 of alice
+        vouch for seat 0 of carol; vouch for seat 1 of carol; vouch for seat 2 of carol; wait 1000ms
+        restart the client
+        open erin beside alice; open frank beside bob; open grace beside carol
+        fund erin 100
+        pay erin frank 80 safe         => completed
+        stop shard of erin; reconnect; separate erin from frank
+        found seat 0 of erin; found seat 1 of erin; found seat 2 of erin; wait 1000ms
+        pay frank grace 80 safe        => completed
+        found seat 0 of frank; found seat 1 of frank; found seat 2 of frank; reconnect; wait 3000ms
+        restart the client
+        trouble of seat 0 of frank     => missing_commit
+        redeem grace 80                => completed
+        trouble of seat 0 of erin      => books_disagree
+        balance erin                   => no answer
+        "
+    ));
+}
