@@ -25,9 +25,8 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader"
           description: >-
-            Bring its replicas back. If `tollgate status` says that some have started without a mark, and
-            no volume was rolled back, run `tollgate vouch --dir /var/lib/tollgate` on their machines.
-            If it says that they wait for other shards, bring back the shards that it names first.
+            Bring its replicas back. `tollgate status` says what they wait for, and names the safest remedy first.
+            `tollgate vouch` is the last resort, since money can be spent twice if a volume was rolled back.
 
       - alert: TollgateEscrowStuck
         expr: max by (shard) (tollgate_escrow_age_seconds) > 10

@@ -133,15 +133,16 @@ impl Trouble {
                 "Wait, and keep the shard's other replicas up. It cannot lead until it has finished."
             }
             Self::Strict { .. } => {
-                "Bring the silent replicas back. Or, if its machine has only rebooted and its volume \
-                 was not restored, cloned or rolled back, run `tollgate vouch --dir DIR` on that \
-                 machine."
+                "Bring the silent replicas back. If their machine is gone for good, run `tollgate up` \
+                 under its name and address on an empty folder, without `--found`. The last resort \
+                 is `tollgate vouch`, which turns reconciliation off: if a volume was restored, \
+                 cloned or rolled back, money can be spent twice."
             }
             Self::AwaitsShards { .. } => {
-                "Bring those shards back within reach, so that each can elect a leader. \
-                 Their own status says how. Or, if this shard's machines have only rebooted and no \
-                 volume was restored, cloned or rolled back, run `tollgate vouch --dir DIR` on a \
-                 majority of them."
+                "Bring those shards back within reach, so that each can elect a leader. Their own \
+                 status says how, and this shard then returns by itself. The last resort is \
+                 `tollgate vouch` on a majority of its machines, which turns reconciliation off: if \
+                 a volume was restored, cloned or rolled back, money can be spent twice."
             }
             Self::BooksDisagree { .. } => {
                 "Start the shard whose disks were exchanged or went back on the disks that it had \
@@ -150,18 +151,19 @@ impl Trouble {
                  or lost."
             }
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
-                "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
-                 on its machine goes on without them, and loses any commit that only they held."
+                "Bring the silent replicas back. If they are lost for good, the last resort is \
+                 `tollgate trust-disk` on its machine. That loses any commit which only they held, \
+                 so money can be spent twice."
             }
             Self::SupersededLog => {
                 "Take that disk out again, keep it, and start its replica on an empty one. Only if \
                  another disk of this shard has gone back too, and no other shard has, run \
-                 `tollgate trust-disk` for it instead."
+                 `tollgate trust-disk` for it instead. If that is wrong, money can be spent twice."
             }
             Self::DoubtedMajority => {
                 "If you have moved their folders while they were stopped, run `tollgate trust-disk` \
                  on each of their machines. Otherwise restore the cluster from a backup, since that \
-                 command loses any commit that was only on those disks."
+                 command loses any commit that was only on those disks, so money can be spent twice."
             }
             Self::NeverFounded { .. } => {
                 "If this cluster is new, restart its machine once with `tollgate up --found`. If \
@@ -328,4 +330,24 @@ fn names(nodes: &[Node]) -> String {
 
 fn shard_names(shards: &[ShardId]) -> String {
     Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}"))).join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 316.
+    #[test]
+    fn a_command_that_turns_a_check_off_is_advised_last_and_with_its_risk() {
+        for trouble in [
+            Trouble::Strict { silent: Vec::new() },
+            Trouble::AwaitsShards { shards: Vec::new() },
+            Trouble::DoubtedDisk { evidence: DiskEvidence::Lost, silent: Vec::new() },
+            Trouble::MissingCommit { silent: Vec::new() },
+        ] {
+            let (safe, last) = trouble.remedy().split_once("last resort").unwrap();
+            assert!(!safe.contains("vouch") && !safe.contains("trust-disk"), "{safe}");
+            assert!(last.contains("money can be spent twice"), "{last}");
+        }
+    }
 }

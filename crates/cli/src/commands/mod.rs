@@ -81,7 +81,10 @@ pub enum Command {
     Replace(relocate::ReplaceArgs),
     /// Make new certificates for machines whose hosts have changed
     Certify(certify::Args),
-    /// Say that this machine has only rebooted, so that its replicas need not wait for absent peers
+    /// Say that this machine has only rebooted. A last resort, which turns reconciliation off
+    ///
+    /// Its replicas then wait neither for absent peers nor for other shards. If its volume was
+    /// restored, cloned or rolled back, money can be spent twice.
     Vouch(trust_disk::Machine),
     /// Make this machine's replicas go by their disks, whatever speaks against that. Can lose transfers
     TrustDisk(trust_disk::Args),

@@ -15,7 +15,7 @@ use tollgate_wire::Node;
 
 use crate::{
     exit::Exit,
-    output::{note, println},
+    output::{note, println, warn},
 };
 
 /// A server looks for orders five times a second, but a busy machine may keep it waiting.
@@ -48,6 +48,10 @@ pub fn vouch(machine: Machine) -> Result<Exit> {
         "Vouched for the disk of {}. Any evidence against it still counts; see `tollgate status`.",
         if reached.is_empty() { "the replicas that are starting".into() } else { names(&reached) },
     );
+    warn(
+        "a shard with a majority that is vouched for serves without reconciliation, so money can be \
+         spent twice if a volume has gone back; run `tollgate audit` once it serves",
+    );
     Ok(Exit::Done)
 }
 
@@ -55,8 +59,8 @@ pub fn run(Args { mut replicas, yes, machine }: Args) -> Result<Exit> {
     ensure!(
         yes,
         "this overrides all evidence that a disk is empty, copied or old, and can LOSE COMMITTED \
-         TRANSFERS; after a mere reboot run `tollgate vouch` instead, and otherwise bring more \
-         replicas back if you can; to go ahead, pass --yes"
+         TRANSFERS; bring more replicas back if you can, and see `tollgate status` for safer \
+         remedies; to go ahead, pass --yes"
     );
     let reached = machine.give(&Order::Override(replicas.clone()))?;
     for node in &reached {
