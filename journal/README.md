@@ -404,6 +404,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [307](bugs/bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
 | [308](bugs/bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |
 | [310](bugs/bug-310-parameters-ignored.md) | `?dry_run=true` was ignored, and the payment was made |
+| [311](bugs/bug-311-first-leader-skipped-reconciliation.md) | A shard's first leader served without reconciling, and money was redeemed that no shard had issued |
 | [309](bugs/bug-309-python-takes-anothers-answer.md) | After a fork, Python clients read each other's answers |
 | [313](bugs/bug-313-comment-repeats-an-event.md) | Python's `events()` repeated an event after a comment |
 | [314](bugs/bug-314-files-as-people-save-them.md) | Files were misread in silence, and a replay that was saved again was funded again |
@@ -411,3 +412,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [320](bugs/bug-320-http-load-never-recovered.md) | After a burst, `bench --via http` held 20,000 connections and never recovered |
 | [315](bugs/bug-315-healthy-without-gateways.md) | `status --check` passed with every gateway dead |
 | [316](bugs/bug-316-conflict-invites-paying-twice.md) | A conflict advised a new key without showing what the old one had paid |
+| [316](bugs/bug-316-advice-named-vouch-first.md) | The advice after a power cut named a remedy that can create money |
