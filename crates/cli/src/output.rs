@@ -43,9 +43,9 @@ impl Format {
         if !self.json {
             return text.to_string();
         }
-        // JSON may leave the 8-bit control codes as they are, and a terminal would obey them.
+        // JSON may leave some control codes as they are, and a terminal would obey them.
         let mut line = serde_json::to_string(json).expect("it is JSON");
-        while let Some(code) = line.chars().find(|it| it.is_control()) {
+        while let Some(code) = line.chars().find(|&it| steers_terminal(it)) {
             line = line.replace(code, &format!("\\u{:04x}", u32::from(code)));
         }
         line
@@ -73,6 +73,13 @@ impl Format {
         let movement = movement(&event.transfer);
         self.print(event, format_args!("{time}  {style}{name:9}{style:#}  {id}  {movement}{why}"))
     }
+}
+
+/// Whether a character moves the cursor, breaks the line, or changes the direction of the text.
+pub fn steers_terminal(character: char) -> bool {
+    character.is_control()
+        || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}')
+        || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 fn describe(outcome: &Outcome) -> String {

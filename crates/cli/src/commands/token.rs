@@ -13,7 +13,7 @@ use tollgate_wire::{Reply, Request, Token};
 
 use crate::{
     exit::Exit,
-    output::{Format, RED},
+    output::{Format, RED, steers_terminal},
 };
 
 /// How much of its hash names a token.
@@ -49,6 +49,9 @@ enum Command {
 }
 
 pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
+    if let Command::Create { name, .. } = &command {
+        check_name(name)?;
+    }
     let client = remote.connect().await?;
     let root = client.cluster().root_token().context(
         "this cluster is open, and has no tokens; `tollgate init` and `tollgate dev --secure` make \
@@ -72,6 +75,17 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
         }
     }
     Ok(Exit::Done)
+}
+
+/// This is no value parser, since the parser's error would print the name.
+fn check_name(name: &str) -> Result<()> {
+    let is_visible =
+        |it: char| !it.is_whitespace() && (it.is_ascii() || it.escape_debug().len() == 1);
+    ensure!(
+        name.contains(is_visible) && !name.contains(steers_terminal),
+        "a token's name needs a visible character, and may have no control or direction codes"
+    );
+    Ok(())
 }
 
 async fn create(
@@ -173,6 +187,6 @@ fn describe(Grant { token, name, scopes }: &Grant) -> String {
         scopes => scopes.iter().map(|scope| scope.name()).collect::<Vec<_>>().join(","),
     };
     // A thief chooses the names of the tokens that it makes, and could erase them from a terminal.
-    let name = name.replace(char::is_control, "\u{fffd}");
+    let name = name.replace(steers_terminal, "\u{fffd}");
     format!("{}  {name:20}  {rights}", id(token))
 }

@@ -29,4 +29,5 @@ mod supervision;
 mod suspend;
 mod synced_names;
 mod tiers;
+mod users_text;
 mod versions;
