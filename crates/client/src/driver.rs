@@ -18,7 +18,7 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node};
 
 use crate::{
-    ErrorKind, Options,
+    Error, ErrorKind, Options,
     agenda::Agenda,
     dial::Dialer,
     pool::Pool,
@@ -85,9 +85,10 @@ impl Driver {
     pub fn send(&self, shard: ShardId, order: Order, waiter: Waiter) {
         let mut inbox = lock(&self.inbox);
         if inbox.closed || inbox.counts[usize::from(shard)] >= self.orders_max {
-            let kind = if inbox.closed { ErrorKind::Closed } else { ErrorKind::Backlog };
+            let error =
+                if inbox.closed { Error::unknown(ErrorKind::Closed) } else { Error::backlog() };
             drop(inbox);
-            return waiter.fail(kind);
+            return waiter.fail(error);
         }
         inbox.counts[usize::from(shard)] += 1;
         inbox.orders.push((shard, order, waiter));
@@ -244,6 +245,8 @@ impl Drop for Task {
         inbox.closed = true;
         let unread = mem::take(&mut inbox.orders);
         drop(inbox);
-        unread.into_iter().for_each(|(_, _, waiter)| waiter.fail(ErrorKind::Closed));
+        unread
+            .into_iter()
+            .for_each(|(_, _, waiter)| waiter.fail(Error::unknown(ErrorKind::Closed)));
     }
 }

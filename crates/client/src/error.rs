@@ -26,8 +26,7 @@ pub enum ErrorKind {
     /// Nobody who could answer was reached.
     #[error("{0}")]
     Unreachable(String),
-    /// This client already has as many requests under way for the shard as it may, or the shard is
-    /// overloaded and a transfer would only join a queue that is already too long.
+    /// This client already has as many requests under way for the shard as it may, and did not send this one.
     #[error("too many requests are waiting for this shard; try again shortly")]
     Backlog,
     /// The other end is of another version or another cluster.
@@ -53,6 +52,10 @@ pub enum Effect {
 impl Error {
     pub(crate) fn unknown(kind: ErrorKind) -> Self {
         Self { kind, effect: Effect::Unknown }
+    }
+
+    pub(crate) fn backlog() -> Self {
+        Self { kind: ErrorKind::Backlog, effect: Effect::None }
     }
 
     pub(crate) fn config(flaw: impl ToString) -> Self {

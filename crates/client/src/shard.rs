@@ -39,10 +39,10 @@ impl Waiter {
         }
     }
 
-    pub fn fail(mut self, kind: ErrorKind) {
+    pub fn fail(mut self, error: Error) {
         match self {
-            Self::Reply(sender) => _ = sender.send(Err(Error::unknown(kind))),
-            _ => self.progress(Progress::Failed(Error::unknown(kind)), true),
+            Self::Reply(sender) => _ = sender.send(Err(error)),
+            _ => self.progress(Progress::Failed(error), true),
         }
     }
 }
@@ -220,6 +220,6 @@ impl Shard {
 
 impl Drop for Shard {
     fn drop(&mut self) {
-        self.waiters.drain().for_each(|waiter| waiter.fail(ErrorKind::Closed));
+        self.waiters.drain().for_each(|waiter| waiter.fail(Error::unknown(ErrorKind::Closed)));
     }
 }

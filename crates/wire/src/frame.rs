@@ -101,17 +101,31 @@ pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
 
 /// Takes the first frame off the front of `bytes`, if it is all there.
 pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Option<T>, BadFrame> {
-    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(*header) as usize;
-    if length > limit {
-        return Err(BadFrame::TooLarge(length));
-    }
-    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    let Some((frame, rest)) = split(bytes, limit)? else { return Ok(None) };
     let Ok((message, [])) = postcard::take_from_bytes(frame) else {
         return Err(BadFrame::Malformed);
     };
     *bytes = rest;
     Ok(Some(message))
+}
+
+/// The first of a client's frames, if it is all there, without decoding its call. With its length.
+pub fn peek_client(bytes: &[u8]) -> Result<Option<(ClientFrame<()>, usize)>, BadFrame> {
+    let Some((frame, _)) = split(bytes, CALL_BYTES_MAX)? else { return Ok(None) };
+    let (head, _) = postcard::take_from_bytes(frame).map_err(|_| BadFrame::Malformed)?;
+    Ok(Some((head, HEADER_BYTES + frame.len())))
+}
+
+/// The content of a frame, and what follows it.
+type Split<'a> = (&'a [u8], &'a [u8]);
+
+fn split(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, BadFrame> {
+    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    if length > limit {
+        return Err(BadFrame::TooLarge(length));
+    }
+    Ok(rest.split_at_checked(length))
 }
 
 /// The version in the [`Hello`] at the front of `bytes`, even if the rest cannot be read.

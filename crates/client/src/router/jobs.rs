@@ -13,8 +13,7 @@ use slab::Slab;
 use tollgate_wire::Seat;
 
 use super::{
-    congestion::Congestion,
-    job::{Flight, Job, Route},
+    job::{Flight, Job},
     scout::Awaited,
 };
 
@@ -37,7 +36,6 @@ pub(super) struct Jobs {
     all: Slab<Job>,
     transfers: usize,
     sendings: u64,
-    congestion: Congestion,
     /// How many are in flight to a leader, and how many of those are urgent.
     flying: usize,
     urgent: usize,
@@ -55,11 +53,9 @@ impl Jobs {
         self.all.len()
     }
 
-    pub fn admits(&mut self, now: Instant, job: &Job, limit: usize) -> bool {
+    pub fn admits(&self, job: &Job, limit: usize) -> bool {
         let alike = if job.is_transfer() { self.transfers } else { self.len() - self.transfers };
-        let may_be_shed = job.is_transfer() && job.order.route == Route::Leader;
-        let last = self.sendings + self.ready.len() as u64;
-        alike < limit.min(OUTSTANDING_MAX) && (!may_be_shed || self.congestion.admits(now, last))
+        alike < limit.min(OUTSTANDING_MAX)
     }
 
     pub fn any_transfers(&self) -> bool {
@@ -137,13 +133,10 @@ impl Jobs {
     }
 
     /// Takes note of a response, and gives the job that awaits it.
-    pub fn answered(&mut self, seat: Seat, number: u64) -> Option<Slot> {
+    pub fn answered(&self, seat: Seat, number: u64) -> Option<Slot> {
         let slot = (number % (1 << SLOT_BITS)) as Slot;
         let job = self.all.get(slot)?;
         job.flight.filter(|flight| flight.seat == seat && flight.number == number)?;
-        if job.is_for_leader() {
-            self.congestion.note_answer(number >> SLOT_BITS);
-        }
         Some(slot)
     }
 

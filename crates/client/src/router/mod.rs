@@ -15,13 +15,12 @@
 //! - Once a sending is in doubt, only a committed status is reported, since that sending could
 //!   still revive a tentative transfer that was lost.
 //! - An error has [`Effect::None`](crate::Effect::None) only if it is a refusal, and every earlier
-//!   sending was refused too. A request that reached no leader is unknown, because its caller may
-//!   have sent the same ID before.
+//!   sending was refused too, or if there was no room to take the order. A request that reached no
+//!   leader is unknown, because its caller may have sent the same ID before.
 //! - Only a status further along than the last is reported.
 //! - Neither a deadline nor the circuit breaker ends a transfer that has been acknowledged.
 
 mod breaker;
-mod congestion;
 mod job;
 mod jobs;
 mod scout;
@@ -161,8 +160,8 @@ impl Router {
         if job.is_for_leader() && !self.is_reachable() {
             return self.fail(&job, Error::unknown(self.why_unreachable()));
         }
-        if !self.jobs.admits(now, &job, self.outstanding_max) {
-            return self.fail(&job, Error::unknown(ErrorKind::Backlog));
+        if !self.jobs.admits(&job, self.outstanding_max) {
+            return self.fail(&job, Error::backlog());
         }
         match job.order.route {
             Route::Seat(seat) if usize::from(seat) >= self.lines.len() => {

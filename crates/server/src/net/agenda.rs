@@ -81,8 +81,11 @@ impl Agenda {
                 self.clients_to_read.push_back(connection.owner, connection.queue(), id);
             }
         }
-        let (peer_bytes, client_bytes) =
-            if is_peer { (unsent, 0) } else { (0, unsent + connection.input.len()) };
+        let (peer_bytes, client_bytes) = if is_peer {
+            (unsent, 0)
+        } else {
+            (0, unsent + connection.input.len() + connection.calls.bytes())
+        };
         let wake = connection.next_wake();
         connection.filed = Filed { to_read, wake, client_bytes, peer_bytes, ..old };
         self.replace(id, old, connection.filed);

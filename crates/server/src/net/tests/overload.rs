@@ -1,0 +1,100 @@
+//! A client that offers more than the server takes. Time is made up: a turn lasts a millisecond.
+
+use tollgate_wire::{Buffer, frame::ServerFrame};
+
+use super::*;
+
+struct Load {
+    all: Shardlet,
+    socket: TcpStream,
+    now: Instant,
+    output: Buffer,
+    input: Buffer,
+    /// By the request's number.
+    sent_at: Vec<Instant>,
+    served: Vec<(u64, Duration)>,
+    refused: Vec<(u64, Duration)>,
+}
+
+impl Load {
+    fn new() -> Self {
+        let mut all = Shardlet::open();
+        let (socket, _) = all.client_with(&[1]);
+        socket.set_nodelay(true).unwrap();
+        all.turn(0);
+        (&socket).read_to_end(&mut Vec::new()).unwrap_err();
+        let (output, input, sent_at, served, refused) = Default::default();
+        Self { all, socket, now: Instant::now(), output, input, sent_at, served, refused }
+    }
+
+    fn run(&mut self, turns: usize, per_turn: usize, request: &Request) {
+        for _ in 0..turns {
+            self.now += Duration::from_millis(1);
+            for _ in 0..per_turn {
+                let call = Call::Request(self.sent_at.len() as u64, request.clone());
+                self.output.extend(&called(call));
+                self.sent_at.push(self.now);
+            }
+            self.output.consume(self.socket.write(self.output.bytes()).unwrap_or(0));
+            let waited = |number: u64| (number, self.now - self.sent_at[number as usize]);
+            let network = &mut self.all.networks[0];
+            network.wait(Instant::now()).unwrap();
+            for incoming in network.receive(self.now, 0) {
+                if let Incoming::Call(_, _, Call::Request(number, _)) = incoming {
+                    self.served.push(waited(number));
+                }
+            }
+            network.flush(self.now);
+            let mut bytes = Vec::new();
+            self.socket.read_to_end(&mut bytes).unwrap_err();
+            self.input.extend(&bytes);
+            while let Some(frame) = self.input.pop_frame::<ServerFrame>(usize::MAX).unwrap() {
+                let ServerFrame::Response(0, response) = frame else { panic!("{frame:?}") };
+                assert_eq!(response.result, Err(Refusal::Overloaded));
+                self.refused.push(waited(response.request));
+            }
+        }
+    }
+
+    fn assert_each_was_served_in_order_or_refused(&self) {
+        assert!(self.served.is_sorted_by_key(|&(number, _)| number));
+        let mut ended = Vec::from_iter(self.served.iter().chain(&self.refused).map(|it| it.0));
+        ended.sort_unstable();
+        assert!(ended.into_iter().eq(0..self.sent_at.len() as u64));
+    }
+}
+
+fn read() -> Request {
+    Request::Balances(vec!["1".parse().unwrap()])
+}
+
+fn longest(waits: &[(u64, Duration)]) -> u128 {
+    waits.iter().map(|(_, wait)| wait.as_millis()).max().unwrap()
+}
+
+#[test]
+fn at_three_times_its_pace_a_server_keeps_that_pace_and_refuses_the_rest_at_once() {
+    let mut load = Load::new();
+    load.run(2_000, 3 * CLIENT_WORK_PER_TURN, &read());
+    assert!(load.served.len() >= 1_900 * CLIENT_WORK_PER_TURN, "{}", load.served.len());
+    assert!(longest(&load.served[load.served.len() - 10_000..]) <= 250);
+    assert!(longest(&load.refused) <= 50);
+
+    // A ping is never refused, or the client would take its leader for dead.
+    load.run(10, 3 * CLIENT_WORK_PER_TURN, &Request::Ping);
+    let pings = load.sent_at.len() - 30 * CLIENT_WORK_PER_TURN..load.sent_at.len();
+    load.run(600, CLIENT_WORK_PER_TURN / 2, &read());
+    assert!(longest(&load.served[load.served.len() - 1_000..]) <= 20);
+    load.run(100, 0, &read());
+    assert!(load.refused.iter().all(|&(number, _)| !pings.contains(&(number as usize))));
+    load.assert_each_was_served_in_order_or_refused();
+}
+
+#[test]
+fn a_payroll_is_queued_whole() {
+    let mut load = Load::new();
+    load.run(1, 600 * CLIENT_WORK_PER_TURN, &read());
+    load.run(1_000, 0, &read());
+    assert_eq!(load.refused, []);
+    load.assert_each_was_served_in_order_or_refused();
+}
