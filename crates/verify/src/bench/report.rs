@@ -55,6 +55,9 @@ pub struct BenchReport<'a> {
     pub resolved: u64,
     pub round_trip: Spread,
     pub generator_lateness: Spread,
+    /// The CPU time that a transfer cost the threads that sent, with its share of the reads.
+    pub generator_cpu_ns: u64,
+    pub threads: usize,
     pub escrow: Option<Escrow>,
     pub setup: Setup,
     pub faults: &'a [Struck],
@@ -272,6 +275,8 @@ impl<'a> BenchReport<'a> {
             resolved: tally.resolved,
             round_trip: (&watch.round_trips).into(),
             generator_lateness: (&tally.lateness).into(),
+            generator_cpu_ns: tally.cpu_ns / (all.count + tally.warmup).max(1),
+            threads: description.threads,
             escrow,
             setup: result.setup,
             faults: &result.faults,

@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime, sync::oneshot};
 use tollgate_client::{Audit, Client, HttpVersion, Options};
 
@@ -112,4 +113,9 @@ impl LoadContext {
 /// How many threads can run at once.
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+/// For how long the calling thread has run.
+pub fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

@@ -19,6 +19,7 @@ use tollgate_wire::Balance;
 use super::{
     Accounts, LoadContext, Meter, Order, ReadOrder, Scoring, Tally, Traffic,
     bounds::{Bounds, Known},
+    context::thread_cpu_time,
     pacer::Pacer,
     tally::{Acknowledgment, Ending},
     via::{LoadEvent, Via},
@@ -123,8 +124,10 @@ impl Lane {
     }
 
     pub async fn run(mut self) -> Result<Tally> {
+        let cpu_before = thread_cpu_time();
         self.offer().await?;
         self.settle().await;
+        self.tally.cpu_ns = (thread_cpu_time() - cpu_before).as_nanos() as u64;
         Ok(self.tally)
     }
 

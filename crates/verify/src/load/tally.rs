@@ -204,6 +204,9 @@ pub struct Tally {
     pub last_revert_us: u64,
     /// From when each transfer was due until it left.
     pub lateness: Latencies,
+    /// The CPU time of the threads that sent, in the warm-up too.
+    #[serde(default)]
+    pub cpu_ns: u64,
     pub warmup: u64,
     pub last_acknowledgment_us: u64,
     /// Those that timed out and were settled by sending them again, and those that never were.
@@ -405,6 +408,7 @@ impl Tally {
         self.revert_news += &other.revert_news;
         self.last_revert_us = self.last_revert_us.max(other.last_revert_us);
         self.lateness += &other.lateness;
+        self.cpu_ns += other.cpu_ns;
         self.warmup += other.warmup;
         self.last_acknowledgment_us = self.last_acknowledgment_us.max(other.last_acknowledgment_us);
         self.resolved += other.resolved;
