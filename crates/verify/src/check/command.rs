@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
 };
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use tollgate_wire::text;
 
 use super::Checker;
@@ -35,7 +35,6 @@ pub fn run(args: &Args) -> anyhow::Result<bool> {
         }
     }
     let verdict = checker.finish();
-    ensure!(verdict.records > 0, "{path} is empty");
     crate::print(args.json, &verdict)?;
     Ok(verdict.count == 0)
 }
