@@ -64,7 +64,9 @@ impl Leader {
             mode.instant = sender.wait == Tier::Instant;
             mode.downgraded = sender.downgraded.filter(|_| !planted::bug("unrecorded-downgrade"));
             let dependent = self.speculation.dependent_count();
-            return match self.speculation.submit(cx.now, cx.books, transfer, mode) {
+            let verdict = self.speculation.submit(cx.now, cx.books, transfer, mode);
+            self.queue_news(cx.now);
+            return match verdict {
                 Verdict::Tentative(depends_on) => {
                     cx.counters.dependent +=
                         (self.speculation.dependent_count() - dependent) as u64;

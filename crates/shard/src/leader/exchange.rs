@@ -267,8 +267,6 @@ impl Leader {
         if self.lets_pass(cx.now, peer, &message) {
             return;
         }
-        // Queued news belongs to the link that there is now, and must not follow a new opening.
-        self.queue_news(cx.now);
         let reaction =
             self.links.change(peer, |link| link.handle(cx.now, self.term, from.seat, message));
         if let Some((seat, reply)) = reaction.reply {
@@ -423,14 +421,12 @@ impl Leader {
     fn hurry_offers(&mut self, now: Instant, peer: ShardId, is_short: impl Fn(WalletId) -> bool) {
         let offers = self.speculation.outlet(peer).live_offers().take(POLL_SEARCH_MAX);
         if offers.filter_map(|offer| offer.transfer.payee()).any(is_short) {
-            self.queue_news(now);
             self.links.send(now, peer, Priority::Awaited, []);
         }
     }
 
     /// Shows `peer` that it has all that this shard had acknowledged before the read index.
     pub(super) fn answer_roll(&mut self, now: Instant, peer: ShardId, call: RollCall) {
-        self.queue_news(now);
         self.links.send(now, peer, Priority::Awaited, [Item::Present(call)]);
     }
 
@@ -509,8 +505,6 @@ impl Leader {
 
     /// Puts the receipts that the books have written for `peer` on its link.
     pub(super) fn send_receipts(&mut self, cx: &Context, peer: ShardId, priority: Priority) {
-        // An offer must not arrive after its own receipt.
-        self.queue_news(cx.now);
         let channel = cx.books.channel(peer);
         let was_idle = self.speculation.outlet(peer).reported() == self.peer(peer).queued;
         let state = self.peer(peer);
@@ -525,7 +519,7 @@ impl Leader {
     }
 
     /// Moves speculation's offers and withdrawals onto the links.
-    fn queue_news(&mut self, now: Instant) {
+    pub(super) fn queue_news(&mut self, now: Instant) {
         let mut all = std::mem::take(&mut self.speculation.effects.news);
         for (peer, news) in all.drain(..) {
             match news {
@@ -552,7 +546,6 @@ impl Leader {
     }
 
     pub(super) fn flush_links(&mut self, cx: &mut Context) {
-        self.queue_news(cx.now);
         self.speculation.next_reverts(cx.now).inspect(|&more| self.links.hold_batch(more));
         let (books, strain, peers) = (cx.books, self.strain(), &mut self.peers);
         let records = self.records;
@@ -590,6 +583,7 @@ impl Leader {
                     if self.speculation.receive(now, books, (peer, frame.term), receipt).is_err() {
                         return self.suspect(now, peer);
                     }
+                    self.queue_news(now);
                 }
                 Item::Reported(sequence) if sequence > books.channel(peer).received.sequence => {
                     return self.suspect(now, peer);
@@ -694,7 +688,6 @@ impl Leader {
         if coming.is_none() && query.confirm && !confirmed {
             return self.peer(peer).unconfirmed.push(query);
         }
-        self.queue_news(cx.now);
         self.links.send(cx.now, peer, Priority::Awaited, [Item::FundingReply(query, coming)]);
     }
 

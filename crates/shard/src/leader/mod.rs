@@ -432,6 +432,7 @@ impl Leader {
     /// Takes one step of expiring lots and reverting what spent them. Says how many lots expired.
     fn unwind(&mut self, cx: &mut Context) -> u64 {
         let expired = self.speculation.unwind(cx.now, cx.books) as u64;
+        self.queue_news(cx.now);
         cx.counters.lots_expired += expired;
         cx.counters.lots_withdrawn += expired;
         expired
