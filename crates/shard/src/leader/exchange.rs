@@ -802,6 +802,7 @@ impl Leader {
                 }
                 None => {}
             }
+            let open = self.links.link(peer).is_open();
             if open && self.roll.is_owed(cx.now, peer) && !self.peer(peer).halted {
                 self.call_roll(cx.now, peer);
             }
