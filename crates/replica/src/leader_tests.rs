@@ -83,7 +83,8 @@ impl TestCluster {
         };
         it.run_until(|it| {
             let leaders = it.replicas.iter().filter_map(|replica| replica.leader.as_ref());
-            let linked = leaders.filter(|leader| leader.neighbours().len() + 1 == shards.into());
+            let linked =
+                leaders.filter(|leader| leader.peers().neighbours().len() + 1 == shards.into());
             linked.count() == shards.into()
         });
         it
@@ -125,7 +126,7 @@ impl TestCluster {
     }
 
     fn halt(&mut self, shard: ShardId, peer: ShardId) {
-        self.leader(shard).leader.as_mut().unwrap().halt(peer);
+        self.leader(shard).leader.as_mut().unwrap().peers_mut().halt(peer);
     }
 
     /// Sends all of these at once, and gives their answers in the order in which they came.
@@ -351,7 +352,8 @@ fn more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_cha
 #[test]
 fn a_notice_of_a_halt_does_not_outlast_an_answer_over_that_channel() {
     let mut cluster = TestCluster::start(2, 1, STEP);
-    let is_halted = |it: &mut TestCluster| it.leader(0).leader.as_ref().unwrap().is_halted(1);
+    let is_halted =
+        |it: &mut TestCluster| it.leader(0).leader.as_ref().unwrap().peers().is_halted(1);
     let term = cluster.leader(1).leader.as_ref().unwrap().term() + 5;
     let notice = crate::message::Body::Link(LinkMessage::Halted(term));
     let now = cluster.now;
@@ -368,7 +370,7 @@ fn but_it_stands_for_as_long_as_the_halt() {
     cluster.wait(Duration::from_secs(7));
     for _ in 0..10_000 {
         cluster.step();
-        assert!(cluster.leader(0).leader.as_ref().unwrap().is_halted(1));
+        assert!(cluster.leader(0).leader.as_ref().unwrap().peers().is_halted(1));
     }
 }
 

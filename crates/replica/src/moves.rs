@@ -137,10 +137,12 @@ fn stay_findable(
         Kept::Majority => seats.len() / 2 + 1,
     };
     let shard = &mut next.shards[usize::from(moving.shard)];
-    let known_to_all = |seat| peers.clone().map(|it| leader.generation_known_to(it, seat)).min();
+    let known_to_all =
+        |seat| peers.clone().map(|it| leader.peers().generation_known_to(it, seat)).min();
     shard.note_heard_of(&Vec::from_iter(seats.clone().map_while(known_to_all)));
     let can_find = |peer, seat| {
-        let known = shard.heard_of[usize::from(seat)].max(leader.generation_known_to(peer, seat));
+        let known =
+            shard.heard_of[usize::from(seat)].max(leader.peers().generation_known_to(peer, seat));
         seat != moving.seat && known >= shard.seats[usize::from(seat)].generation
     };
     let known_count = |peer| seats.clone().filter(|&seat| can_find(peer, seat)).count();

@@ -101,3 +101,25 @@ impl TokenId {
         Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
     }
 }
+
+/// Where a test's [`Context`] puts things.
+#[cfg(test)]
+#[derive(Default)]
+pub(crate) struct Sinks {
+    counters: Counters,
+    responses: Vec<(Session, Response, Haste)>,
+    network: Vec<(Node, LinkMessage)>,
+}
+
+#[cfg(test)]
+impl Sinks {
+    pub fn at<'a>(
+        &'a mut self,
+        now: Instant,
+        books: &'a Books,
+        archive: &'a dyn Archive,
+    ) -> Context<'a> {
+        let Self { counters, responses, network } = self;
+        Context { now, books, archive, counters, responses, network }
+    }
+}

@@ -1,13 +1,51 @@
 //! All that only a shard's leader does. It lasts one term, and is then dropped whole.
+//!
+//! A [`Leader`] owns the parts below, and only routes events between them. A part has private state,
+//! takes the books and an event, and returns what must happen next. No part sees the leader. Two
+//! tables are lent to parts as the books are: `Speculation`, which is the books as they will be, and
+//! [`Peers`], which is the other shards.
+//!
+//! | part | its one job |
+//! |---|---|
+//! | `admission` | Decides a new transfer, or keeps it waiting in its wallet's line |
+//! | `inflight` | Knows the transfers under way, and answers the clients that wait for each |
+//! | `proposer` | Gathers ops into log entries |
+//! | `peer` | Speaks to one other shard's leader: receipts, offers and reports |
+//! | `roll` | Gets every other shard's word before a payment is declined |
+//! | `read_index` | Holds work back until a majority has confirmed that this is still the leader |
+//! | `reads` | Schedules reads fairly, in steps of bounded size |
+//! | `subscriptions` | Serves the feed of events and notices |
+//! | `cuts` | Cuts checkpoints, and notes the pending value at each |
+//! | `retention` | Moves the horizon, and turns away the IDs beyond it |
+//! | `admin`, `tokens` | Follow operators' requests until they commit |
+//! | `handover` | Steps down without reverting anything |
+//! | `budgets` | Bounds the memory that each class of request may hold |
 
+mod admin;
+mod admission;
+mod budgets;
 mod context;
+mod cuts;
 mod fair_queue;
+mod handover;
+mod inflight;
 mod leader;
-mod record;
+mod peer;
+mod proposer;
+mod read_index;
+mod reads;
+mod request;
+mod retention;
+mod roll;
+mod scheduler;
+mod strain;
+mod subscriptions;
+mod tokens;
+mod watcher;
 
 pub use self::{
     context::{Caller, Context, Haste, Log, Network, Session, Sums, TokenId},
     fair_queue::FairQueue,
-    leader::{Leader, LinkMessage, seal_key},
-    record::Record,
+    leader::Leader,
+    peer::{LinkMessage, Peers, Record, seal_key},
 };

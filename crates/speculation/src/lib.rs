@@ -6,10 +6,9 @@
 //! revert is forgetting, and nothing here can lose or make money.
 //!
 //! It leaves out who is waiting for what, and how news reaches other shards: the caller drains
-//! [`Effects`], and reports each op as it commits.
+//! its ops, updates and notices, and reports each op as it commits.
 
 mod admit;
-mod allowance;
 mod caps;
 mod lots;
 mod overlay;
@@ -24,13 +23,12 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Books, Head, Kind, Op, Reason, Receipt, ShardId, Term, Transfer,
+    Acceptance, Amount, Attempt, Books, Kind, Op, Reason, Receipt, ShardId, Term, Transfer,
     TransferId, WalletId,
 };
 
 pub use self::{
     admit::{Mode, Obstacle, Verdict},
-    allowance::{Inlets, Outlet},
     caps::Caps,
     overlay::{DEPENDS_ON_MAX, Pending, View},
 };
@@ -51,10 +49,12 @@ pub struct Offer {
     pub depth: u8,
 }
 
-/// Something that another shard must hear, in order.
+/// What has become of a payment to another shard, ahead of the books.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PeerUpdate {
-    /// Show this as pending.
+    /// Its debit has been proposed without an offer.
+    Debit,
+    /// It has been accepted as instant, and is to be shown as pending.
     Offer(Offer),
     /// That attempt will never commit.
     Withdrawal(Attempt),
@@ -71,15 +71,13 @@ pub enum Notice {
     Withdrawn,
 }
 
-/// Work for the caller.
+/// Work for the caller, until it is drained.
 #[derive(Debug, Default)]
-pub struct Effects {
-    /// To be logged in this order, none left out.
-    pub ops: Vec<Op>,
-    /// For other shards.
-    pub news: Vec<(ShardId, PeerUpdate)>,
-    /// For readers of the feed. None while nobody reads.
-    pub notices: Option<Vec<(Notice, Transfer)>>,
+struct Effects {
+    ops: Vec<Op>,
+    peer_updates: Vec<(ShardId, PeerUpdate)>,
+    /// None while nobody reads the feed.
+    notices: Option<Vec<(Notice, Transfer)>>,
 }
 
 impl Effects {
@@ -95,8 +93,6 @@ impl Effects {
 pub struct Limits {
     /// On instant transfers.
     pub caps: Caps,
-    /// The most unreported receipts for one peer, counting those that will be written.
-    pub window: u32,
     /// How long a lot is shown without its receipt.
     pub pending_timeout: Duration,
 }
@@ -112,9 +108,17 @@ pub struct Exposure {
     pub incoming: Amount,
 }
 
-/// A receipt that does not continue its channel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OutOfSequence;
+/// What speculation needs to know about the other shards.
+pub trait OtherShards {
+    /// Whether the channel to `shard` has room for one more receipt.
+    fn has_window(&self, books: &Books, shard: ShardId) -> bool;
+    /// The value that may still be offered to `shard`.
+    fn allowance_left(&self, shard: ShardId) -> Amount;
+    /// Whether there is a live link to `shard`.
+    fn is_linked(&self, shard: ShardId) -> bool;
+    /// The sequence number of the last receipt that `shard` is known to have committed.
+    fn reported(&self, shard: ShardId) -> u64;
+}
 
 /// One leader's knowledge beyond its books.
 #[derive(Debug)]
@@ -132,9 +136,6 @@ pub struct Speculation {
     opening: HashSet<WalletId>,
     closing: HashSet<WalletId>,
     issuing: Amount,
-    /// By peer: the last receipt whose credit has been proposed.
-    received: Vec<Head>,
-    outlets: Vec<Outlet>,
     /// When each uncommitted instant debit was proposed, in log order.
     proposed_at: VecDeque<Instant>,
 
@@ -149,14 +150,12 @@ pub struct Speculation {
     /// None of them is reverted before this.
     revert_at: Option<Instant>,
 
-    /// Work for the caller.
-    pub effects: Effects,
+    effects: Effects,
 }
 
 impl Speculation {
-    /// Starts a term on books that hold all that earlier terms committed.
-    pub fn new(term: Term, limits: Limits, books: &Books) -> Self {
-        let channels = || (0..books.shards()).map(|peer| books.channel(peer));
+    /// Starts a term. The books must hold all that earlier terms committed.
+    pub fn new(term: Term, limits: Limits) -> Self {
         Self {
             term,
             limits,
@@ -168,8 +167,6 @@ impl Speculation {
             opening: HashSet::default(),
             closing: HashSet::default(),
             issuing: Amount::ZERO,
-            received: channels().map(|channel| channel.received).collect(),
-            outlets: channels().map(Outlet::new).collect(),
             proposed_at: VecDeque::new(),
             lots: BTreeMap::new(),
             shown: VecDeque::new(),
@@ -212,14 +209,31 @@ impl Speculation {
         self.lease.is_none_or(|end| now < end)
     }
 
-    /// What is under way towards `peer`.
-    pub fn outlet(&self, peer: ShardId) -> &Outlet {
-        &self.outlets[usize::from(peer)]
+    /// The ops that it has proposed since the last call. They must be logged in this order, none left out.
+    pub fn drain_ops(&mut self) -> impl Iterator<Item = Op> {
+        self.effects.ops.drain(..)
     }
 
-    /// The same, to pass on the peer's reports and allowances.
-    pub fn outlet_mut(&mut self, peer: ShardId) -> &mut Outlet {
-        &mut self.outlets[usize::from(peer)]
+    /// What has become of payments to other shards since the last call, in order.
+    pub fn drain_peer_updates(&mut self) -> impl Iterator<Item = (ShardId, PeerUpdate)> {
+        self.effects.peer_updates.drain(..)
+    }
+
+    /// Whether no op and no update is waiting to be drained.
+    pub fn is_drained(&self) -> bool {
+        self.effects.ops.is_empty() && self.effects.peer_updates.is_empty()
+    }
+
+    /// The notices for the feed's readers since the last call.
+    pub fn drain_notices(&mut self) -> impl Iterator<Item = (Notice, Transfer)> {
+        self.effects.notices.iter_mut().flat_map(|notices| notices.drain(..))
+    }
+
+    /// Starts or stops gathering notices.
+    pub fn set_watched(&mut self, is_watched: bool) {
+        if is_watched != self.effects.notices.is_some() {
+            self.effects.notices = is_watched.then(Vec::new);
+        }
     }
 
     /// Proposes to open those of `wallets` that never existed, unless the shard would then have
@@ -249,11 +263,11 @@ impl Speculation {
 
     /// Proposes to close an open wallet, unless money is in it or may still come back to it.
     /// Whatever has been reported must have been proposed for settlement.
-    pub fn close(&mut self, books: &Books, id: WalletId) -> bool {
+    pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
         let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
-            && !books.has_escrow(id, |peer| self.outlet(peer).reported());
+            && !books.has_escrow(id, |peer| others.reported(peer));
         if closable {
             let lots = self.overlays.get(id).map(|overlay| overlay.lots.clone());
             lots.into_iter().flatten().for_each(|lot| self.withdraw_lot(books, lot));
@@ -263,31 +277,15 @@ impl Speculation {
         closable
     }
 
-    /// The last receipt that it has taken from `source`, committed or not.
-    pub fn received(&self, source: ShardId) -> Head {
-        self.received[usize::from(source)]
-    }
-
-    /// Takes a receipt from `source`: proposes its credit, and promotes its lot.
-    pub fn receive(
+    /// Takes the next receipt from `source`: proposes its credit, and promotes its lot.
+    pub fn credit(
         &mut self,
         now: Instant,
         books: &Books,
         (source, term): (ShardId, Term),
         receipt: Receipt,
-    ) -> Result<(), OutOfSequence> {
-        let received = &mut self.received[usize::from(source)];
-        let is_repeat = receipt.head.sequence < received.sequence || receipt.head == *received;
-        if is_repeat && !(planted::bug("no-sequence-numbers") && receipt.returned.is_none()) {
-            return Ok(());
-        }
-        let wallet = receipt.beneficiary().filter(|&wallet| books.remote(wallet).is_none());
-        let wallet = wallet.filter(|_| receipt.follows(*received)).ok_or(OutOfSequence)?;
-        if !self.outlets[usize::from(source)].take_return(books.channel(source), &receipt) {
-            return Err(OutOfSequence);
-        }
-        *received = receipt.head;
-
+    ) {
+        let wallet = receipt.beneficiary().expect("the caller has checked the receipt");
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open;
@@ -303,7 +301,6 @@ impl Speculation {
         if let Some(lot) = lot.filter(|_| payable) {
             self.promote(now, books, lot);
         }
-        Ok(())
     }
 
     /// Takes note that `op`, the oldest proposed, has just been applied to `books`.
@@ -330,10 +327,8 @@ impl Speculation {
             Some(payer) => self.overlays.debited(books, payer, transfer.amount),
             None => self.issuing -= transfer.amount,
         }
-        match transfer.payee().map(|payee| (payee, books.remote(payee))) {
-            Some((_, Some(peer))) => self.outlet_mut(peer).committed(books.channel(peer), attempt),
-            Some((payee, None)) => self.overlays.credited(books, payee),
-            None => {}
+        if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
+            self.overlays.credited(books, payee);
         }
         if attempt.is_some() {
             self.proposed_at.pop_front();

@@ -16,7 +16,9 @@ use tollgate_ledger::{
     Acceptance, Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
-use crate::{Notice, Offer, PeerUpdate, Pending, Speculation, Standing, overlay::DEPENDS_ON_MAX};
+use crate::{
+    Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation, Standing, overlay::DEPENDS_ON_MAX,
+};
 
 /// The most expiries in one step.
 const EXPIRY_STEP_MAX: usize = 512;
@@ -89,10 +91,16 @@ impl Speculation {
     }
 
     /// Whether a lot is likely to become final. What spends any other would most likely be reverted.
-    pub(crate) fn is_sound(&self, now: Instant, books: &Books, id: LotId) -> bool {
+    pub(crate) fn is_sound(
+        &self,
+        now: Instant,
+        books: &Books,
+        others: &impl OtherShards,
+        id: LotId,
+    ) -> bool {
         let is_fresh = now - self.lots[&id].since <= Duration::from_millis(self.limits.caps.age_ms);
         (is_fresh || planted::bug("stale-lots-go-instant"))
-            && (id.source == books.shard() || self.outlet(id.source).is_linked())
+            && (id.source == books.shard() || others.is_linked(id.source))
     }
 
     /// How many debits are dependent.
@@ -342,8 +350,7 @@ impl Speculation {
         let attempt = Attempt { term: self.term, number };
         match dependent.transfer.payee().and_then(|payee| books.remote(payee)) {
             Some(peer) => {
-                self.outlet_mut(peer).reverted(attempt);
-                self.effects.news.push((peer, PeerUpdate::Withdrawal(attempt)));
+                self.effects.peer_updates.push((peer, PeerUpdate::Withdrawal(attempt)));
             }
             None => self.withdraw_lot(books, LotId { source: books.shard(), attempt }),
         }

@@ -4,10 +4,10 @@ use tollgate_ledger::{
     Attempt, Cut, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
 };
 use tollgate_speculation::Offer;
-use tollgate_wire::{Caps, Counters, FeedItem, Node, Seal, Ticket, frame::FRAME_BYTES_MAX};
+use tollgate_wire::{BATCH_MAX, Caps, FeedItem, Node, Seal, Ticket, frame::FRAME_BYTES_MAX};
 
-use super::{exchange::Item, *};
-use crate::TokenId;
+use super::*;
+use crate::{TokenId, context::Sinks, peer::message::ControlItem};
 
 /// At most one checkpoint, which has been summed.
 impl Sums for Option<Cut> {
@@ -30,15 +30,8 @@ fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
     for op in [&Op::Begin(1, [0; 32], 0), op] {
         books.apply(op, 0, &mut archive).unwrap();
     }
-    let (counters, out) = (&mut Counters::default(), &mut Vec::new());
-    let mut cx = Context {
-        now: Instant::now(),
-        books: &books,
-        archive: &archive,
-        counters,
-        responses: out,
-        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
-    };
+    let mut sinks = Sinks::default();
+    let mut cx = sinks.at(Instant::now(), &books, &archive);
     test(&mut Leader::new(&cx, 0, 1, (0, 1), &Settings::default()), &mut cx);
 }
 
@@ -47,7 +40,7 @@ fn there_is_no_checkpoint_after_the_last_number() {
     lead(&Op::Cut(u64::MAX), |leader, cx| {
         cx.now += Duration::from_millis(leader.settings.checkpoint_interval_ms);
         leader.tick(cx);
-        assert_eq!(leader.speculation.effects.ops, []);
+        assert_eq!(leader.proposer.queued(), []);
     });
 }
 
@@ -64,7 +57,7 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
         }
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
-        assert_eq!(leader.speculation.effects.ops, []);
+        assert_eq!(leader.proposer.queued(), []);
     });
 }
 
@@ -73,15 +66,14 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
     lead(&Op::Forget(1), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-        let sender =
-            inflight::Watcher::new(cx.now, caller(0), Tier::Safe, inflight::Interest::Sender);
+        let sender = Watcher::new(cx.now, caller(0), Tier::Safe, Interest::Sender);
         leader.inflight.open_posted(transfer.clone(), sender);
         leader.inflight.tell(cx, &transfer, tollgate_ledger::Status::Debited);
 
         // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
-        let claim = inflight::Interest::Resender(Box::new(transfer.clone()), true, Box::default());
-        let resender = inflight::Watcher::new(cx.now, caller(1), Tier::Instant, claim);
-        leader.answer_inquiry(cx, transfer.id, resender);
+        let claim = Interest::Resender(Box::new(transfer.clone()), true, Box::default());
+        let resender = Watcher::new(cx.now, caller(1), Tier::Instant, claim);
+        leader.inquire(cx, Inquiry { id: transfer.id, watcher: resender });
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::UndatedKey)]);
     });
@@ -100,7 +92,7 @@ fn a_new_transfer_is_refused_while_200_000_are_under_way() {
         };
         assert_eq!(issue("2:last"), Ok(()));
         assert_eq!(issue("2:too-many"), Err(Refusal::Overloaded));
-        assert_eq!(leader.speculation.effects.ops.len(), 1);
+        assert_eq!(leader.proposer.queued().len(), 1);
     });
 }
 
@@ -115,7 +107,7 @@ fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begu
             assert_eq!(leader.cancel(cx, caller(1), transfer.clone()), Err(Refusal::Undecided));
         }
         leader.submit(cx, caller(2), late.clone(), Tier::Safe, false, Vec::new()).unwrap();
-        let ops = &leader.speculation.effects.ops;
+        let ops = leader.proposer.queued();
         assert!(matches!(&ops[0], Op::Post(transfer, _) if *transfer == early));
         assert_eq!(ops[1..], [Op::Reject(late, Reason::Cancelled, None)]);
     });
@@ -128,17 +120,17 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
         leader.submit(cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
-        let claim = inflight::Interest::Resender(Box::new(rent.clone()), false, Box::default());
-        let resender = inflight::Watcher::new(cx.now, caller(1), Tier::Safe, claim);
-        leader.answer_inquiry(cx, rent.id.clone(), resender);
+        let claim = Interest::Resender(Box::new(rent.clone()), false, Box::default());
+        let resender = Watcher::new(cx.now, caller(1), Tier::Safe, claim);
+        leader.inquire(cx, Inquiry { id: rent.id.clone(), watcher: resender });
 
         for _ in 0..2 {
             assert_eq!(leader.cancel(cx, caller(2), rent.clone()), Err(Refusal::Undecided));
         }
         let rejection = Op::Reject(rent, Reason::Cancelled, None);
-        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
+        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&rejection));
         leader.review_waiting(cx);
-        assert!(leader.waiting.is_empty() && cx.responses.is_empty());
+        assert!(leader.admission.is_empty() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
@@ -158,9 +150,9 @@ fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_get
         leader.submit(cx, caller(0), rent, Tier::Safe, false, Vec::new()).unwrap();
         assert_eq!(leader.cancel(cx, caller(1), other.clone()), Err(Refusal::Undecided));
         let rejection = Op::Reject(other, Reason::Cancelled, None);
-        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
+        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&rejection));
         leader.review_waiting(cx);
-        assert!(leader.waiting.is_empty() && cx.responses.is_empty());
+        assert!(leader.admission.is_empty() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
@@ -173,10 +165,9 @@ fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64
     for number in 0..count {
         let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-        let sender =
-            inflight::Watcher::new(cx.now, caller(number), tier, inflight::Interest::Sender);
+        let sender = Watcher::new(cx.now, caller(number), tier, Interest::Sender);
         leader.inflight.open_posted(transfer.clone(), sender);
-        leader.posted(cx, &transfer);
+        leader.inflight.debited(cx, &transfer, leader.peers.get(1));
     }
 }
 
@@ -197,7 +188,7 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
             if !is_known_dead {
                 pass_a_second(leader, cx);
             }
-            assert!(!leader.is_overloaded(cx), "{tier:?}, {is_known_dead}");
+            assert!(leader.check_load(cx).is_ok(), "{tier:?}, {is_known_dead}");
             // Each sender that was dropped has been told to ask again.
             let told = cx.responses.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
             assert_eq!(told.count() + leader.inflight.len(), count as usize);
@@ -210,7 +201,7 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
 fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
     lead(&Op::Cut(1), |leader, cx| {
         let report = Report { through: Head { sequence: 2, hash: 0 }, last_return: 1 };
-        let frame = link::Frame {
+        let frame = Frame {
             term: 1,
             link: 1,
             to_term: 1,
@@ -219,10 +210,10 @@ fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
             sequence: 0,
             committed: 7,
             checkpoint: 0,
-            items: vec![Item::Report(report)],
+            items: vec![ChannelItem::Report(report).into()],
         };
         leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
-        assert_eq!(leader.speculation.effects.ops, [Op::Witness(1, 1, 7)]);
+        assert_eq!(leader.proposer.queued(), [Op::Witness(1, 1, 7)]);
     });
 }
 
@@ -235,9 +226,10 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
             let (id, payee) = (format!("1:{number}").parse().unwrap(), "2".parse().unwrap());
             let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
             head = head.then(&transfer, None);
-            Item::Receipt(Receipt { head, transfer, attempt: None, returned: None }, false)
+            ChannelItem::Receipt(Receipt { head, transfer, attempt: None, returned: None }, false)
+                .into()
         };
-        let frame = link::Frame {
+        let frame = Frame {
             term: 1,
             link: 1,
             to_term: 1,
@@ -251,7 +243,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
         leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
         let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
         books.apply(&Op::Begin(1, [0; 32], 0), 0, &mut archive).unwrap();
-        for op in &leader.speculation.effects.ops {
+        for op in leader.proposer.queued() {
             books.apply(op, 0, &mut archive).unwrap();
             assert_eq!(books.channel(1).peer_index, 7);
         }
@@ -263,7 +255,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
 fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
     let from = Node { shard: 1, seat: 0 };
     leader.handle_link(cx, from, LinkMessage::Hello(1, None));
-    let frame = link::Frame {
+    let frame = Frame {
         term: 1,
         link: 1,
         to_term: 1,
@@ -272,11 +264,11 @@ fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
         sequence: 0,
         committed: 0,
         checkpoint: 0,
-        items: vec![Item::Allowance(leader.links.link(1).number, Amount::ZERO)],
+        items: vec![ControlItem::Allowance(1, Amount::ZERO).into()],
     };
     leader.handle_link(cx, from, LinkMessage::Frame(frame));
-    assert!(leader.is_live(1));
-    leader.halt(1);
+    assert!(leader.peers.get(1).link.is_live());
+    leader.peers.halt(1);
 }
 
 /// A client follows each debit until it is credited, by a resend or by its ticket.
@@ -293,7 +285,7 @@ fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
                 halt_live_channel(leader, cx);
             }
             leader.set_allowance(4 << 20);
-            let secret = leader.secret;
+            let secret = *cx.books.secret().unwrap();
             let show_ticket = |transfer: Transfer| {
                 let (id, seal) = (transfer.id.clone(), Seal::new(&secret, 1, &transfer, None));
                 let ticket = Some(Box::new(Ticket { transfer, seal }));
@@ -375,7 +367,7 @@ fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
             cx.now += Duration::from_millis(1);
             pay(leader, cx, &payment(&format!("2:later{turn}"), "4", 1));
             leader.review_waiting(cx);
-            let ops = std::mem::take(&mut leader.speculation.effects.ops);
+            let ops = leader.proposer.queued()[paid.len()..].to_vec();
             assert!(ops.len() < 1_100, "one turn decided {} transfers", ops.len());
             paid.extend(ops.into_iter().map(|op| match op {
                 Op::Post(transfer, _) => transfer,
@@ -399,7 +391,7 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
         assert_eq!(open(4, &[2, 8, 8, 12]), Ok(()));
         assert_eq!(open(4, &[6]), Err(Refusal::WalletLimit(4)), "uncommitted ones count");
         assert_eq!(open(1, &[2, 12]), Ok(()), "these exist, or soon will");
-        assert_eq!(leader.speculation.effects.ops, [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
+        assert_eq!(leader.proposer.queued(), [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
     });
 }
 
@@ -438,7 +430,7 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
         leader.cut(cx, 1);
         cx.now += Duration::from_secs(60);
         leader.cut(cx, 2);
-        let lots = [1, 2].map(|number| leader.pending_cuts.get(number).unwrap().lots.len());
+        let lots = [1, 2].map(|number| leader.cuts.get(number).unwrap().lots.len());
         assert_eq!(lots, [1_999, 0]);
     });
 }
@@ -479,15 +471,8 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payee])] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
-    let (now, counters, out) = (Instant::now(), &mut Counters::default(), &mut Vec::new());
-    let cx = &mut Context {
-        now,
-        books: &books,
-        archive: &archive,
-        counters,
-        responses: out,
-        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
-    };
+    let (mut sinks, now) = (Sinks::default(), Instant::now());
+    let cx = &mut sinks.at(now, &books, &archive);
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     for number in 0..=100_000 {
         let id = format!("1:{number}").parse().unwrap();
@@ -499,14 +484,7 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     books.apply(&Op::Cut(1), 0, &mut archive).unwrap();
     let checkpoints = Some(books.cut());
 
-    let cx = &mut Context {
-        now,
-        books: &books,
-        archive: &archive,
-        counters,
-        responses: out,
-        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
-    };
+    let cx = &mut sinks.at(now, &books, &archive);
     let beyond = Request::CutFrom { checkpoint: 1, from: ShardId::MAX };
     for request in [beyond, Request::Lots] {
         (0..10).for_each(|number| leader.serve(cx, caller(number), request.clone()).unwrap());
@@ -547,10 +525,10 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
     let receipt =
         Receipt { head, transfer: transfer.clone(), attempt: Some(attempt), returned: None };
     let bytes = |item: Item| postcard::to_stdvec(&item).unwrap().len();
-    let offer = bytes(Item::Offer(Offer { attempt, transfer, depth: 1 }));
+    let offer = bytes(OfferItem::Fresh(Offer { attempt, transfer, depth: 1 }).into());
     // A channel holds a window of payments, and the refunds of the peer's window.
-    let total = 2 * window as usize * bytes(Item::Receipt(receipt, true))
-        + offers as usize * (offer + bytes(Item::Offers(vec![attempt])));
+    let total = 2 * window as usize * bytes(ChannelItem::Receipt(receipt, true).into())
+        + offers as usize * (offer + bytes(OfferItem::Live(vec![attempt]).into()));
     assert!(total < FRAME_BYTES_MAX, "it would take {total} bytes");
 }
 
@@ -565,15 +543,8 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
     for channel in &mut cut.channels[2..62] {
         (channel.outbox, channel.hashes) = (vec![Amount(1_000); 100_000], vec![u64::MAX; 100_000]);
     }
-    let (counters, out) = (&mut Counters::default(), &mut Vec::new());
-    let cx = &mut Context {
-        now: Instant::now(),
-        books: &books,
-        archive: &archive,
-        counters,
-        responses: out,
-        network: &mut Vec::<(_, crate::LinkMessage)>::new(),
-    };
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
     let checkpoints = Some(cut.clone());
 
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
@@ -599,16 +570,17 @@ fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_sho
     let (id, payee) = ("2:k".parse().unwrap(), "1".parse().unwrap());
     let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(80) };
     lead(&Op::Reject(transfer.clone(), Reason::InsufficientFunds, None), |leader, cx| {
-        let seal = Seal::new(&leader.secret, 0, &transfer, None);
+        let seal = Seal::new(cx.books.secret().unwrap(), 0, &transfer, None);
         let ticket = Ticket { transfer: transfer.clone(), seal };
         for request in 0..10 {
             let permit = leader.budgets.admit(caller(request), Class::FollowUp, 0).unwrap();
             let shown = Some(ticket.clone().into());
-            let verdict = leader.lookup(cx, permit, transfer.id.clone(), shown, Tier::Safe);
-            assert_eq!(verdict, Err(Refusal::Undecided));
+            let need = leader.inflight.lookup(cx, permit, transfer.id.clone(), shown, Tier::Safe);
+            leader.meet(cx, need.unwrap());
+            assert_eq!(cx.responses.pop().unwrap().1.result, Err(Refusal::Undecided));
         }
         let op = Op::Supersede(transfer);
-        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&op));
+        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&op));
         leader.applied(cx, &op);
         assert_eq!((cx.counters.reverted_roots, cx.counters.reverted_value), (1, 80));
     });

@@ -1,0 +1,107 @@
+//! Admin requests, from their proposal until they commit: opening and closing wallets, and changing
+//! tokens, settings and seats.
+
+use std::collections::VecDeque;
+
+use tollgate_ledger::{Books, Op, WalletId};
+use tollgate_speculation::Speculation;
+use tollgate_wire::{Cluster, Refusal, Reply, Request};
+
+use crate::{
+    Caller, Context, Haste, Session,
+    budgets::Permit,
+    scheduler::{Cost, ITEM_COST},
+};
+
+/// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
+pub(crate) const OPENING_BYTES: usize = 64;
+/// How many changes may wait to be asked for again. One that is forgotten starts over.
+const ASKED_MAX: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Admin {
+    /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
+    /// for if it is an `Open`.
+    requests: VecDeque<(Permit, Option<Vec<WalletId>>)>,
+    /// What has been asked for once since the last change was proposed.
+    asked: VecDeque<(Session, Request)>,
+    /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
+    is_moving: bool,
+    mover: Option<Caller>,
+}
+
+impl Admin {
+    /// Follows a request whose op has just been proposed, and which is `opening` those wallets.
+    pub fn begin(&mut self, permit: Permit, opening: Option<Vec<WalletId>>) {
+        self.requests.push_back((permit, opening));
+    }
+
+    /// Answers the oldest of them, whose op has committed.
+    pub fn finish(&mut self, cx: &mut Context) {
+        let (permit, opening) = self.requests.pop_front().expect("it was asked for");
+        let reply = opening.map_or(Reply::Done, |mut closed| {
+            closed.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
+            Reply::Opened { closed }
+        });
+        cx.answer(permit.caller, Ok(reply));
+    }
+
+    /// Keeps a change of settings or of joiner that was held up from undoing a later one.
+    ///
+    /// A client sends a request again if its first sending goes unanswered, and that sending may still
+    /// arrive, long after the command has ended. So a change must be asked for twice on one connection,
+    /// in one term, with no other change in between. The first time, the client is told to ask again,
+    /// which it does only if it still waits for that sending.
+    pub fn admit_change(&mut self, session: Session, change: Request) -> Result<(), Refusal> {
+        let request = (session, change);
+        if self.asked.contains(&request) {
+            self.asked.clear();
+            return Ok(());
+        }
+        if self.asked.len() == ASKED_MAX {
+            self.asked.pop_front();
+        }
+        self.asked.push_back(request);
+        Err(Refusal::Undecided)
+    }
+
+    /// The op that records the cluster file `next`, in which one of this shard's seats has moved, or
+    /// has a joiner.
+    pub fn begin_move(&mut self, caller: Option<Caller>, next: &Cluster) -> Result<Op, Refusal> {
+        if self.is_moving {
+            return Err(Refusal::Invalid("another move on this shard is being committed".into()));
+        }
+        self.is_moving = true;
+        self.mover = caller;
+        Ok(Op::Move(next.to_stored()))
+    }
+
+    pub fn finish_move(&mut self, cx: &mut Context) {
+        self.is_moving = false;
+        if let Some(caller) = self.mover.take() {
+            cx.respond(caller, Ok(Reply::Done), Haste::OnceClusterIsSaved);
+        }
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.mover.into_iter().chain(self.requests.into_iter().map(|(permit, _)| permit.caller))
+    }
+}
+
+/// Whether a wallet that a client wants closed is closed already.
+pub(crate) fn is_closed(
+    books: &Books,
+    speculation: &Speculation,
+    id: WalletId,
+) -> Result<bool, Refusal> {
+    match books.wallet(id) {
+        None => Err(Refusal::NotFound),
+        Some(_) if speculation.is_closing(id) => Err(Refusal::Undecided),
+        Some(wallet) => Ok(wallet.closed),
+    }
+}
+
+/// Before a wallet is closed, all of escrow is searched for money that could still come back to it.
+pub(crate) fn closing_cost(books: &Books) -> Cost {
+    ITEM_COST * (0..books.shards()).map(|peer| books.channel(peer).outbox.len()).sum::<usize>()
+}

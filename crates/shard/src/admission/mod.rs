@@ -1,0 +1,369 @@
+//! The way of a new transfer: it is tried against the money that earlier ones have not reserved, and
+//! then it is accepted, rejected, refused, or left to wait.
+//!
+//! A payer who has just been paid may be quicker than the news of it, and a full window may have
+//! room in a moment. Such a transfer waits, holding its ID and its place in its wallet's line. It
+//! has not been accepted, so refusing it changes nothing and leaves its key unused.
+//!
+//! | module | its one job |
+//! |---|---|
+//! | `waiter` | One waiting transfer, and when to give up on it |
+//! | `line` | One wallet's waiting transfers in order, and the money that they reserve |
+//! | `fundings` | What is known of the transfers that they name, and when to ask again |
+
+mod fundings;
+mod line;
+mod waiter;
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use tollgate_ledger::{Amount, Tier, TransferId, WalletId};
+use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
+use tollgate_wire::{Refusal, Settings};
+
+pub(crate) use self::waiter::Delay;
+use self::{
+    fundings::Prospect,
+    line::Line,
+    waiter::{Course, Waiter},
+};
+use crate::{
+    Caller, Context,
+    budgets::Permit,
+    peer::{Peers, message::FundingQuery},
+    roll::Progress,
+    watcher::Submission,
+};
+
+/// How many waiting transfers one poll visits. Each funding that one names counts as another.
+const REVIEW_STEP_MAX: usize = 1_024;
+
+/// The end of a transfer's admission.
+pub(crate) enum Decision {
+    /// Accepted as instant, on the strength of these other uncommitted transfers.
+    Tentative(Vec<TransferId>),
+    /// Speculation has proposed its debit.
+    Posted,
+    /// Speculation has proposed its rejection.
+    Rejected,
+    /// It lacks the funds, and every other shard has said that no more are coming.
+    Unfunded,
+    /// Nothing is recorded, and its ID stays free.
+    Refused(Refusal),
+}
+
+/// One poll's visit to the waiting transfers that are due.
+pub(crate) struct Review {
+    roll: Progress,
+    funds_wait: Duration,
+    visited: usize,
+    /// The wallet whose line is being visited, and whether anybody in it waits for its lots.
+    wallet: Option<WalletId>,
+    awaits_lots: bool,
+    /// The wallets that now need a roll call.
+    pub short: Vec<WalletId>,
+    /// Those that have no transfer waiting any more.
+    pub done: Vec<WalletId>,
+}
+
+impl Review {
+    pub fn new(roll: Progress, settings: &Settings) -> Self {
+        let funds_wait = Duration::from_millis(settings.funds_wait_ms);
+        Self {
+            roll,
+            funds_wait,
+            visited: 0,
+            wallet: None,
+            awaits_lots: false,
+            short: Vec::new(),
+            done: Vec::new(),
+        }
+    }
+}
+
+pub(crate) struct Admission {
+    began: Instant,
+    lines: HashMap<WalletId, Line>,
+    /// When each line is next reviewed.
+    agenda: BTreeSet<(Instant, WalletId)>,
+    queries: Vec<FundingQuery>,
+}
+
+impl Admission {
+    pub fn new(now: Instant) -> Self {
+        Self { began: now, lines: HashMap::default(), agenda: BTreeSet::new(), queries: Vec::new() }
+    }
+
+    /// Decides a transfer, at the fast tier if a cap forbids the instant one and its sender allows that.
+    pub fn decide(
+        &mut self,
+        cx: &mut Context,
+        speculation: &mut Speculation,
+        peers: &Peers,
+        submission: &mut Submission,
+    ) -> Result<Decision, Delay> {
+        let Submission { transfer, downgrade, sender, .. } = submission;
+        let mut mode = self.mode(cx, speculation, peers, transfer.id.wallet);
+        let dependents = speculation.dependent_count();
+        let verdict = loop {
+            mode.instant = sender.wait == Tier::Instant;
+            mode.downgraded = sender.downgraded.filter(|_| !planted::bug("unrecorded-downgrade"));
+            match speculation.submit(cx.now, cx.books, peers, transfer, mode) {
+                Verdict::Capped(cap) if *downgrade => {
+                    sender.wait = Tier::Fast;
+                    sender.downgraded = Some(cap);
+                    cx.counters.downgraded[cap as usize] += 1;
+                }
+                verdict => break verdict,
+            }
+        };
+        match verdict {
+            Verdict::Tentative(depends_on) => {
+                let (exposure, counters) = (speculation.exposure(), &mut *cx.counters);
+                counters.dependent += (speculation.dependent_count() - dependents) as u64;
+                counters.exposure_peak = counters.exposure_peak.max(exposure.total);
+                counters.exposure_count_peak = counters.exposure_count_peak.max(exposure.count);
+                self.note_payment(cx.now, &transfer.id, transfer.payee());
+                Ok(Decision::Tentative(depends_on))
+            }
+            Verdict::Posted => {
+                self.note_payment(cx.now, &transfer.id, transfer.payee());
+                Ok(Decision::Posted)
+            }
+            Verdict::Rejected => Ok(Decision::Rejected),
+            Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
+            Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
+            Verdict::Blocked(obstacle) => {
+                // A shard that is out of reach frees no room within the wait.
+                let is_out_of_reach = |peer| peers.is_halted(peer) || peers.is_absent(cx.now, peer);
+                let peer = transfer.payee().and_then(|payee| cx.books.remote(payee));
+                if obstacle == Obstacle::Window && peer.is_some_and(is_out_of_reach) {
+                    return Ok(Decision::Refused(Refusal::WindowFull));
+                }
+                Err(Delay::Blocked(obstacle))
+            }
+        }
+    }
+
+    /// What the transfers that wait in `wallet`'s line mean for the one behind them.
+    fn mode(
+        &mut self,
+        cx: &Context,
+        speculation: &Speculation,
+        peers: &Peers,
+        wallet: WalletId,
+    ) -> Mode {
+        let Some(line) = self.lines.get_mut(&wallet) else { return Mode::default() };
+        let mut coming = line.fundings.coming();
+        let mut expected = speculation.available(cx.books, wallet).saturating_add(coming);
+        for (source, amount) in speculation.unshown(wallet) {
+            coming = coming.saturating_add(amount);
+            // An absent shard's offer may still come true, but not within anybody's wait.
+            if !peers.is_absent(cx.now, source) {
+                expected = expected.saturating_add(amount);
+            }
+        }
+        Mode { coming, reserved: line.reserved(expected), ..Mode::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    pub fn has_line(&self, wallet: WalletId) -> bool {
+        self.lines.contains_key(&wallet)
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.agenda.first().map(|&(due, _)| due)
+    }
+
+    pub fn into_callers(self) -> Vec<Caller> {
+        let waiters = self.lines.into_values().flat_map(Line::into_waiters);
+        let mut callers: Vec<_> = waiters.map(|waiter| waiter.submission.sender.caller).collect();
+        callers.sort_unstable();
+        callers
+    }
+
+    /// Puts a transfer at the end of its wallet's line.
+    pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
+        let wallet = submission.transfer.id.wallet;
+        let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
+        line.fundings.name(&submission.after);
+        line.push(Waiter::new(now, submission, permit));
+        self.schedule(wallet, now);
+    }
+
+    /// Takes the transfer with this ID out of its line, if it is waiting.
+    pub fn remove(&mut self, now: Instant, id: &TransferId) -> Option<Submission> {
+        let waiter = self.lines.get_mut(&id.wallet)?.remove(id)?;
+        self.wake(now, id.wallet);
+        Some(self.leave(waiter))
+    }
+
+    /// The offer or the receipt of this transfer has arrived, or it was accepted here.
+    pub fn note_payment(&mut self, now: Instant, id: &TransferId, to: Option<WalletId>) {
+        if let Some(to) = to
+            && let Some(line) = self.lines.get_mut(&to)
+        {
+            line.fundings.note_announced(id);
+            self.wake(now, to);
+        }
+    }
+
+    /// Takes the reply to a query: the unannounced amount, if the transfer may still arrive.
+    pub fn take_reply(&mut self, now: Instant, query: &FundingQuery, coming: Option<Amount>) {
+        let asked = self.began + Duration::from_nanos(query.asked_ns).min(now - self.began);
+        let line = self.lines.get_mut(&query.payee);
+        if line.is_some_and(|line| line.fundings.take_reply(query, asked, coming)) {
+            self.wake(now, query.payee);
+        }
+    }
+
+    /// Tells the shard of `id` that somebody is waiting for its money.
+    pub fn hurry(&mut self, now: Instant, id: TransferId, payee: WalletId) {
+        self.ask(now, id, payee, false);
+    }
+
+    /// The next question for the shard of a transfer that somebody here is waiting for.
+    pub fn poll_query(&mut self) -> Option<FundingQuery> {
+        self.queries.pop()
+    }
+
+    /// Takes out the next waiter that is due, so that it is tried against the reservations of those
+    /// before it alone. It must be given to [`Self::settle`] before another is taken.
+    pub fn next_due(
+        &mut self,
+        now: Instant,
+        review: &mut Review,
+        speculation: &Speculation,
+    ) -> Option<Waiter> {
+        loop {
+            let has_time = review.visited < REVIEW_STEP_MAX;
+            let Some(wallet) = review.wallet else {
+                let &(_, wallet) =
+                    self.agenda.first().filter(|(due, _)| has_time && *due <= now)?;
+                self.line(wallet).begin_step(now);
+                review.wallet = Some(wallet);
+                continue;
+            };
+            if has_time && let Some(waiter) = self.line(wallet).visit() {
+                review.visited += 1 + waiter.submission.after.len();
+                if waiter.retry_at <= now {
+                    return Some(waiter);
+                }
+                self.line(wallet).push(waiter);
+            } else {
+                self.end_step(now, review, speculation);
+            }
+        }
+    }
+
+    /// Takes back a waiter that has been `tried`. Returns its decision, unless it waits on. If so it
+    /// asks for the evidence that it lacks.
+    pub fn settle(
+        &mut self,
+        now: Instant,
+        review: &mut Review,
+        peers: &Peers,
+        mut waiter: Waiter,
+        tried: Result<Decision, Delay>,
+    ) -> Option<(Submission, Decision)> {
+        let wallet = waiter.submission.transfer.id.wallet;
+        let decision = match tried {
+            Ok(decision) => decision,
+            Err(delay) => {
+                let prospect = self.prospect(now, &waiter.submission, peers);
+                let has_asked = waiter.needs_roll_call();
+                let course =
+                    waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);
+                if waiter.needs_roll_call() && !has_asked {
+                    review.short.push(wallet);
+                }
+                match course {
+                    Course::Refuse(refusal) => Decision::Refused(refusal),
+                    Course::Reject => Decision::Unfunded,
+                    Course::Wait => {
+                        review.awaits_lots |= delay == Delay::Blocked(Obstacle::PendingFunds);
+                        self.line(wallet).push(waiter);
+                        return None;
+                    }
+                }
+            }
+        };
+        Some((self.leave(waiter), decision))
+    }
+
+    fn leave(&mut self, Waiter { submission, .. }: Waiter) -> Submission {
+        self.line(submission.transfer.id.wallet).fundings.release(&submission.after);
+        submission
+    }
+
+    /// Ends the visit to a line, and puts the next on the agenda.
+    fn end_step(&mut self, now: Instant, review: &mut Review, speculation: &Speculation) {
+        let wallet = review.wallet.take().expect("a line is being visited");
+        if std::mem::take(&mut review.awaits_lots) {
+            for id in self.line(wallet).fundings.note_lots(speculation.lots_of(wallet)) {
+                self.hurry(now, id, wallet);
+            }
+        }
+        if let Some(due) = self.line(wallet).due.take() {
+            self.agenda.remove(&(due, wallet));
+        }
+        if let Some(next) = self.line(wallet).end_step(now) {
+            self.schedule(wallet, next);
+        } else {
+            self.lines.remove(&wallet);
+            review.done.push(wallet);
+        }
+    }
+
+    /// The best prospect among the fundings that a transfer names. Makes the queries that are due.
+    fn prospect(&mut self, now: Instant, submission: &Submission, peers: &Peers) -> Prospect {
+        let (wallet, since) = (submission.transfer.id.wallet, submission.sender.since);
+        let mut best = Prospect::Nothing;
+        for id in &submission.after {
+            let shard = id.wallet.shard(peers.shard_count());
+            let fundings = &mut self.line(wallet).fundings;
+            let prospect =
+                fundings.prospect(id, since, peers.is_absent(now, shard).then_some(shard));
+            if prospect != Prospect::Nothing
+                && let Some(confirm) = fundings.poll_query(now, id, since)
+            {
+                self.ask(now, id.clone(), wallet, confirm);
+            }
+            best = best.max(prospect);
+        }
+        best
+    }
+
+    fn ask(&mut self, now: Instant, id: TransferId, payee: WalletId, confirm: bool) {
+        let asked_ns = (now - self.began).as_nanos() as u64;
+        self.queries.push(FundingQuery { id, payee, asked_ns, confirm });
+    }
+
+    /// Has everyone in `wallet`'s line tried again soon.
+    pub fn wake(&mut self, now: Instant, wallet: WalletId) {
+        self.line(wallet).has_news = true;
+        self.schedule(wallet, now);
+    }
+
+    /// Has a line reviewed by `at`, or as soon after as its pause allows.
+    fn schedule(&mut self, wallet: WalletId, at: Instant) {
+        let line = self.line(wallet);
+        let at = at.max(line.paused_until);
+        if line.due.is_none_or(|due| at < due) {
+            let earlier = line.due.replace(at);
+            earlier.map(|due| self.agenda.remove(&(due, wallet)));
+            self.agenda.insert((at, wallet));
+        }
+    }
+
+    fn line(&mut self, wallet: WalletId) -> &mut Line {
+        self.lines.get_mut(&wallet).expect("a line lasts until a review finds it empty")
+    }
+}

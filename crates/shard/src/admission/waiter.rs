@@ -1,0 +1,164 @@
+//! One waiting transfer, and when to give up on it.
+//!
+//! A rejection is recorded for good, so it takes evidence and never a timeout. A transfer is
+//! rejected for lack of funds only if all of these hold:
+//!
+//! - Its wallet's final, pending and expected money together do not cover it.
+//! - Every other shard has said, in a roll call, that it has acknowledged no more.
+//! - Each funding that it names is known to be bringing nothing more.
+//!
+//! Any other wait for money ends in `FundsPending`. A transfer waits only for fundings that have
+//! been accepted, and never for one that is itself waiting, so waits cannot form a cycle.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::ShardId;
+use tollgate_speculation::{Cap, Obstacle};
+use tollgate_wire::Refusal;
+
+use super::fundings::Prospect;
+use crate::{
+    budgets::{Class, Permit},
+    peer::Peers,
+    request::NAME_BYTES,
+    roll::Progress,
+    watcher::Submission,
+};
+
+/// A transfer is tried again after this part of the time that it has waited, within these bounds.
+/// That keeps both the added delay and the number of tries small.
+const RETRY_SHARE: u32 = 8;
+const RETRY_MIN: Duration = Duration::from_millis(1);
+const RETRY_MAX: Duration = Duration::from_millis(25);
+/// About what a waiting transfer holds here and in the in-flight table, and what each ID that it names adds.
+const WAITER_BYTES: usize = 512;
+
+/// Why a transfer cannot be decided now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Delay {
+    Blocked(Obstacle),
+    /// By a cap that passes by itself, within moments of a change of leader.
+    Capped(Cap),
+}
+
+impl Delay {
+    /// The budget in which a submission waits out this delay, and the bytes that it takes there. Overdrafts
+    /// have one of their own, so they cannot crowd out payments whose money is known to be coming.
+    pub fn needs(self, submission: &Submission) -> (Class, usize) {
+        let class = match self {
+            Self::Blocked(Obstacle::Shortfall) if submission.after.is_empty() => {
+                Class::UnfundedPayment
+            }
+            Self::Blocked(Obstacle::Shortfall) => Class::PaymentAfterFunding,
+            Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => Class::FundedPayment,
+            Self::Blocked(Obstacle::Window) | Self::Capped(_) => Class::ThrottledPayment,
+        };
+        (class, WAITER_BYTES + NAME_BYTES * submission.after.len())
+    }
+}
+
+/// A submission with a place in its wallet's line.
+pub(crate) struct Waiter {
+    pub submission: Submission,
+    _permit: Permit,
+    /// When it is next tried, unless its wallet has news before.
+    pub(super) retry_at: Instant,
+    /// Whether it names a funding whose shard has not answered yet, which may bring any amount.
+    pub(super) unanswered: bool,
+    /// The number of the roll call that it needs, once it has asked for one.
+    roll_call: Option<u64>,
+}
+
+/// What to do about a transfer that was tried in vain.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Course {
+    Wait,
+    Refuse(Refusal),
+    /// Record that it lacks the funds.
+    Reject,
+}
+
+impl Waiter {
+    pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
+        let unanswered = !submission.after.is_empty();
+        Self { submission, _permit: permit, retry_at: now, unanswered, roll_call: None }
+    }
+
+    pub(super) fn needs_roll_call(&self) -> bool {
+        self.roll_call.is_some()
+    }
+
+    /// Decides whether it waits on, after it has been tried in vain. `wait` is `funds_wait_ms`.
+    pub(super) fn course(
+        &mut self,
+        now: Instant,
+        delay: Delay,
+        prospect: Prospect,
+        wait: Duration,
+        roll: Progress,
+        peers: &Peers,
+    ) -> Course {
+        let since = self.submission.sender.since;
+        self.unanswered = prospect == Prospect::Unanswered;
+        self.retry_at = now + ((now - since) / RETRY_SHARE).clamp(RETRY_MIN, RETRY_MAX);
+
+        let refusal = match delay {
+            Delay::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds) => {
+                let short = delay == Delay::Blocked(Obstacle::Shortfall);
+                return self.wait_for_money(now, short, prospect, wait, roll, peers);
+            }
+            Delay::Blocked(Obstacle::ReservedFunds) => Refusal::FundsReserved,
+            Delay::Blocked(Obstacle::Window) => Refusal::WindowFull,
+            Delay::Capped(cap) => Refusal::Capped(cap),
+        };
+        self.retry_at = self.retry_at.min(since + wait);
+        if now < since + wait { Course::Wait } else { Course::Refuse(refusal) }
+    }
+
+    /// The course of a transfer that is `short` even of the money that is expected, or else only
+    /// has to wait for that money or for its turn.
+    fn wait_for_money(
+        &mut self,
+        now: Instant,
+        short: bool,
+        prospect: Prospect,
+        wait: Duration,
+        roll: Progress,
+        peers: &Peers,
+    ) -> Course {
+        let since = self.submission.sender.since;
+        if short || now >= since + wait {
+            self.roll_call.get_or_insert(roll.next_call);
+        }
+        let is_over = self.roll_call.is_some_and(|call| roll.is_over(call));
+        // Shards that fail one after another must not hold it up for ever.
+        let is_overdue = now >= since + 2 * wait + peers.absent_after();
+        let missing = || self.roll_call.and_then(|call| peers.missing(call));
+        let pending = |away: Option<ShardId>| Course::Refuse(Refusal::FundsPending(away));
+        match prospect {
+            Prospect::Nothing if short && planted::bug("no-roll-call") => return Course::Reject,
+            Prospect::Nothing if short && is_over => {
+                let missing = missing().filter(|_| !planted::bug("absent-shard-rejects"));
+                return missing.map_or(Course::Reject, |away| pending(Some(away)));
+            }
+            Prospect::Unreachable(_)
+                if short && is_over && planted::bug("absent-funding-rejects") =>
+            {
+                return Course::Reject;
+            }
+            Prospect::Unreachable(away) if short && is_over => return pending(Some(away)),
+            _ if is_overdue => return pending(missing()),
+            Prospect::Unanswered | Prospect::Unconfirmed if short => {}
+            _ if is_over && now >= since + wait && !short && planted::bug("late-money-rejects") => {
+                return Course::Reject;
+            }
+            _ if is_over && now >= since + wait => return pending(missing()),
+            _ => {}
+        }
+        if short && prospect == Prospect::Nothing {
+            // The end of the roll call wakes it, and so does news of money.
+            self.retry_at = now + RETRY_MAX;
+        }
+        Course::Wait
+    }
+}

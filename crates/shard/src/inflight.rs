@@ -1,0 +1,481 @@
+//! Transfers under way, and who is waiting to hear of each.
+//!
+//! An ID is either in the books, in the in-flight table, or new. Only a new one is ever submitted, so a resend
+//! can do no more than join those who are waiting. And because a deposed leader does not know that
+//! it is, anyone but a transfer's first sender hears a status that could still change only after a
+//! read index.
+
+use foldhash::{HashSet, fast::RandomState};
+use indexmap::{IndexMap, map};
+use smallvec::SmallVec;
+use tollgate_ledger::{
+    Amount, Op, Reason, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+};
+use tollgate_speculation::Cap;
+use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket};
+
+use crate::{
+    Caller, Context,
+    budgets::Permit,
+    peer::{Peer, Peers, Receipts},
+    retention::KeyRules,
+    watcher::{Inquiry, Interest, Submission, Wait, Watcher},
+};
+
+pub(crate) struct InFlightTable {
+    /// Tickets are sealed with these.
+    term: Term,
+    secret: [u8; 32],
+    /// The most transfers under way.
+    capacity: usize,
+    /// Packed together, so that they stay in the processor's cache.
+    entries: IndexMap<TransferId, Entry, RandomState>,
+    /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
+    superseding: HashSet<Transfer>,
+}
+
+/// A transfer that is not in the books, or one in escrow that somebody is waiting for.
+struct Entry {
+    /// Set while it is tentative: what it depends on.
+    tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
+    /// Set while its debit is accepted and uncommitted: whom it pays, and how much.
+    credit: Option<(WalletId, Amount)>,
+    /// Whether a transfer of its payee is waiting for that money.
+    awaited: bool,
+    /// Whether the books have its debit.
+    debited: bool,
+    watchers: SmallVec<[Watcher; 1]>,
+}
+
+impl Entry {
+    /// The books have decided it.
+    fn commit(&mut self) {
+        self.tentative = None;
+        self.credit = None;
+        self.debited = true;
+    }
+
+    fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) {
+        self.watchers.retain(|watcher| watcher.tell(cx, transfer, news) == Wait::Keep);
+    }
+}
+
+/// What a question about a transfer needs from the other parts.
+#[must_use]
+pub(crate) enum Need {
+    Nothing,
+    /// It is to be [asked](InFlightTable::inquire) at once.
+    Inquire(Inquiry),
+    /// It is to be asked after a read index.
+    ReadIndex(Permit, Inquiry),
+    /// It waits for an op that has been proposed.
+    Commit,
+    /// It waits for this op.
+    Propose(Op),
+    /// A later request has decided its ticket's ID. The revert must become an event, so that those
+    /// who saw the transfer in the feed hear its end too. Until then the client asks again.
+    Supersede(Transfer),
+    /// It is a resend of a transfer that has been refused since, and so has a turn of its own.
+    Admit(Submission),
+}
+
+impl InFlightTable {
+    pub fn new(term: Term, secret: [u8; 32], capacity: usize) -> Self {
+        Self {
+            term,
+            secret,
+            capacity,
+            entries: IndexMap::default(),
+            superseding: HashSet::default(),
+        }
+    }
+
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.len() >= self.capacity
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.len() > self.capacity / 2
+    }
+
+    pub fn contains(&self, id: &TransferId) -> bool {
+        self.entries.contains_key(id)
+    }
+
+    /// How many transfers are under way. Those who join one, by a lookup or a resend, have budgets
+    /// of their own.
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The IDs that have been taken, and are not in the books.
+    pub fn undecided(&self) -> impl Iterator<Item = &TransferId> {
+        self.entries.iter().filter(|(_, entry)| !entry.debited).map(|(id, _)| id)
+    }
+
+    /// Whether this ID is taken by a transfer that has not been accepted.
+    pub fn is_unaccepted(&self, id: &TransferId) -> bool {
+        self.entries.get(id).is_some_and(|entry| entry.credit.is_none() && !entry.debited)
+    }
+
+    fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut Entry {
+        let new = || Entry {
+            tentative: None,
+            credit: None,
+            awaited: false,
+            debited,
+            watchers: SmallVec::new(),
+        };
+        let entry = self.entries.entry(id).or_insert_with(new);
+        entry.watchers.extend(watcher);
+        entry
+    }
+
+    /// Takes the ID for a transfer that has been accepted as instant, and answers `tentative`.
+    pub fn open_tentative(
+        &mut self,
+        cx: &mut Context,
+        transfer: Transfer,
+        sender: Watcher,
+        depends_on: Vec<TransferId>,
+    ) {
+        let news = self.tentative(&transfer, depends_on);
+        let entry = self.attach(transfer.id.clone(), false, Some(sender));
+        entry.tell(cx, &transfer, &news);
+        entry.credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        entry.tentative = Some(Box::new((transfer, news.depends_on)));
+    }
+
+    fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
+        // A leader's death takes the end of its log, so the last is the likeliest to be lost.
+        // One that was never acknowledged is not reverted, but sent again, and so is no cause.
+        let is_tentative = |id| self.entries.get(id).is_some_and(|it| it.tentative.is_some());
+        let funder = depends_on.iter().rfind(|&id| is_tentative(id));
+        let seal = Some(Seal::new(&self.secret, self.term, transfer, funder));
+        Answer { seal, depends_on, ..Status::Tentative.into() }
+    }
+
+    /// Takes the ID for a transfer whose debit has been proposed.
+    pub fn open_posted(&mut self, transfer: Transfer, sender: Watcher) {
+        let credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        self.attach(transfer.id, false, Some(sender)).credit = credit;
+    }
+
+    /// Takes the ID for a transfer that must wait, or whose end has been proposed.
+    pub fn open(&mut self, id: TransferId, watcher: Option<Watcher>) {
+        self.attach(id, false, watcher);
+    }
+
+    /// Drops a transfer that waited in vain, or whose debit is in the books. Hands back its watchers.
+    pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
+        self.entries.swap_remove(id).into_iter().flat_map(|entry| entry.watchers)
+    }
+
+    /// Whether a resend that has joined this transfer names a funding which the transfer does not.
+    pub fn has_resend_naming_more(&self, Submission { transfer, after, .. }: &Submission) -> bool {
+        let mut watchers = self.entries.get(&transfer.id).into_iter().flat_map(|it| &it.watchers);
+        watchers.any(|watcher| match &watcher.interest {
+            Interest::Resender(resent, _, named) => {
+                **resent == *transfer && named.iter().any(|id| !after.contains(id))
+            }
+            Interest::Sender | Interest::Ticket(_) | Interest::None => false,
+        })
+    }
+
+    /// If this transfer is accepted, uncommitted and pays `payee`, notes that its money is awaited.
+    /// Gives the amount that no offer has announced and, the first time, what the transfer rests on.
+    pub fn await_credit(
+        &mut self,
+        id: &TransferId,
+        payee: WalletId,
+    ) -> Option<(Amount, Vec<TransferId>)> {
+        let entry = self.entries.get_mut(id)?;
+        let (_, amount) = entry.credit.filter(|&(to, _)| to == payee)?;
+        let was_awaited = std::mem::replace(&mut entry.awaited, true);
+        Some(match entry.tentative.as_deref() {
+            Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
+            Some(_) => (Amount::ZERO, Vec::new()),
+            None => (amount, Vec::new()),
+        })
+    }
+
+    /// Passes the downgrade of a transfer that has just been decided to the resends that joined it.
+    pub fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
+        if downgraded.is_some()
+            && let Some(entry) = self.entries.get_mut(id)
+        {
+            for watcher in entry.watchers.iter_mut().filter(|it| it.inherits_downgrade()) {
+                watcher.downgraded = downgraded;
+            }
+        }
+    }
+
+    /// Tells a committed status to those waiting. Says whether somebody awaits its credit.
+    pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
+        let map::Entry::Occupied(mut slot) = self.entries.entry(transfer.id.clone()) else {
+            return false;
+        };
+        let entry = slot.get_mut();
+        entry.commit();
+        entry.tell(cx, transfer, &status.into());
+        let awaited =
+            entry.awaited || entry.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
+        if entry.watchers.is_empty() {
+            slot.swap_remove();
+        }
+        awaited
+    }
+
+    /// Tells the same status of each payment in these receipts to `peer`.
+    pub fn tell_all(
+        &mut self,
+        cx: &mut Context,
+        peer: ShardId,
+        receipts: Receipts,
+        status: &Status,
+    ) {
+        for transfer in receipts.payments(cx.books.channel(peer)) {
+            self.tell(cx, transfer, status.clone());
+        }
+    }
+
+    /// The debit of a payment to `peer` has committed. Says whether somebody awaits its credit.
+    pub fn debited(&mut self, cx: &mut Context, transfer: &Transfer, peer: &Peer) -> bool {
+        if peer.channel.awaits_first_contact() {
+            self.entries.get_mut(&transfer.id).map(Entry::commit);
+            return true;
+        }
+        let awaited = self.tell(cx, transfer, Status::Debited);
+        // Payments to a dead shard must not keep out those to all the others.
+        if self.is_crowded() && !peer.link.can_answer() {
+            for watcher in self.abandon(&transfer.id) {
+                cx.answer(watcher.caller, Err(Refusal::Undecided));
+            }
+        }
+        awaited
+    }
+
+    pub fn rejected(
+        &mut self,
+        cx: &mut Context,
+        transfer: &Transfer,
+        reason: Reason,
+        downgraded: Option<Cap>,
+    ) {
+        cx.counters.rejected += 1;
+        self.note_downgrade(&transfer.id, downgraded);
+        self.tell(cx, transfer, Status::Rejected(reason));
+    }
+
+    pub fn reverted(
+        &mut self,
+        cx: &mut Context,
+        transfer: &Transfer,
+        reason: Reason,
+        cause: Option<Box<TransferId>>,
+    ) {
+        count_revert(cx.counters, transfer, reason);
+        self.tell(cx, transfer, Status::Reverted { reason, cause });
+    }
+
+    /// The op that records a lost transfer as superseded, unless that has been proposed.
+    pub fn supersede(&mut self, transfer: Transfer) -> Option<Op> {
+        self.superseding.insert(transfer.clone()).then_some(Op::Supersede(transfer))
+    }
+
+    /// That op has committed. Whoever showed the ticket is asking again.
+    pub fn superseded(&mut self, cx: &mut Context, transfer: &Transfer) {
+        count_revert(cx.counters, transfer, Reason::Superseded);
+        self.superseding.remove(transfer);
+    }
+
+    /// Tells those who have waited long enough to ask again.
+    pub fn expire(&mut self, cx: &mut Context) {
+        let (is_crowded, mut expired) = (self.is_crowded(), Vec::new());
+        self.entries.retain(|_, entry| {
+            entry.watchers.retain(|watcher| {
+                let is_overdue = watcher.is_overdue(cx.now, is_crowded && entry.debited);
+                expired.extend(is_overdue.then_some(watcher.caller));
+                !is_overdue
+            });
+            !entry.debited || !entry.watchers.is_empty()
+        });
+        // A burst must not leave a table that outgrows the cache.
+        self.entries.shrink_to(2 * self.entries.len() + 256);
+        expired.sort_unstable();
+        expired.into_iter().for_each(|caller| cx.answer(caller, Err(Refusal::Undecided)));
+    }
+
+    pub fn into_callers(self) -> Vec<Caller> {
+        let watchers = self.entries.into_values().flat_map(|entry| entry.watchers);
+        let mut callers: Vec<Caller> = watchers.map(|watcher| watcher.caller).collect();
+        callers.sort_unstable();
+        callers
+    }
+
+    /// Takes a client's lookup, which waits for a status of at least this tier.
+    pub fn lookup(
+        &self,
+        cx: &mut Context,
+        permit: Permit,
+        id: TransferId,
+        ticket: Option<Box<Ticket>>,
+        wait: Tier,
+    ) -> Result<Need, Refusal> {
+        let interest = match ticket {
+            None => Interest::None,
+            Some(ticket) if ticket.transfer.id != id || !ticket.is_genuine(&self.secret) => {
+                return Err(Refusal::ForgedTicket);
+            }
+            Some(ticket) if cx.books.is_superseded(&ticket.transfer, cx.archive) => {
+                return Ok(answer_superseded(cx, permit.caller, ticket.transfer));
+            }
+            Some(ticket) => Interest::Ticket(ticket),
+        };
+        // If no payment has been accepted under a ticket's ID, its answer will be terminal, and needs
+        // no read index. While it waited for one, a resend could be rejected and take the ID.
+        let is_lost = matches!(interest, Interest::Ticket(_))
+            && self.entries.get(&id).is_none_or(|entry| entry.credit.is_none())
+            && cx.books.outcome(&id, cx.archive).is_none();
+        let mut inquiry =
+            Inquiry { id, watcher: Watcher::new(cx.now, permit.caller, wait, interest) };
+        if is_lost {
+            return Ok(Need::Inquire(inquiry.with_permit(permit)));
+        }
+        Ok(match inquiry.answer_if_terminal(cx) {
+            Wait::Keep => Need::ReadIndex(permit, inquiry),
+            Wait::Done => Need::Nothing,
+        })
+    }
+
+    /// Goes on with an inquiry, now that this is known to have been the leader when it was made.
+    pub fn inquire(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        keys: KeyRules,
+        inquiry: Inquiry,
+    ) -> Need {
+        let Inquiry { id, mut watcher } = inquiry;
+        if let Some(outcome) = cx.books.outcome(&id, cx.archive) {
+            if tell_outcome(cx, peers, &mut watcher, outcome) == Wait::Keep {
+                self.attach(id, true, Some(watcher));
+            }
+            return Need::Nothing;
+        }
+        // A debit that the books do not know is past the retention, and has lost its details.
+        let Some(entry) = self.entries.get(&id).filter(|entry| !entry.debited) else {
+            return self.inquire_of_unknown(cx, keys, id, watcher);
+        };
+        if let Some((transfer, depends_on)) = entry.tentative.as_deref()
+            && watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
+                == Wait::Done
+        {
+            return Need::Nothing;
+        }
+        self.open(id, Some(watcher));
+        Need::Commit
+    }
+
+    fn inquire_of_unknown(
+        &mut self,
+        cx: &mut Context,
+        keys: KeyRules,
+        id: TransferId,
+        mut watcher: Watcher,
+    ) -> Need {
+        let verdict = match watcher.interest {
+            Interest::Resender(..) => keys.check_new(cx.books, &id),
+            Interest::Sender | Interest::Ticket(_) | Interest::None => {
+                keys.check_unexpired(cx.books, &id)
+            }
+        };
+        match verdict.map(|()| &watcher.interest) {
+            Err(refusal) => cx.answer(watcher.caller, Err(refusal)),
+            Ok(Interest::None | Interest::Sender) => {
+                cx.answer(watcher.caller, Err(Refusal::NotFound))
+            }
+            Ok(Interest::Ticket(ticket)) if planted::bug("no-tombstone") => {
+                let lost = Status::Reverted { reason: Reason::LeaderLost, cause: None };
+                watcher.tell(cx, &ticket.transfer.clone(), &lost.into());
+            }
+            // The attempt died with an earlier leader. That is committed before it is told.
+            Ok(Interest::Ticket(ticket)) => {
+                let cause = ticket.seal.funder.clone().filter(|funder| is_lost(cx, funder));
+                let revert = Op::Revert(ticket.transfer.clone(), Reason::LeaderLost, cause);
+                self.open(id, Some(watcher));
+                return Need::Propose(revert);
+            }
+            Ok(&Interest::Resender(ref transfer, downgrade, ref after)) => {
+                let (transfer, after) = (Transfer::clone(transfer), after.to_vec());
+                watcher.interest = Interest::Sender;
+                return Need::Admit(Submission { transfer, downgrade, after, sender: watcher });
+            }
+        }
+        Need::Nothing
+    }
+}
+
+/// Tells what the books record of a transfer. One in escrow has the `sequence` of its receipt.
+fn tell_outcome(
+    cx: &mut Context,
+    peers: &Peers,
+    watcher: &mut Watcher,
+    (transfer, status, sequence): (Transfer, Status, Option<u64>),
+) -> Wait {
+    watcher.recall_downgrade(cx, &transfer.id);
+    let peer = transfer.payee().and_then(|payee| cx.books.remote(payee));
+    let status = match peer.zip(sequence).filter(|_| !status.is_terminal()) {
+        None => status,
+        Some((peer, sequence)) => match peers.get(peer).channel.status(sequence) {
+            Some(status) => status,
+            // Only the payee's shard can end this doubt, and the caller did not ask to wait for it.
+            None if watcher.awaits_only_debit_of(&transfer) && peers.is_absent(cx.now, peer) => {
+                cx.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
+                return Wait::Done;
+            }
+            None => return Wait::Keep,
+        },
+    };
+    let wait = watcher.tell(cx, &transfer, &status.into());
+    if wait == Wait::Keep && watcher.is_told() {
+        // A resend has what it asked for. If it stayed, the retries of payments to a dead
+        // shard would use up the budget that every ticket needs.
+        cx.answer(watcher.caller, Err(Refusal::Undecided));
+        return Wait::Done;
+    }
+    wait
+}
+
+/// Answers a ticket whose ID a later request has decided.
+fn answer_superseded(cx: &mut Context, caller: Caller, transfer: Transfer) -> Need {
+    if !cx.books.has_recorded_superseded(&transfer, cx.archive) {
+        cx.answer(caller, Err(Refusal::Undecided));
+        return Need::Supersede(transfer);
+    }
+    let status = Status::Reverted { reason: Reason::Superseded, cause: None };
+    let answer = Answer { transfer: Some(Box::new(transfer)), ..status.into() };
+    cx.answer(caller, Ok(Reply::Answer(answer)));
+    Need::Nothing
+}
+
+fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
+    counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
+    if matches!(reason, Reason::LeaderLost | Reason::Superseded) {
+        counters.reverted_roots += 1;
+    } else {
+        counters.reverted_dependents += 1;
+    }
+}
+
+/// Whether a transfer that an earlier leader accepted is known to have moved no money.
+fn is_lost(cx: &Context, id: &TransferId) -> bool {
+    match cx.books.outcome(id, cx.archive) {
+        Some((_, status, _)) => matches!(status, Status::Reverted { .. } | Status::Rejected(_)),
+        None => !cx.books.horizon().bars(id),
+    }
+}

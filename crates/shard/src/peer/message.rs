@@ -1,0 +1,231 @@
+//! All that one shard's leader says to another's, by protocol. A frame of their link carries a
+//! list of these items.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{
+    Amount, Attempt, Receipt, Report, ShardId, Stretch, Term, TransferId, WalletId,
+};
+use tollgate_speculation::Offer;
+
+use super::record::Record;
+
+/// Declares [`Item`], into which each protocol's items convert.
+macro_rules! protocols {
+    ($($name:ident($items:ty)),*) => {
+        #[derive(Clone, Debug, Serialize, Deserialize)]
+        #[serde(from = "Flat", into = "Flat")]
+        pub(crate) enum Item {
+            $($name($items)),*
+        }
+
+        $(impl From<$items> for Item {
+            fn from(item: $items) -> Self {
+                Self::$name(item)
+            }
+        })*
+    };
+}
+
+protocols!(
+    Channel(ChannelItem),
+    Offer(OfferItem),
+    Control(ControlItem),
+    Roll(RollItem),
+    Funding(FundingItem),
+    Witness(WitnessItem),
+    Seat(SeatItem)
+);
+
+/// Money that has committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ChannelItem {
+    /// With whether a client is waiting for its credit.
+    Receipt(Receipt, bool),
+    Report(Report),
+    /// The last of the sender's receipts that the receiver's shard has reported. Every link opens
+    /// with it, since those are never sent again, and nothing else would show their loss.
+    Reported(u64),
+}
+
+/// Money that has not committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum OfferItem {
+    Fresh(Offer),
+    /// An offer that is still live, but too old to be shown as pending value again.
+    Stale(Offer),
+    Withdrawal(Attempt),
+    /// The attempts of all live offers. Any other lot from the sender's shard is dead.
+    Live(Vec<Attempt>),
+}
+
+/// Flow control for offers, which also shows that a link works.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ControlItem {
+    /// Asks for an `Allowance`, as a sign of life.
+    Probe,
+    /// The allowance that the sender would like.
+    Ask(Amount),
+    /// The value of the offers that the link with this number may have outstanding.
+    Allowance(u64, Amount),
+}
+
+/// The [roll call](crate::roll) that comes before a payment is declined.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RollItem {
+    Call(RollCall),
+    /// All that the sender had acknowledged when it heard the call has gone before this.
+    Present(RollCall),
+    PollRequest(PollRequest),
+    Poll(Arc<Poll>),
+    PollReply(PollReply),
+    PollResult(PollResult),
+}
+
+/// [Queries](super::queries) about one transfer that a payment is waiting for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FundingItem {
+    Query(FundingQuery),
+    /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
+    Reply(FundingQuery, Option<Amount>),
+}
+
+/// The history on which the sender's money rests. See [`witness`](super::witness).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum WitnessItem {
+    /// The latest leaders of the sender's shard, newest first. Every link opens with it.
+    Lineage(Vec<Stretch>),
+    /// Commits of other shards on which the receipts in this frame may rest, unless the link has
+    /// carried them before. It comes first in its frame.
+    Sources(Vec<(ShardId, Record)>),
+    /// A record of the sender's shard from before this term is due to be renewed. Every link opens
+    /// with it, once that shard has had enough leaders.
+    RenewBefore(Term),
+}
+
+/// What leader balancing and the moving of seats need to know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SeatItem {
+    /// The sender's [strain](crate::strain).
+    Strain(Option<Duration>),
+    /// The key with which the sender's shard seals its moves. Every link opens with it.
+    SealKey([u8; 32]),
+    /// The generations of the receiver's seats in the sender's cluster file, unless all are 0.
+    Generations(Vec<u32>),
+}
+
+/// Names a call. An answer may come by way of a hub, and then find the caller's successor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RollCall {
+    pub term: Term,
+    pub number: u64,
+}
+
+/// A call by way of the hub.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PollRequest {
+    pub call: RollCall,
+    pub wallets: Vec<WalletId>,
+}
+
+/// The hub's question: is any of your money on its way to one of these wallets?
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Poll {
+    pub number: u64,
+    /// The calls that it serves, by the caller's shard.
+    pub calls: Vec<(ShardId, RollCall)>,
+    /// The wallets that those calls name, in order.
+    pub wallets: Vec<WalletId>,
+}
+
+impl Poll {
+    pub fn names(&self, wallet: WalletId) -> bool {
+        self.wallets.binary_search(&wallet).is_ok()
+    }
+
+    /// Whether it serves anybody but `shard` itself.
+    pub fn concerns(&self, shard: ShardId) -> bool {
+        self.calls.iter().any(|&(caller, _)| caller != shard)
+    }
+}
+
+/// A leader's word that nothing is on its way to the wallets in a poll.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PollReply {
+    pub number: u64,
+    /// The callers for which that is not so. It has answered those directly.
+    pub except: Vec<ShardId>,
+}
+
+/// What a poll has found out for one call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PollResult {
+    pub call: RollCall,
+    /// By shard: the term of the leader that has nothing on its way to the call's wallets.
+    pub clear: Vec<Option<Term>>,
+}
+
+/// Asks whether a transfer may still bring money to `payee`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FundingQuery {
+    pub id: TransferId,
+    pub payee: WalletId,
+    /// When it was made, in nanoseconds of the asker's term.
+    pub asked_ns: u64,
+    /// Whether a "no" must wait for a read index.
+    pub confirm: bool,
+}
+
+/// Keeps the bytes of the items as version 16 of the protocol has them, in one flat enum.
+macro_rules! flat {
+    ($($group:ident($items:ident::$name:ident$(($($field:ident: $type:ty),*))?),)*) => {
+        #[derive(Serialize, Deserialize)]
+        enum Flat {
+            $($name$(($($type),*))?),*
+        }
+
+        impl From<Item> for Flat {
+            fn from(item: Item) -> Self {
+                match item {
+                    $(Item::$group($items::$name$(($($field),*))?) => Self::$name$(($($field),*))?),*
+                }
+            }
+        }
+
+        impl From<Flat> for Item {
+            fn from(flat: Flat) -> Self {
+                match flat {
+                    $(Flat::$name$(($($field),*))? => Self::$group($items::$name$(($($field),*))?)),*
+                }
+            }
+        }
+    };
+}
+
+flat! {
+    Channel(ChannelItem::Receipt(a: Receipt, b: bool)),
+    Offer(OfferItem::Fresh(a: Offer)),
+    Offer(OfferItem::Stale(a: Offer)),
+    Offer(OfferItem::Withdrawal(a: Attempt)),
+    Offer(OfferItem::Live(a: Vec<Attempt>)),
+    Channel(ChannelItem::Report(a: Report)),
+    Control(ControlItem::Allowance(a: u64, b: Amount)),
+    Control(ControlItem::Ask(a: Amount)),
+    Control(ControlItem::Probe),
+    Roll(RollItem::Call(a: RollCall)),
+    Roll(RollItem::Present(a: RollCall)),
+    Roll(RollItem::PollRequest(a: PollRequest)),
+    Roll(RollItem::Poll(a: Arc<Poll>)),
+    Roll(RollItem::PollReply(a: PollReply)),
+    Roll(RollItem::PollResult(a: PollResult)),
+    Funding(FundingItem::Query(a: FundingQuery)),
+    Funding(FundingItem::Reply(a: FundingQuery, b: Option<Amount>)),
+    Seat(SeatItem::Strain(a: Option<Duration>)),
+    Seat(SeatItem::SealKey(a: [u8; 32])),
+    Seat(SeatItem::Generations(a: Vec<u32>)),
+    Channel(ChannelItem::Reported(a: u64)),
+    Witness(WitnessItem::Lineage(a: Vec<Stretch>)),
+    Witness(WitnessItem::Sources(a: Vec<(ShardId,Record)>)),
+    Witness(WitnessItem::RenewBefore(a: Term)),
+}

@@ -1,0 +1,172 @@
+//! Offers, and credit-based flow control for them.
+//!
+//! A destination's cap on pending value must hold without a round trip, so it is split into
+//! allowances that sources spend locally. Half of it is split equally. The other half is lent to
+//! whichever sources are busy, because equal parts waste nearly all the room when traffic is uneven.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Amount, Attempt};
+use tollgate_speculation::Offer;
+
+use super::message::{ControlItem, OfferItem};
+
+/// For how long an offer is shown again on each new link. That starts its lot's timeout again, and a
+/// deposed leader would otherwise keep a dead debit on show for as long as links keep opening.
+const OFFER_FRESH: Duration = Duration::from_millis(500);
+/// The least time between two requests for a larger allowance.
+const ASK_PAUSE: Duration = Duration::from_millis(20);
+
+/// What this shard has offered to one other, and how much more it may.
+pub(crate) struct Offers {
+    /// The offers whose debits have not committed and when each was made, by attempt number.
+    live: BTreeMap<u64, (Offer, Instant)>,
+    /// The offers whose receipts have not been reported: sequence number and amount.
+    unreported: VecDeque<(u64, Amount)>,
+    /// It is zero without a live link.
+    allowance: Amount,
+    used: Amount,
+    used_peak: Amount,
+    asked_at: Instant,
+}
+
+impl Offers {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            live: BTreeMap::new(),
+            unreported: VecDeque::new(),
+            allowance: Amount::ZERO,
+            used: Amount::ZERO,
+            used_peak: Amount::ZERO,
+            asked_at: now,
+        }
+    }
+
+    /// The offers whose debits have not committed.
+    pub fn live(&self) -> impl Iterator<Item = &Offer> {
+        self.live.values().map(|(offer, _)| offer)
+    }
+
+    /// What a new link must say of them: first the list, and then each offer.
+    pub(super) fn opening(&self, now: Instant) -> impl Iterator<Item = OfferItem> {
+        let list = OfferItem::Live(self.live().map(|offer| offer.attempt).collect());
+        let each = self.live.values().cloned().map(move |(offer, made_at)| {
+            if now < made_at + OFFER_FRESH {
+                OfferItem::Fresh(offer)
+            } else {
+                OfferItem::Stale(offer)
+            }
+        });
+        [list].into_iter().chain(each)
+    }
+
+    pub(super) fn add(&mut self, now: Instant, offer: Offer) {
+        self.used += offer.transfer.amount;
+        self.used_peak = self.used_peak.max(self.used);
+        self.live.insert(offer.attempt.number, (offer, now));
+    }
+
+    /// An offer's debit has committed, as the receipt with this sequence number.
+    pub(super) fn commit(&mut self, attempt: Attempt, sequence: u64) {
+        let amount = self.remove(attempt);
+        self.unreported.push_back((sequence, amount));
+    }
+
+    pub(super) fn withdraw(&mut self, attempt: Attempt) {
+        let amount = self.remove(attempt);
+        self.used -= amount;
+    }
+
+    fn remove(&mut self, attempt: Attempt) -> Amount {
+        self.live.remove(&attempt.number).expect("an offer ends once").0.transfer.amount
+    }
+
+    /// The peer has reported our receipts through this one, which frees their allowance.
+    pub(super) fn release(&mut self, sequence: u64) {
+        while let Some((_, amount)) = self.unreported.pop_front_if(|(each, _)| *each <= sequence) {
+            self.used -= amount;
+        }
+    }
+
+    pub(super) fn set_allowance(&mut self, allowance: Amount) {
+        self.allowance = allowance;
+    }
+
+    pub(super) fn has_allowance(&self) -> bool {
+        !self.allowance.is_zero()
+    }
+
+    pub(super) fn allowance_left(&self) -> Amount {
+        self.allowance.beyond(self.used)
+    }
+
+    /// Asks for twice the allowance, if it is running out.
+    pub(super) fn ask_for_more(&mut self, now: Instant) -> Option<ControlItem> {
+        let is_running_out = self.has_allowance() && self.used.0 > self.allowance.0 / 2;
+        if !is_running_out || now < self.asked_at + ASK_PAUSE {
+            return None;
+        }
+        self.asked_at = now;
+        Some(ControlItem::Ask(Amount(self.allowance.0.saturating_mul(2))))
+    }
+
+    /// Gives half of the allowance up, if it has hardly been used since the last call and is more
+    /// than `floor`.
+    pub(super) fn give_back(&mut self, floor: Amount) -> Option<ControlItem> {
+        let peak = std::mem::replace(&mut self.used_peak, self.used);
+        if peak.0 >= self.allowance.0 / 8 || self.allowance <= floor {
+            return None;
+        }
+        self.allowance = floor.max(Amount(self.allowance.0 / 2));
+        Some(ControlItem::Ask(self.allowance))
+    }
+}
+
+/// This shard's cap on incoming pending value, from which it grants allowances.
+pub(super) struct AllowancePool {
+    floor: Amount,
+    unlent: Amount,
+}
+
+impl AllowancePool {
+    /// Shares `cap` among the other shards.
+    pub fn new(cap: Amount, shards: u16) -> Self {
+        let sources = u64::from(shards - 1).max(1);
+        let floor = cap.0 / 2 / sources;
+        Self { floor: Amount(floor), unlent: Amount(cap.0 - floor * sources) }
+    }
+
+    /// The allowance that every source has without asking.
+    pub fn floor(&self) -> Amount {
+        self.floor
+    }
+
+    /// Brings what a source has been `granted` as near to `wanted` as can be.
+    pub fn resize(&mut self, granted: &mut Amount, wanted: Amount) {
+        self.unlent += *granted - self.floor;
+        let lent = wanted.beyond(self.floor).min(self.unlent);
+        self.unlent -= lent;
+        *granted = self.floor + lent;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_source_borrows_and_the_cap_still_holds() {
+        let mut pool = AllowancePool::new(Amount(600), 4);
+        let mut granted = [pool.floor(); 3];
+        pool.resize(&mut granted[0], Amount(10_000));
+        pool.resize(&mut granted[1], Amount(10_000));
+        assert_eq!(granted, [400, 100, 100].map(Amount));
+
+        pool.resize(&mut granted[0], Amount(200));
+        pool.resize(&mut granted[1], Amount(10_000));
+        assert_eq!(granted, [200, 300, 100].map(Amount));
+    }
+}

@@ -1,0 +1,436 @@
+//! The table of peers, and the little that they share: the pacer, the pool of allowances and the limits.
+
+use std::{
+    ops::{Deref, DerefMut},
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term};
+use tollgate_speculation::OtherShards;
+use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
+
+use super::{
+    Peer, Receipts, Record,
+    attendance::Attendance,
+    link::{Link, LinkMessage, Priority},
+    message::{ChannelItem, ControlItem, Item, OfferItem, WitnessItem},
+    offers::AllowancePool,
+    pacer::Pacer,
+};
+use crate::Context;
+
+/// How many times `funds_wait_ms` a silent shard is waited for: by default, past a failover.
+const ABSENT_AFTER_WAITS: u32 = 4;
+/// However short `funds_wait_ms` is, another shard has this long to answer a roll call or a query.
+const ABSENT_AFTER_MIN: Duration = Duration::from_millis(250);
+
+/// All that a leader knows about the other shards.
+pub struct Peers {
+    own: ShardId,
+    /// By shard. Our own is never linked.
+    all: Vec<Peer>,
+    pacer: Pacer,
+    pool: AllowancePool,
+    /// The most unreported receipts for one peer, counting those that will be written.
+    window: u32,
+    absent_after: Duration,
+    /// How many commits of other shards the books have recorded in this term, from 1.
+    records: u64,
+}
+
+/// A peer that is being changed. When this is dropped, the pacer learns what its link is owed.
+pub(crate) struct PeerMut<'a> {
+    peer: &'a mut Peer,
+    pacer: &'a mut Pacer,
+}
+
+impl Deref for PeerMut<'_> {
+    type Target = Peer;
+
+    fn deref(&self) -> &Peer {
+        self.peer
+    }
+}
+
+impl DerefMut for PeerMut<'_> {
+    fn deref_mut(&mut self) -> &mut Peer {
+        self.peer
+    }
+}
+
+impl Drop for PeerMut<'_> {
+    fn drop(&mut self) {
+        if let Some(change) = self.peer.link.take_schedule_change() {
+            self.pacer.reschedule(self.peer.shard, change);
+        }
+    }
+}
+
+/// For the leader and its parts.
+impl Peers {
+    pub(crate) fn new(
+        now: Instant,
+        term: Term,
+        seats: u8,
+        books: &Books,
+        settings: &Settings,
+    ) -> Self {
+        let pool = AllowancePool::new(settings.caps.incoming, books.shards());
+        let peer = |shard| {
+            let link = Link::new(now, term, books.channel(shard).peer_term, seats);
+            Peer::new(now, books, shard, link, pool.floor())
+        };
+        Self {
+            own: books.shard(),
+            all: (0..books.shards()).map(peer).collect(),
+            pacer: Pacer::new(now, settings),
+            pool,
+            window: settings.window(books.shards()),
+            absent_after: absent_after(settings),
+            records: 1,
+        }
+    }
+
+    pub(crate) fn reconfigure(&mut self, now: Instant, old: &Settings, new: &Settings) {
+        self.window = new.window(self.shard_count());
+        self.absent_after = absent_after(new);
+        if new.caps.incoming != old.caps.incoming {
+            self.pool = AllowancePool::new(new.caps.incoming, self.shard_count());
+            for shard in self.ids() {
+                self.all[usize::from(shard)].granted = self.pool.floor();
+                self.get_mut(shard).answer_probe(now);
+            }
+        }
+    }
+
+    pub(crate) fn own(&self) -> ShardId {
+        self.own
+    }
+
+    /// It counts our own.
+    pub(crate) fn shard_count(&self) -> u16 {
+        self.all.len() as u16
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let own = self.own;
+        (0..self.shard_count()).filter(move |&shard| shard != own)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.all.iter().filter(|peer| peer.shard != self.own)
+    }
+
+    pub(crate) fn attendances_mut(&mut self) -> impl Iterator<Item = (ShardId, &mut Attendance)> {
+        let others = self.all.iter_mut().filter(|peer| peer.shard != self.own);
+        others.map(|peer| (peer.shard, &mut peer.attendance))
+    }
+
+    pub(crate) fn get(&self, shard: ShardId) -> &Peer {
+        &self.all[usize::from(shard)]
+    }
+
+    pub(crate) fn get_mut(&mut self, shard: ShardId) -> PeerMut<'_> {
+        PeerMut { peer: &mut self.all[usize::from(shard)], pacer: &mut self.pacer }
+    }
+
+    /// For how long a shard may owe an answer before it is absent.
+    pub(crate) fn absent_after(&self) -> Duration {
+        self.absent_after
+    }
+
+    /// Whether a shard has been silent for so long that nobody waits for its direct answer.
+    pub(crate) fn is_absent(&self, now: Instant, shard: ShardId) -> bool {
+        shard != self.own && self.get(shard).attendance.is_absent(now, self.absent_after)
+    }
+
+    /// Of the shards that have not answered this roll call, the one that has been silent longest.
+    pub(crate) fn missing(&self, call: u64) -> Option<ShardId> {
+        let missing = self.iter().filter(|peer| peer.attendance.answered() < call);
+        let silences = missing.map(|peer| (peer.shard, peer.attendance.silent_since()));
+        silences.min_by_key(|&(_, since)| (since.is_none(), since)).map(|(shard, _)| shard)
+    }
+
+    /// Takes an item from the leader of this shard and term. Returns the receipts whose debits may
+    /// now be told.
+    pub(crate) fn take_control_item(
+        &mut self,
+        cx: &Context,
+        (shard, term): (ShardId, Term),
+        item: ControlItem,
+    ) -> Option<Receipts> {
+        match item {
+            ControlItem::Probe => self.get_mut(shard).answer_probe(cx.now),
+            ControlItem::Ask(wanted) => self.grant(cx.now, shard, wanted),
+            ControlItem::Allowance(link, allowance) => {
+                return self.get_mut(shard).take_allowance(cx, term, link, allowance);
+            }
+        }
+        None
+    }
+
+    /// Grants a shard an allowance that is as near to `wanted` as can be.
+    pub(crate) fn grant(&mut self, now: Instant, shard: ShardId, wanted: Amount) {
+        self.pool.resize(&mut self.all[usize::from(shard)].granted, wanted);
+        self.get_mut(shard).answer_probe(now);
+    }
+
+    /// Returns the ops that record the commits of third shards, whose money `from` may be passing on.
+    pub(crate) fn take_witness_item(
+        &mut self,
+        books: &Books,
+        from: ShardId,
+        item: WitnessItem,
+    ) -> impl Iterator<Item = Op> {
+        let (witness, mut sources) = (&mut self.all[usize::from(from)].witness, Vec::new());
+        match item {
+            WitnessItem::Lineage(lineage) => witness.take_lineage(lineage),
+            WitnessItem::RenewBefore(term) => witness.renew_before(term),
+            WitnessItem::Sources(told) => sources = told,
+        }
+        let ops = sources.into_iter().filter_map(move |(shard, told)| {
+            let source = self.all.get_mut(usize::from(shard)).filter(|_| shard != self.own)?;
+            Some(source.witness.take_relayed(books, told))
+        });
+        ops.flatten().flatten()
+    }
+
+    /// The books have recorded a commit or a leader of `shard`, which our next receipts must name.
+    pub(crate) fn witnessed(&mut self, shard: ShardId) {
+        self.records += 1;
+        self.all[usize::from(shard)].recorded_at = self.records;
+    }
+
+    /// What the books have recorded of third shards since our link to `shard` last carried that.
+    fn take_sources(&mut self, books: &Books, shard: ShardId) -> Option<WitnessItem> {
+        let told_at = std::mem::replace(&mut self.all[usize::from(shard)].told_at, self.records);
+        let changed = self.all.iter().filter(|it| it.recorded_at > told_at && it.shard != shard);
+        let records = changed.map(|it| (it.shard, Record::of(books, it.shard)));
+        let sources = Vec::from_iter(records.filter(|(_, record)| record.commit.0 > 0));
+        (!sources.is_empty()).then_some(WitnessItem::Sources(sources))
+    }
+
+    /// Gives a shard back the allowance that we are not using.
+    pub(crate) fn give_back(&mut self, now: Instant, shard: ShardId) {
+        let floor = self.pool.floor();
+        let mut peer = self.get_mut(shard);
+        if let Some(ask) = peer.offers.give_back(floor) {
+            peer.link.send(now, Priority::Bookkeeping, ask);
+        }
+    }
+
+    /// Sends a new measurement of our strain with the next frame to each peer. A busy leader makes
+    /// a frame for it if the last measurement found none.
+    pub(crate) fn share_strain(&mut self, now: Instant, is_busy: bool) {
+        for shard in self.ids() {
+            let mut peer = self.get_mut(shard);
+            if peer.seats.owe_strain() && is_busy {
+                peer.link.owe_frame(now, Priority::Bookkeeping);
+            }
+        }
+    }
+
+    /// Sends the hellos and frames that are due. The log has `committed` through that index.
+    pub(crate) fn flush(&mut self, cx: &mut Context, committed: u64, strain: Option<Duration>) {
+        if self.pacer.is_hello_due(cx.now) {
+            for peer in self.all.iter_mut().filter(|peer| peer.shard != self.own) {
+                if let Some(hello) = peer.link.poll_hello(cx.now) {
+                    cx.network.send(peer.node(), hello);
+                }
+            }
+            self.pacer.set_next_hello(self.iter().filter_map(|peer| peer.link.hello_at()).min());
+        }
+        while let Some(shard) = self.pacer.next_frame(cx.now) {
+            self.send_frame(cx, shard, committed, strain);
+        }
+    }
+
+    fn send_frame(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        committed: u64,
+        strain: Option<Duration>,
+    ) {
+        let mut frame =
+            self.all[usize::from(shard)].link.take_frame(committed, cx.books.checkpoint());
+        let items = &mut frame.items;
+        if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..))))
+            && let Some(sources) = self.take_sources(cx.books, shard)
+        {
+            items.insert(0, sources.into());
+        }
+        let peer = &mut self.all[usize::from(shard)];
+        items.extend(peer.seats.take_owed_strain(strain).map(Item::from));
+        items.extend(peer.channel.take_owed_report(cx.books.channel(shard)).map(Item::from));
+
+        let may_withdraw =
+            |it: &Item| matches!(it, Item::Offer(OfferItem::Withdrawal(_) | OfferItem::Live(_)));
+        cx.counters.link_frames += 1;
+        cx.counters.withdrawal_frames += u64::from(items.iter().any(may_withdraw));
+        cx.network.send(peer.node(), LinkMessage::Frame(frame));
+    }
+
+    pub(crate) fn hold_withdrawals(&mut self, until: Instant) {
+        self.pacer.hold_withdrawals(until);
+    }
+
+    pub(crate) fn next_wake(&self) -> Option<Instant> {
+        self.pacer.next_wake()
+    }
+
+    /// A status that describes only the escrow and the links.
+    pub(crate) fn status(&self, books: &Books, wall_ms: u64) -> LeaderStatus {
+        let mut status = LeaderStatus::default();
+        for peer in self.iter() {
+            let mut count = 0;
+            for escrowed in books.channel(peer.shard).after(peer.channel.reported()) {
+                count += 1;
+                status.escrow += u128::from(escrowed.receipt.transfer.amount.0);
+                status.escrow_age_ms =
+                    status.escrow_age_ms.max(wall_ms.saturating_sub(escrowed.since_ms));
+            }
+            status.escrow_count += count;
+            status.escrow_count_max = status.escrow_count_max.max(count);
+            status.links_down.extend((!peer.link.is_live()).then_some(peer.shard));
+            status.halted.extend(peer.link.is_halted().then_some(peer.shard));
+        }
+        status
+    }
+}
+
+impl OtherShards for Peers {
+    fn has_window(&self, books: &Books, shard: ShardId) -> bool {
+        let peer = self.get(shard);
+        // Nothing leaves the escrow of a channel that has halted.
+        !peer.link.is_halted() && peer.channel.backlog(books.channel(shard)) < self.window.into()
+    }
+
+    fn allowance_left(&self, shard: ShardId) -> Amount {
+        self.get(shard).offers.allowance_left()
+    }
+
+    fn is_linked(&self, shard: ShardId) -> bool {
+        self.get(shard).offers.has_allowance()
+    }
+
+    fn reported(&self, shard: ShardId) -> u64 {
+        self.get(shard).channel.reported()
+    }
+}
+
+/// For the replica's routing, leader balancing, moves and reconciliation.
+impl Peers {
+    /// The other leaders to which there is a live link.
+    pub fn neighbours(&self) -> Vec<Node> {
+        self.ids().filter_map(|shard| self.neighbour(shard)).collect()
+    }
+
+    /// The leader of another shard, if there is a live link to it.
+    pub fn neighbour(&self, shard: ShardId) -> Option<Node> {
+        Some(self.get(shard)).filter(|peer| peer.link.is_live()).map(Peer::node)
+    }
+
+    /// The strain that a neighbour has told of.
+    pub fn strain_of(&self, node: Node) -> Option<Duration> {
+        self.get(node.shard).seats.strain_of(node.seat)
+    }
+
+    /// A client says that money which it has sent to `shard` is being spent.
+    pub fn hurry(&mut self, now: Instant, shard: ShardId) {
+        if shard < self.shard_count() {
+            self.get_mut(shard).link.hurry(now);
+        }
+    }
+
+    pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
+        if node.shard < self.shard_count() && self.get(node.shard).node() == node {
+            self.get_mut(node.shard).drop_link(now);
+        }
+    }
+
+    /// Tells each other shard whose seats have moved that we have heard of it.
+    pub fn acknowledge_moves(&mut self, now: Instant, cluster: &Cluster) {
+        for shard in self.ids() {
+            let mut peer = self.get_mut(shard);
+            let generations = cluster.shards[usize::from(shard)].generations();
+            if let Some(item) = peer.seats.note_generations(generations) {
+                peer.link.send(now, Priority::Bookkeeping, item);
+            }
+        }
+    }
+
+    /// The generation of one of our seats that `shard` has said, in this term, that it has heard of.
+    pub fn generation_known_to(&self, shard: ShardId, seat: Seat) -> u32 {
+        self.get(shard).seats.generation_known(seat)
+    }
+
+    /// Begins every fence at a number that no earlier leader of this term can have given out.
+    pub fn set_first_fence(&mut self, random: u32) {
+        self.all.iter_mut().for_each(|peer| peer.link.set_fence(random));
+    }
+
+    /// This replica has answered an inquiry of `shard`, and must act on nothing that the answer left out.
+    pub fn raise_fence(&mut self, shard: ShardId, inquiry: u64) {
+        self.get_mut(shard).link.raise_fence(inquiry);
+    }
+
+    /// Nor must it take a receipt from the lost history of a shard that now has these processes.
+    pub fn fence_out_predecessors(&mut self, shards: &[(ShardId, u64)]) {
+        for &(shard, processes) in shards {
+            if let Some(peer) = self.all.get_mut(usize::from(shard)) {
+                peer.link.fence_out_predecessors(processes);
+            }
+        }
+    }
+
+    /// What the leader has proposed to record of `shard`, on anybody's word.
+    pub fn proposed_record(&self, shard: ShardId) -> Record {
+        self.get(shard).witness.proposed()
+    }
+
+    /// The last receipt that it has taken from `shard`, the number of the last that `shard` has
+    /// reported, and what third shards have said of `shard`. None need be in the books yet.
+    pub fn taken_from(&self, shard: ShardId) -> (Head, u64, Record) {
+        let (received, reported) = self.get(shard).channel.taken();
+        (received, reported, self.get(shard).witness.relayed())
+    }
+
+    /// Takes nothing more from `shard` in this term.
+    pub fn halt(&mut self, shard: ShardId) {
+        tracing::error!(
+            peer = shard,
+            "a channel has halted: its two ends disagree on the receipts so far"
+        );
+        let mut peer = self.get_mut(shard);
+        peer.link.halt();
+        peer.offers.set_allowance(Amount::ZERO);
+    }
+
+    /// Whether either end has halted the channel with `shard`.
+    pub fn is_halted(&self, shard: ShardId) -> bool {
+        self.get(shard).link.is_halted()
+    }
+}
+
+fn absent_after(settings: &Settings) -> Duration {
+    (Duration::from_millis(settings.funds_wait_ms) * ABSENT_AFTER_WAITS).max(ABSENT_AFTER_MIN)
+}
+
+#[cfg(test)]
+impl Peers {
+    /// The peers of shard `own`, each of whose leaders has just said hello in this `term`.
+    pub(crate) fn linked(now: Instant, own: ShardId, shards: u16, term: Term) -> Self {
+        let mut peers = Self::new(now, 1, 3, &Books::new(own, shards), &Settings::default());
+        for shard in peers.ids() {
+            peers.get_mut(shard).link.handle(
+                now,
+                0,
+                LinkMessage::Hello(term, None),
+                true,
+                |_, _| {},
+            );
+        }
+        peers
+    }
+}

@@ -1,0 +1,86 @@
+//! Recording how far another shard had committed, before our books come to rest on its word.
+//!
+//! If that shard's disks later go back, our record shows it. Money is passed on, so receipts also
+//! name the third shards' commits that our own books record.
+
+use tollgate_ledger::{Books, Op, ShardId, Stretch, Term};
+
+use super::record::Record;
+
+/// What we have heard of one other shard's history.
+pub(super) struct Witness {
+    shard: ShardId,
+    /// The lineage that its leader has told of, until that is logged with a commit of that leader.
+    lineage: Option<Vec<Stretch>>,
+    /// Our record must be renewed if it is from before this term. That lasts to the end of a frame.
+    renew_before: Option<Term>,
+    /// What we have proposed to record of it on its own word, and on a third shard's.
+    heard: Record,
+    relayed: Record,
+}
+
+impl Witness {
+    pub fn new(shard: ShardId) -> Self {
+        Self {
+            shard,
+            lineage: None,
+            renew_before: None,
+            heard: Record::default(),
+            relayed: Record::default(),
+        }
+    }
+
+    pub fn relayed(&self) -> Record {
+        self.relayed
+    }
+
+    /// What we have proposed to record, on anybody's word.
+    pub fn proposed(&self) -> Record {
+        self.relayed.followed_by(self.heard)
+    }
+
+    pub fn take_lineage(&mut self, lineage: Vec<Stretch>) {
+        self.lineage = Some(lineage);
+    }
+
+    pub fn renew_before(&mut self, term: Term) {
+        self.renew_before = Some(term);
+    }
+
+    /// The ops that record the `commit` which a frame has named, if the frame `is_relied_on`. A quiet
+    /// channel renews its record too, long before the peer forgets that term.
+    pub fn end_frame(
+        &mut self,
+        books: &Books,
+        commit: (Term, u64),
+        is_relied_on: bool,
+    ) -> [Option<Op>; 2] {
+        let recorded_term = books.channel(self.shard).peer_term;
+        let is_stale = self.renew_before.take().is_some_and(|term| recorded_term < term);
+        if !is_relied_on && !is_stale {
+            return [None, None];
+        }
+        let latest = self.lineage.iter().flatten().next();
+        let leader = latest.map_or((0, 0), |it| (it.term, it.nonce));
+        self.heard = self.heard.followed_by(Record { commit, leader });
+        let lineage = self.lineage.take().map(|lineage| Op::Lineage(self.shard, lineage));
+        [Some(self.op(commit)), lineage]
+    }
+
+    /// The ops that record what a third shard has `told` of this one, as far as that is new.
+    pub fn take_relayed(&mut self, books: &Books, told: Record) -> [Option<Op>; 2] {
+        let known = Record::of(books, self.shard).followed_by(self.relayed);
+        self.relayed = known.followed_by(told);
+        let (term, nonce) = told.leader;
+        let lineage = (term > known.leader.0).then(|| {
+            let latest = Stretch { term, nonce, end: None };
+            let lineage = self.lineage.take_if(|it| it.first() == Some(&latest));
+            Op::Lineage(self.shard, lineage.unwrap_or_else(|| vec![latest]))
+        });
+        [(told.commit > known.commit).then(|| self.op(told.commit)), lineage]
+    }
+
+    fn op(&self, (term, index): (Term, u64)) -> Op {
+        Op::Witness(self.shard, term, index)
+    }
+}

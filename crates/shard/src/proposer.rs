@@ -1,0 +1,175 @@
+//! Group commit: the queue of ops, and when they become log entries.
+//!
+//! The entries that leave together are a *round*.
+//!
+//! A round costs packets and syncs on every replica, and the ops in it cost next to nothing. So a
+//! round starts at once only if somebody is waiting for it. Instant debits, credits and
+//! settlements wait for one of those, or for a pause since the last.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Batch, Op};
+use tollgate_wire::Settings;
+
+use crate::{Context, Log, strain::Strain};
+
+/// The most ops in one round.
+const ROUND_OPS_MAX: usize = 2_048;
+/// The most [work](Op::work) in an entry of several ops. An entry is applied in one step, so a
+/// large round is proposed as several entries.
+const ENTRY_WORK_MAX: usize = 512;
+/// The most uncommitted ops, beyond which clients are turned away.
+const BACKLOG_MAX: usize = 65_536;
+/// A round that took longer says more about a stall than about the path.
+const LATENCY_MAX: Duration = Duration::from_millis(100);
+
+pub(crate) struct Proposer {
+    /// In the order in which they must be logged.
+    queued: Vec<Op>,
+    /// The index of the last entry that has committed in this term.
+    committed: u64,
+    in_flight_max: usize,
+    gap_min: Duration,
+    /// How long a round has lately taken to commit.
+    latency: Duration,
+    strain: Strain,
+    lazy_pause: Duration,
+    /// For each round, the index of its last entry, and when it began.
+    in_flight: VecDeque<(u64, Instant)>,
+    /// The entries of those rounds, with their indexes.
+    entries: VecDeque<(u64, Batch)>,
+    backlog: usize,
+    last_at: Instant,
+    awaited: bool,
+    /// Consensus takes no proposals during a handover.
+    blocked: bool,
+}
+
+impl Proposer {
+    pub fn new(now: Instant, settings: &Settings) -> Self {
+        Self {
+            queued: Vec::new(),
+            committed: 0,
+            in_flight_max: settings.rounds_in_flight.into(),
+            latency: Duration::ZERO,
+            strain: Strain::new(now),
+            gap_min: Duration::from_micros(settings.round_gap_us),
+            lazy_pause: Duration::from_micros(settings.lazy_round_us),
+            in_flight: VecDeque::new(),
+            entries: VecDeque::new(),
+            backlog: 0,
+            last_at: now,
+            awaited: false,
+            blocked: false,
+        }
+    }
+
+    /// Queues ops that nobody is waiting for.
+    pub fn extend(&mut self, ops: impl IntoIterator<Item = Op>) {
+        self.queued.extend(ops);
+    }
+
+    pub fn push_urgent(&mut self, op: Op) {
+        self.queued.push(op);
+        self.mark_urgent();
+    }
+
+    pub fn queued(&self) -> &[Op] {
+        &self.queued
+    }
+
+    /// Queues ops ahead of all but the first so many.
+    pub fn insert(&mut self, place: usize, ops: impl Iterator<Item = Op>) {
+        (place..).zip(ops).for_each(|(place, op)| self.queued.insert(place, op));
+    }
+
+    pub fn committed(&self) -> u64 {
+        self.committed
+    }
+
+    pub fn strain(&self) -> Option<Duration> {
+        self.strain.get()
+    }
+
+    /// Says whether there is a new measurement.
+    pub fn poll_strain(&mut self, now: Instant) -> bool {
+        self.strain.poll(now)
+    }
+
+    /// Somebody is waiting for an op that has been queued.
+    pub fn mark_urgent(&mut self) {
+        self.awaited = true;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.backlog + self.queued.len() >= BACKLOG_MAX
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty() && self.queued.is_empty()
+    }
+
+    pub fn take(&mut self, now: Instant, index: u64) -> Batch {
+        let (proposed, batch) = self.entries.pop_front().expect("this term's entries are ours");
+        assert_eq!(proposed, index, "entries commit in the order proposed");
+        if let Some((_, since)) = self.in_flight.pop_front_if(|(last, _)| *last == index) {
+            self.latency = (self.latency * 7 + (now - since).min(LATENCY_MAX)) / 8;
+            self.strain.note_round(now - since);
+        }
+        self.committed = index;
+        self.backlog -= batch.ops.len();
+        batch
+    }
+
+    /// Proposes what is due. Says whether there was any.
+    pub fn poll(&mut self, cx: &mut Context, at_ms: u64, log: &mut dyn Log) -> bool {
+        self.blocked = log.is_handing_over();
+        let before = self.in_flight.len();
+        while self.next_wake().is_some_and(|due| due <= cx.now) {
+            let mut round = self.queued.drain(..self.queued.len().min(ROUND_OPS_MAX));
+            while let count @ 1.. = ops_in_entry(round.as_slice()) {
+                let batch = Batch { at_ms, ops: round.by_ref().take(count).collect() };
+                let index = log.propose(batch.encode());
+                self.backlog += count;
+                self.entries.push_back((index, batch));
+            }
+            let &(last, _) = self.entries.back().expect("a round has an entry");
+            self.in_flight.push_back((last, cx.now));
+            self.last_at = cx.now;
+            cx.counters.rounds += 1;
+        }
+        self.awaited &= !self.queued.is_empty();
+        self.in_flight.len() > before
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        if self.queued.is_empty() || self.blocked {
+            None
+        } else if self.queued.len() >= ROUND_OPS_MAX {
+            // Waiting would save nothing, and on a long path would cap the rate.
+            Some(self.last_at)
+        } else if self.in_flight.len() >= self.in_flight_max {
+            None
+        } else if !self.awaited {
+            Some(self.last_at + self.lazy_pause)
+        } else if self.in_flight.is_empty() {
+            Some(self.last_at)
+        } else {
+            // Rounds that leave together come back together, so they are spread over the wait.
+            Some(self.last_at + self.gap_min.max(self.latency / self.in_flight_max as u32))
+        }
+    }
+}
+
+/// How many of `ops` go into the next entry: the first, and more while there is room.
+fn ops_in_entry(ops: &[Op]) -> usize {
+    let mut work = 0;
+    let overflows = |op: &Op| {
+        work += op.work();
+        work > ENTRY_WORK_MAX
+    };
+    ops.iter().position(overflows).map_or(ops.len(), |count| count.max(1))
+}

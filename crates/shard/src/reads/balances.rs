@@ -1,0 +1,62 @@
+//! Reads of wallets. A read of many is gathered over several steps, so each wallet is linearizable
+//! by itself, but they are not all from one moment.
+
+use tollgate_ledger::{Books, WalletId};
+use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
+use tollgate_wire::{Balance, Reply};
+
+use crate::scheduler::{Cost, ITEM_COST};
+
+const STEP_WALLETS: usize = 256;
+/// The wallets of one read share this many `depends_on` entries, though each may have one.
+const SHARED_DEPENDS_ON: usize = 4_096;
+/// What a wallet's number and its balance take in memory, and what an ID with the longest key does.
+const BALANCE_BYTES: usize = size_of::<WalletId>() + size_of::<Option<Balance>>();
+const ID_BYTES: usize = 128;
+
+pub(crate) struct BalancesRead {
+    wallets: Vec<WalletId>,
+    balances: Vec<Option<Balance>>,
+}
+
+impl BalancesRead {
+    /// The most memory that a read of this many wallets holds between two steps.
+    pub fn bytes(wallets: usize) -> usize {
+        let ids = if wallets > STEP_WALLETS { wallets * depends_on_max(wallets) } else { 0 };
+        wallets * BALANCE_BYTES + ids * ID_BYTES
+    }
+
+    pub fn new(wallets: Vec<WalletId>) -> Self {
+        Self { balances: Vec::with_capacity(wallets.len()), wallets }
+    }
+
+    /// Reads a few more wallets, and gives the answer once it has them all.
+    pub fn step(
+        &mut self,
+        books: &Books,
+        speculation: &Speculation,
+        cost: &mut Cost,
+    ) -> Option<Reply> {
+        let depends_on_max = depends_on_max(self.wallets.len());
+        for id in books.anticipating(&self.wallets[self.balances.len()..]).take(STEP_WALLETS) {
+            *cost += ITEM_COST;
+            self.balances.push(books.wallet(id).map(|wallet| {
+                let view = speculation.view(id, wallet.balance, depends_on_max);
+                *cost += ITEM_COST * view.depends_on.len();
+                Balance {
+                    r#final: wallet.balance,
+                    reserved: view.reserved,
+                    pending: view.pending.face_value(),
+                    depends_on: view.depends_on,
+                    closed: wallet.closed,
+                }
+            }));
+        }
+        let is_complete = self.balances.len() == self.wallets.len();
+        is_complete.then(|| Reply::Balances(std::mem::take(&mut self.balances)))
+    }
+}
+
+fn depends_on_max(wallets: usize) -> usize {
+    (SHARED_DEPENDS_ON / wallets.max(1)).clamp(1, DEPENDS_ON_MAX)
+}

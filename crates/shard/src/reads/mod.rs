@@ -1,0 +1,111 @@
+//! The reads that are ready for a step, and the events that each needs from the archive.
+
+mod balances;
+mod disk;
+mod history;
+
+use postcard::ser_flavors::Size;
+use tollgate_ledger::{Event, Query};
+use tollgate_wire::{Request, Response};
+
+use self::disk::DiskReads;
+pub(crate) use self::{balances::BalancesRead, history::HistoryRead};
+use crate::{
+    Caller, Context,
+    budgets::Permit,
+    scheduler::{Cost, Scheduler},
+    subscriptions::Reader,
+    watcher::Inquiry,
+};
+
+/// The next step of a read.
+pub(crate) enum Task {
+    /// A request on which no step has been taken.
+    Request(Request),
+    /// A request that goes back to the replica, now that its token is known to have been valid.
+    Confirmed(Request),
+    /// A question about a transfer, once its read index has passed.
+    Inquiry(Inquiry),
+    Balances(BalancesRead),
+    History(HistoryRead),
+    Feed(Reader),
+}
+
+/// A read whose turn has come, with the events that it has asked the archive for.
+pub(crate) struct Step {
+    pub permit: Permit,
+    pub task: Task,
+    pub events: Vec<Event>,
+}
+
+pub(crate) struct Reads {
+    scheduler: Scheduler<Task>,
+    disk: DiskReads,
+}
+
+impl Reads {
+    pub fn new() -> Self {
+        Self { scheduler: Scheduler::new(), disk: DiskReads::new() }
+    }
+
+    /// Whether no read could take a step now.
+    pub fn is_idle(&self) -> bool {
+        self.scheduler.is_idle()
+    }
+
+    pub fn add(&mut self, permit: Permit, task: Task) {
+        self.scheduler.add(permit, task);
+    }
+
+    /// Takes back a read that needs more steps.
+    pub fn resume(&mut self, permit: Permit, task: Task) {
+        self.scheduler.resume(permit, task);
+    }
+
+    /// Returns the steps whose events have come from the disk. They have been charged there.
+    pub fn begin_turn(&mut self) -> Vec<Step> {
+        self.scheduler.begin_turn();
+        self.disk.take_finished()
+    }
+
+    /// The next step of this turn, which must then be [charged](Self::charge). Those that need the
+    /// disk are handed to the archive's threads instead.
+    pub fn next(
+        &mut self,
+        cx: &Context,
+        feed_query: impl Fn(&mut Reader) -> Option<Query>,
+    ) -> Option<Step> {
+        while let Some((permit, mut task)) = self.scheduler.next() {
+            let query = match &mut task {
+                Task::History(read) => read.query(cx.books),
+                Task::Feed(reader) => feed_query(reader),
+                // A ticket is how a payer hears of a revert, so it does not queue behind readers.
+                Task::Request(Request::Lookup { id, ticket: None, .. }) => {
+                    Some(Query::Transfer(id.clone()))
+                }
+                Task::Request(_) | Task::Confirmed(_) | Task::Inquiry(_) | Task::Balances(_) => {
+                    None
+                }
+            };
+            let Some(query) = query else { return Some(Step { permit, task, events: Vec::new() }) };
+            match cx.archive.read_from_memory(&query) {
+                Some(events) => return Some(Step { permit, task, events }),
+                None => self.disk.add(permit, task, query),
+            }
+        }
+        self.disk.start(cx.archive);
+        None
+    }
+
+    /// Charges a step for what it looked at, and for the size of its `answers`.
+    pub fn charge<'a>(&mut self, cost: Cost, answers: impl Iterator<Item = &'a Response>) {
+        let bytes = |answer| {
+            postcard::serialize_with_flavor(answer, Size::default()).expect("counting cannot fail")
+        };
+        self.scheduler.charge(cost + answers.map(bytes).sum::<usize>());
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.scheduler.into_callers().chain(self.disk.into_callers())
+    }
+}

@@ -1,0 +1,68 @@
+//! What can be said of a request by itself: whether it is valid, and which budget it draws on.
+
+use std::time::Duration;
+
+use tollgate_ledger::{Books, Transfer, TransferId, WalletId};
+use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
+
+use crate::budgets::Class;
+
+/// How long a request may wait before its client is told to ask again.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// What a ticket or a resent transfer takes, with the longest keys, and what each ID in `after` adds.
+const FOLLOW_UP_BYTES: usize = 256;
+pub const NAME_BYTES: usize = 256;
+
+pub fn follow_up_bytes(after: &[TransferId]) -> usize {
+    FOLLOW_UP_BYTES + NAME_BYTES * after.len()
+}
+
+/// The budget in which a request waits for its token to be confirmed, and the bytes that it takes.
+pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
+    match request {
+        Request::Submit { after, .. } => (Class::FollowUp, follow_up_bytes(after)),
+        Request::Lookup { ticket: Some(_), .. } => (Class::FollowUp, 0),
+        Request::Lookup { ticket: None, .. } => (Class::Lookup, 0),
+        Request::Reconfigure(_) => (Class::ClusterFile, 0),
+        Request::HandOver(_) => (Class::Admin, 0),
+        Request::Checkpoint(_) | Request::Pages { .. } => (Class::Audit, 0),
+        Request::Feed { .. } => (Class::Feed, 0),
+        _ => (Class::Balance, 0),
+    }
+}
+
+pub fn check_transfer(
+    books: &Books,
+    transfer: &Transfer,
+    after: &[TransferId],
+) -> Result<(), Refusal> {
+    match transfer.flaw().or_else(|| after_flaw(after)) {
+        Some(flaw) => Err(Refusal::Invalid(flaw.into())),
+        None => check_wallets(books, &[transfer.id.wallet]),
+    }
+}
+
+pub fn check_overrides(
+    settings: &Settings,
+    changes: &[(String, Option<u64>)],
+) -> Result<(), String> {
+    if changes.len() > 2 * Settings::CHANGEABLE.len() {
+        return Err("that is more changes than there are settings".into());
+    }
+    changes.iter().try_for_each(|(name, value)| match value {
+        Some(value) => settings.with_override(name, *value).map(drop),
+        None => Settings::check_changeable(name),
+    })
+}
+
+pub fn check_wallets(books: &Books, wallets: &[WalletId]) -> Result<(), Refusal> {
+    if wallets.len() > BATCH_MAX {
+        return Err(Refusal::Invalid(format!("at most {BATCH_MAX} wallets fit in one request")));
+    }
+    match wallets.iter().find_map(|&wallet| Some((wallet, books.remote(wallet)?))) {
+        Some((wallet, shard)) => Err(Refusal::Invalid(format!(
+            "wallet {wallet} is on shard {shard}; check the cluster file"
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,90 @@
+//! Keeping a token that has been revoked from doing anything more.
+//!
+//! A token is checked when its request arrives, and that leaves two gaps. The books may be those of
+//! a leader that has been replaced, so some requests are first confirmed by a read index. And the
+//! revocation may come while a request waits, so one that has waited is checked again.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use tollgate_ledger::{Books, Grant, Op, Scope, TokenHash};
+use tollgate_wire::{Refusal, Request};
+
+use crate::{Caller, Context, TokenId};
+
+/// How many tokens are listed. Beyond that, revoked ones are forgotten, and so stay refused.
+const GRANTS_MAX: usize = 10_000;
+const GRANT_NAME_BYTES_MAX: usize = 128;
+/// How long a leader remembers a revocation once it has made very many. The books remember longer.
+const REVOCATION_LIFE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Tokens {
+    /// Those whose revocations this leader has proposed, and when.
+    revoked: HashMap<TokenId, Instant>,
+    /// Requests whose read indexes have passed. The replica takes them all after each poll.
+    confirmed: VecDeque<(Caller, Request)>,
+}
+
+impl Tokens {
+    pub fn trim(&mut self, now: Instant) {
+        if self.revoked.len() > GRANTS_MAX {
+            self.revoked.retain(|_, at| now < *at + REVOCATION_LIFE);
+        }
+    }
+
+    /// Fails if the caller's token is being revoked, so that nothing of that token follows its
+    /// revocation in the log. The client asks again, and is then judged by the books.
+    pub fn check_unrevoked(&self, caller: Caller) -> Result<(), Refusal> {
+        if self.revoked.contains_key(&caller.token) { Err(Refusal::Undecided) } else { Ok(()) }
+    }
+
+    /// Keeps a request whose token is now known to have been valid.
+    pub fn push_confirmed(&mut self, caller: Caller, request: Request) {
+        self.confirmed.push_back((caller, request));
+    }
+
+    pub fn pop_confirmed(&mut self) -> Option<(Caller, Request)> {
+        self.confirmed.pop_front()
+    }
+
+    /// The ops that change a token's rights.
+    pub fn grant(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        mut grant: Box<Grant>,
+        root: TokenHash,
+    ) -> impl Iterator<Item = Op> + use<> {
+        // A token keeps its name, or its thief could have a decoy revoked in its place.
+        if let Some(known) = cx.books.grants().get(&grant.token) {
+            grant.name.clone_from(&known.name);
+        }
+        // On a cluster without tokens, all callers have the default ID.
+        if grant.scopes.is_empty() && caller.token != TokenId::default() {
+            self.revoked.insert(TokenId::of(&grant.token), cx.now);
+        }
+        let trim =
+            needs_room(cx.books, &grant).then_some(Op::TrimGrants(GRANTS_MAX as u32 - 1, root));
+        trim.into_iter().chain([Op::Grant(grant)])
+    }
+}
+
+/// A revocation always has room.
+pub(crate) fn check_grant(books: &Books, grant: &Grant) -> Result<(), Refusal> {
+    if grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > Scope::ALL.len() {
+        return Err(Refusal::Invalid("too many scopes, or too long a name".into()));
+    }
+    let valid_count = || books.grants().values().filter(|it| !it.scopes.is_empty()).count();
+    if needs_room(books, grant) && !grant.scopes.is_empty() && valid_count() >= GRANTS_MAX {
+        return Err(Refusal::Invalid(format!("there are {GRANTS_MAX} tokens; revoke one first")));
+    }
+    Ok(())
+}
+
+fn needs_room(books: &Books, grant: &Grant) -> bool {
+    books.grants().len() >= GRANTS_MAX && !books.grants().contains_key(&grant.token)
+}
