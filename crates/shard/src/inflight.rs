@@ -9,7 +9,7 @@ use foldhash::{HashSet, fast::RandomState};
 use indexmap::{IndexMap, map};
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Amount, Op, Reason, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    Account, Amount, Op, Reason, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket};
@@ -146,7 +146,7 @@ impl InFlightTable {
         let news = self.tentative(&transfer, depends_on);
         let entry = self.attach(transfer.id.clone(), false, Some(sender));
         entry.tell(cx, &transfer, &news);
-        entry.credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        entry.credit = credit_of(&transfer);
         entry.tentative = Some(Box::new((transfer, news.depends_on)));
     }
 
@@ -161,7 +161,7 @@ impl InFlightTable {
 
     /// Takes the ID for a transfer whose debit has been proposed.
     pub fn open_posted(&mut self, transfer: Transfer, sender: Watcher) {
-        let credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        let credit = credit_of(&transfer);
         self.attach(transfer.id, false, Some(sender)).credit = credit;
     }
 
@@ -428,7 +428,8 @@ fn tell_outcome(
     (transfer, status, sequence): (Transfer, Status, Option<u64>),
 ) -> Wait {
     watcher.recall_downgrade(cx, &transfer.id);
-    let peer = transfer.payee().and_then(|payee| cx.books.remote(payee));
+    let [posting] = transfer.postings();
+    let peer = posting.to.wallet().and_then(|payee| cx.books.remote(payee));
     let status = match peer.zip(sequence).filter(|_| !status.is_terminal()) {
         None => status,
         Some((peer, sequence)) => match peers.get(peer).channel.status(sequence) {
@@ -463,6 +464,15 @@ fn answer_superseded(cx: &mut Context, caller: Caller, transfer: Transfer) -> Ne
     Need::Nothing
 }
 
+/// The wallet that a transfer pays, and how much.
+fn credit_of(transfer: &Transfer) -> Option<(WalletId, Amount)> {
+    let [posting] = transfer.postings();
+    match posting.to {
+        Account::Wallet(payee) => Some((payee, posting.amount)),
+        Account::Supply => None,
+    }
+}
+
 fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
     counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
     if matches!(reason, Reason::LeaderLost | Reason::Superseded) {
@@ -475,7 +485,12 @@ fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
 /// Whether a transfer that an earlier leader accepted is known to have moved no money.
 fn is_lost(cx: &Context, id: &TransferId) -> bool {
     match cx.books.outcome(id, cx.archive) {
-        Some((_, status, _)) => matches!(status, Status::Reverted { .. } | Status::Rejected(_)),
+        Some((_, Status::Reverted { .. } | Status::Rejected(_), _)) => true,
+        Some((
+            _,
+            Status::Tentative | Status::Debited | Status::Completed | Status::Refunded(_),
+            _,
+        )) => false,
         None => !cx.books.horizon().bars(id),
     }
 }

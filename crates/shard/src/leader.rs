@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Batch, Books, Grant, Op, Reason, ShardId, Status, Term, Tier, TokenHash, Transfer,
-    TransferId, WalletId,
+    Amount, Batch, Books, Destination, Grant, Op, Reason, ShardId, Status, Term, Tier, TokenHash,
+    Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::{Limits, Speculation};
 use tollgate_wire::{
@@ -263,12 +263,10 @@ impl Leader {
             Request::Cancel(transfer) => self.cancel(cx, caller, transfer)?,
             Request::Lookup { ref ticket, .. } => {
                 let permit = match ticket {
-                    Some(ticket) => self.admit_follow_up(
-                        cx,
-                        caller,
-                        ticket.transfer.payee(),
-                        follow_up_bytes(&[]),
-                    )?,
+                    Some(ticket) => {
+                        let is_stuck = self.peers.is_stuck(cx.books, &ticket.transfer);
+                        self.budgets.admit_follow_up(caller, follow_up_bytes(&[]), is_stuck)?
+                    }
                     None => self.budgets.admit(caller, Class::Lookup, 0)?,
                 };
                 self.reads.add(permit, Task::Request(request));
@@ -462,28 +460,16 @@ impl Leader {
     }
 
     fn resend(&mut self, cx: &mut Context, submission: Submission) -> Result<(), Refusal> {
-        let (payee, bytes) = (submission.transfer.payee(), follow_up_bytes(&submission.after));
+        let bytes = follow_up_bytes(&submission.after);
+        let is_stuck = self.peers.is_stuck(cx.books, &submission.transfer);
         let mut inquiry = submission.into_resend();
         if inquiry.answer_if_terminal(cx) == Wait::Keep {
-            let permit = self.admit_follow_up(cx, inquiry.watcher.caller, payee, bytes);
+            let permit = self.budgets.admit_follow_up(inquiry.watcher.caller, bytes, is_stuck);
             // Refusing a resend as overloaded would suggest that the transfer did not happen.
             let permit = permit.map_err(|_| Refusal::Undecided)?;
             self.meet(cx, Need::ReadIndex(permit, inquiry));
         }
         Ok(())
-    }
-
-    /// Admits a resend or a ticket to its budget.
-    fn admit_follow_up(
-        &mut self,
-        cx: &Context,
-        caller: Caller,
-        payee: Option<WalletId>,
-        bytes: usize,
-    ) -> Result<Permit, Refusal> {
-        let peer = payee.and_then(|payee| cx.books.remote(payee));
-        let is_stuck = peer.is_some_and(|peer| !self.peers.get(peer).link.can_answer());
-        self.budgets.admit_follow_up(caller, bytes, is_stuck)
     }
 
     /// Makes sure that a transfer's ID is decided, by rejecting the transfer if none has been accepted
@@ -699,7 +685,7 @@ impl Leader {
                 if is_awaited {
                     self.proposer.mark_urgent();
                 }
-                self.admission.note_payment(now, &receipt.transfer.id, receipt.beneficiary());
+                self.admission.note_payment(now, &receipt.transfer.id, receipt.posting());
                 if self
                     .peers
                     .get_mut(peer)
@@ -749,7 +735,7 @@ impl Leader {
     fn take_offer_item(&mut self, cx: &mut Context, peer: ShardId, item: OfferItem) {
         let (now, books) = (cx.now, cx.books);
         if let OfferItem::Fresh(offer) | OfferItem::Stale(offer) = &item {
-            self.admission.note_payment(now, &offer.transfer.id, offer.transfer.payee());
+            self.admission.note_payment(now, &offer.transfer.id, offer.posting());
         }
         match item {
             OfferItem::Fresh(offer) => self.speculation.show(now, books, peer, offer),
@@ -832,11 +818,15 @@ impl Leader {
         match op {
             Op::Post(transfer, acceptance) => {
                 self.inflight.note_downgrade(&transfer.id, acceptance.downgraded());
-                if let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee)) {
-                    let is_awaited = self.inflight.debited(cx, transfer, self.peers.get(peer));
-                    self.peers.get_mut(peer).debited(cx, acceptance.attempt(), is_awaited);
-                } else {
-                    self.inflight.tell(cx, transfer, Status::Completed);
+                let [posting] = transfer.postings();
+                match cx.books.destination(posting) {
+                    Destination::Remote(peer, _) => {
+                        let is_awaited = self.inflight.debited(cx, transfer, self.peers.get(peer));
+                        self.peers.get_mut(peer).debited(cx, acceptance.attempt(), is_awaited);
+                    }
+                    Destination::Local(_) | Destination::Supply => {
+                        self.inflight.tell(cx, transfer, Status::Completed);
+                    }
                 }
             }
             Op::Credit { source, receipt, .. } => {
@@ -966,6 +956,7 @@ impl Leader {
         Ok(reply)
     }
 
+    #[expect(clippy::wildcard_enum_match_arm, reason = "`serve` schedules no other request")]
     fn first_step(
         &mut self,
         cx: &mut Context,

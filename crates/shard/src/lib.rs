@@ -21,6 +21,8 @@
 //! | `handover` | Steps down without reverting anything |
 //! | `budgets` | Bounds the memory that each class of request may hold |
 
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod admin;
 mod admission;
 mod budgets;

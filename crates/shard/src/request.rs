@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{Books, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletId};
 use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
 
 use crate::budgets::Class;
@@ -18,6 +18,7 @@ pub fn follow_up_bytes(after: &[TransferId]) -> usize {
 }
 
 /// The budget in which a request waits for its token to be confirmed, and the bytes that it takes.
+#[expect(clippy::wildcard_enum_match_arm, reason = "any budget will do for the rest")]
 pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
     match request {
         Request::Submit { after, .. } => (Class::FollowUp, follow_up_bytes(after)),
@@ -29,6 +30,14 @@ pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
         Request::Feed { .. } => (Class::Feed, 0),
         _ => (Class::Balance, 0),
     }
+}
+
+/// The other shards that a transfer pays.
+pub fn peers_paid(books: &Books, transfer: &Transfer) -> impl Iterator<Item = ShardId> {
+    transfer.postings().into_iter().filter_map(|posting| match books.destination(posting) {
+        Destination::Remote(peer, _) => Some(peer),
+        Destination::Local(_) | Destination::Supply => None,
+    })
 }
 
 pub fn check_transfer(

@@ -14,7 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Books, Event, Fact, Query, Term, TermSearch, Transfer, WalletId};
+use tollgate_ledger::{Account, Books, Event, Fact, Query, Term, TermSearch, Transfer, WalletId};
 use tollgate_wire::{Cursor, Feed, FeedItem, Notice, Refusal, Reply};
 
 use crate::{
@@ -324,9 +324,13 @@ impl Subscriptions {
                 break;
             }
             cursor.notice.1 += 1;
-            let about =
-                if *notice == Notice::Tentative { transfer.payer() } else { transfer.payee() };
-            if wallet.is_none() || wallet == about {
+            let concerns = |wallet| match notice {
+                Notice::Tentative => transfer.source() == wallet,
+                Notice::Pending | Notice::Withdrawn => {
+                    transfer.postings().iter().any(|posting| posting.to == wallet)
+                }
+            };
+            if wallet.map(Account::Wallet).is_none_or(concerns) {
                 items.push(FeedItem::Notice(*notice, transfer.clone()));
             }
         }

@@ -8,6 +8,8 @@
 //! It leaves out who is waiting for what, and how news reaches other shards: the caller drains
 //! its ops, updates and notices, and reports each op as it commits.
 
+#![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 mod admit;
 mod caps;
 mod lots;
@@ -23,8 +25,8 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Books, Kind, Op, Reason, Receipt, ShardId, Term, Transfer,
-    TransferId, WalletId,
+    Acceptance, Account, Amount, Attempt, Books, Destination, Op, Posting, Reason, Receipt,
+    ShardId, Term, Transfer, TransferId, WalletId,
 };
 
 pub use self::{
@@ -41,12 +43,18 @@ use self::{
 /// The speculative receipt: word of an instant debit that has not committed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Which attempt.
     pub attempt: Attempt,
-    /// At what.
     pub transfer: Transfer,
     /// The length of the longest chain of tentative transfers that ends with this one.
     pub depth: u8,
+}
+
+impl Offer {
+    /// The one posting that it announces.
+    pub fn posting(&self) -> Posting {
+        let [posting] = self.transfer.postings();
+        posting
+    }
 }
 
 /// What has become of a payment to another shard, ahead of the books.
@@ -290,7 +298,7 @@ impl Speculation {
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open;
         if payable {
-            self.overlays.credit(books, wallet, &receipt.transfer, 0);
+            self.overlays.credit(books, wallet, &receipt.transfer.id, receipt.posting().amount, 0);
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -315,20 +323,36 @@ impl Speculation {
             }
             Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
             Op::Close(id) => _ = self.closing.remove(id),
-            Op::Revert(transfer, reason, _) if *reason != Reason::LeaderLost => {
-                self.release_exposure(transfer);
-            }
-            _ => {}
+            // That transfer was an earlier leader's.
+            Op::Revert(_, Reason::LeaderLost, _) => {}
+            Op::Revert(transfer, ..) => self.release_exposure(transfer),
+            Op::Reject(..)
+            | Op::Supersede(_)
+            | Op::Settle(..)
+            | Op::Begin(..)
+            | Op::Succeed(_)
+            | Op::Cut(_)
+            | Op::Forget(_)
+            | Op::Witness(..)
+            | Op::Lineage(..)
+            | Op::SealKey(..)
+            | Op::Grant(_)
+            | Op::TrimGrants(..)
+            | Op::Set(_)
+            | Op::Move(_) => {}
         }
     }
 
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
-        match transfer.payer() {
-            Some(payer) => self.overlays.debited(books, payer, transfer.amount),
-            None => self.issuing -= transfer.amount,
+        match transfer.source() {
+            Account::Wallet(payer) => self.overlays.debited(books, payer, transfer.amount),
+            Account::Supply => self.issuing -= transfer.amount,
         }
-        if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
-            self.overlays.credited(books, payee);
+        for posting in transfer.postings() {
+            match books.destination(posting) {
+                Destination::Local(payee) => self.overlays.credited(books, payee),
+                Destination::Remote(..) | Destination::Supply => {}
+            }
         }
         if attempt.is_some() {
             self.proposed_at.pop_front();
@@ -351,14 +375,22 @@ impl Speculation {
         acceptance: Acceptance,
         depth: u8,
     ) {
-        if transfer.kind == Kind::Issue {
-            self.issuing += transfer.amount;
-        } else {
-            self.overlays.debit(books, transfer.id.wallet, transfer.amount);
+        match transfer.source() {
+            Account::Wallet(payer) => self.overlays.debit(books, payer, transfer.amount),
+            Account::Supply => self.issuing += transfer.amount,
         }
-        if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
-            let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
-            self.overlays.credit(books, payee, transfer, depth);
+        let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
+        for posting in transfer.postings() {
+            match books.destination(posting) {
+                Destination::Local(payee) => {
+                    self.overlays.credit(books, payee, &transfer.id, posting.amount, depth);
+                }
+                // An instant one has been announced by its offer.
+                Destination::Remote(peer, _) if acceptance.attempt().is_none() => {
+                    self.effects.peer_updates.push((peer, PeerUpdate::Debit));
+                }
+                Destination::Remote(..) | Destination::Supply => {}
+            }
         }
         if acceptance.attempt().is_some() {
             self.proposed_at.push_back(now);
@@ -371,11 +403,16 @@ impl Speculation {
         match books.wallet(id) {
             Some(wallet) if wallet.closed || self.closing.contains(&id) => Standing::Closed,
             None if !self.opening.contains(&id) => Standing::Unknown,
-            _ => Standing::Open,
+            Some(_) | None => Standing::Open,
         }
     }
 
-    fn unpayable(&self, books: &Books, payee: WalletId) -> Option<Reason> {
+    /// Why money cannot go there, as far as this shard can tell.
+    fn unpayable(&self, books: &Books, to: Destination) -> Option<Reason> {
+        let payee = match to {
+            Destination::Local(payee) => payee,
+            Destination::Remote(..) | Destination::Supply => return None,
+        };
         match self.standing(books, payee) {
             Standing::Open => None,
             Standing::Closed => Some(Reason::PayeeClosed),

@@ -13,7 +13,8 @@ use std::{
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term, Transfer,
+    TransferId, WalletId,
 };
 
 use crate::{
@@ -49,6 +50,7 @@ pub(crate) struct Lot {
     pub depth: u8,
     pub unspent: Pending,
     payee: WalletId,
+    amount: Amount,
     since: Instant,
     /// The dependent debits that drew on it. Some may have been reverted since.
     spenders: SmallVec<[u64; 2]>,
@@ -67,6 +69,16 @@ pub(crate) struct Dependent {
 }
 
 impl Dependent {
+    /// The posting that its offer or lot stands for.
+    fn posting(&self) -> Posting {
+        let [posting] = self.transfer.postings();
+        posting
+    }
+
+    fn destination(&self, books: &Books) -> Destination {
+        books.destination(self.posting())
+    }
+
     fn take_draw(&mut self, lot: LotId) -> Pending {
         let place = self.draws.iter().position(|&(id, _)| id == lot);
         self.draws.swap_remove(place.expect("a lot's spenders drew on it")).1
@@ -112,15 +124,10 @@ impl Speculation {
     pub fn dependents_within_shard(
         &self,
         books: &Books,
-    ) -> impl Iterator<Item = (Attempt, &Transfer)> {
-        let is_here = |dependent: &Dependent| {
-            dependent.transfer.payee().is_some_and(|it| books.remote(it).is_none())
-        };
-        let dependent: BTreeMap<_, _> =
-            self.dependents.iter().filter(|(_, dependent)| is_here(dependent)).collect();
-        dependent
-            .into_iter()
-            .map(|(&number, dependent)| (Attempt { term: self.term, number }, &dependent.transfer))
+    ) -> impl Iterator<Item = (Attempt, Posting)> {
+        let is_here = |it: &Dependent| matches!(it.destination(books), Destination::Local(_));
+        let here = BTreeMap::from_iter(self.dependents.iter().filter(|(_, it)| is_here(it)));
+        here.into_iter().map(|(&number, it)| (Attempt { term: self.term, number }, it.posting()))
     }
 
     /// How long a lot is shown without its receipt.
@@ -132,9 +139,8 @@ impl Speculation {
     /// Not showing one is always safe: if its debit commits, the receipt comes all the same.
     pub fn show(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
         let id = LotId { source, attempt: offer.attempt };
-        let amount = offer.transfer.amount;
-        let payee = offer.transfer.payee();
-        if payee.is_some_and(|payee| self.standing(books, payee) == Standing::Open)
+        let Posting { to, amount, .. } = offer.posting();
+        if to.wallet().is_some_and(|payee| self.standing(books, payee) == Standing::Open)
             && !amount.is_zero()
             && amount <= self.limits.caps.incoming.beyond(self.exposure.incoming)
             && !self.lots.contains_key(&id)
@@ -154,7 +160,7 @@ impl Speculation {
     pub fn expect(&mut self, source: ShardId, offer: &Offer) {
         let id = LotId { source, attempt: offer.attempt };
         if !self.lots.contains_key(&id) {
-            self.unshown.insert(id, &offer.transfer);
+            self.unshown.insert(id, offer.posting().to.wallet(), offer.posting().amount);
         }
     }
 
@@ -190,7 +196,7 @@ impl Speculation {
                 if now < since + self.limits.pending_timeout || expired == EXPIRY_STEP_MAX {
                     break;
                 }
-                self.unshown.insert(id, &self.lots[&id].transfer);
+                self.unshown.insert(id, Some(self.lots[&id].payee), self.lots[&id].amount);
                 self.withdraw_lot(books, id);
                 expired += 1;
             }
@@ -224,12 +230,13 @@ impl Speculation {
     }
 
     pub(crate) fn add_lot(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
+        let Posting { to, amount, .. } = offer.posting();
         let Offer { attempt, transfer, depth } = offer;
-        let (id, whole) = (LotId { source, attempt }, Pending(transfer.amount));
-        let payee = transfer.payee().expect("only payments are offered");
+        let (id, whole) = (LotId { source, attempt }, Pending(amount));
+        let payee = to.wallet().expect("only payments are offered");
         self.effects.notice(Notice::Pending, &transfer);
         let (unspent, spenders) = (Pending::default(), SmallVec::new());
-        self.lots.insert(id, Lot { transfer, depth, unspent, payee, since: now, spenders });
+        self.lots.insert(id, Lot { transfer, depth, unspent, payee, amount, since: now, spenders });
         self.make_spendable(books, id, whole);
     }
 
@@ -242,7 +249,13 @@ impl Speculation {
         });
     }
 
-    pub(crate) fn hold(&mut self, books: &Books, offer: Offer, firm: Amount, draws: Draws) {
+    pub(crate) fn make_dependent(
+        &mut self,
+        books: &Books,
+        offer: Offer,
+        firm: Amount,
+        draws: Draws,
+    ) {
         let Offer { attempt: Attempt { number, .. }, transfer, depth } = offer;
         self.overlays.change(books, transfer.id.wallet, |overlay| {
             overlay.dependent += 1;
@@ -272,7 +285,7 @@ impl Speculation {
     fn take_lot(&mut self, books: &Books, id: LotId) -> Option<Lot> {
         let lot = self.lots.remove(&id)?;
         if id.source != books.shard() {
-            self.exposure.incoming -= lot.transfer.amount;
+            self.exposure.incoming -= lot.amount;
         }
         if lot.unspent != Pending::default() {
             self.overlays.change(books, lot.payee, |overlay| {
@@ -309,14 +322,14 @@ impl Speculation {
         number: u64,
         dependent: Dependent,
     ) {
-        let local_payee = dependent.transfer.payee().filter(|&payee| books.remote(payee).is_none());
-        if let Some(reason) = local_payee.and_then(|payee| self.unpayable(books, payee)) {
+        let to = dependent.destination(books);
+        if let Some(reason) = self.unpayable(books, to) {
             return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };
         self.release(books, &dependent);
         self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
-        if local_payee.is_some() {
+        if let Destination::Local(_) = to {
             self.promote(now, books, LotId { source: books.shard(), attempt });
         }
     }
@@ -348,11 +361,14 @@ impl Speculation {
         dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
         self.release(books, &dependent);
         let attempt = Attempt { term: self.term, number };
-        match dependent.transfer.payee().and_then(|payee| books.remote(payee)) {
-            Some(peer) => {
+        match dependent.destination(books) {
+            Destination::Remote(peer, _) => {
                 self.effects.peer_updates.push((peer, PeerUpdate::Withdrawal(attempt)));
             }
-            None => self.withdraw_lot(books, LotId { source: books.shard(), attempt }),
+            Destination::Local(_) => {
+                self.withdraw_lot(books, LotId { source: books.shard(), attempt });
+            }
+            Destination::Supply => unreachable!("only payments go instant"),
         }
         self.effects.ops.push(Op::Revert(dependent.transfer, reason, cause.map(Box::new)));
     }

@@ -11,7 +11,7 @@ use std::{
 
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, map::Entry};
-use tollgate_ledger::{Amount, Books, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Books, TransferId, WalletId};
 
 use crate::{Speculation, lots::LotId};
 
@@ -139,17 +139,24 @@ impl WalletOverlays {
         });
     }
 
-    pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer, depth: u8) {
+    pub fn credit(
+        &mut self,
+        books: &Books,
+        id: WalletId,
+        transfer: &TransferId,
+        amount: Amount,
+        depth: u8,
+    ) {
         let (number, mut before) = (self.credited + self.credits.len() as u64, None);
         self.change(books, id, |overlay| {
-            overlay.ahead += u128::from(transfer.amount.0);
+            overlay.ahead += u128::from(amount.0);
             before = overlay.credits;
             overlay.credits = Some((before.map_or(number, |(first, _)| first), number));
         });
         if let Some((_, last)) = before {
             self.credits[(last - self.credited) as usize].next = Some(number);
         }
-        self.credits.push_back(Credit { id: transfer.id.clone(), depth, next: None });
+        self.credits.push_back(Credit { id: transfer.clone(), depth, next: None });
     }
 
     pub fn debited(&mut self, books: &Books, id: WalletId, amount: Amount) {

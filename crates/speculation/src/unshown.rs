@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_ledger::{Amount, ShardId, Transfer, WalletId};
+use tollgate_ledger::{Amount, ShardId, WalletId};
 
 use crate::lots::LotId;
 
@@ -19,11 +19,11 @@ pub(crate) struct Unshown {
 }
 
 impl Unshown {
-    pub fn insert(&mut self, id: LotId, transfer: &Transfer) {
+    pub fn insert(&mut self, id: LotId, payee: Option<WalletId>, amount: Amount) {
         self.remove(id);
-        if let Some(payee) = transfer.payee().filter(|_| !transfer.amount.is_zero()) {
-            self.offers.insert(id, (payee, transfer.amount));
-            *self.sums.entry((payee, id.source)).or_default() += u128::from(transfer.amount.0);
+        if let Some(payee) = payee.filter(|_| !amount.is_zero()) {
+            self.offers.insert(id, (payee, amount));
+            *self.sums.entry((payee, id.source)).or_default() += u128::from(amount.0);
         }
     }
 

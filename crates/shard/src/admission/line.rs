@@ -1,9 +1,9 @@
-//! One wallet's waiting transfers in order of arrival, and the money that they claim.
+//! One wallet's waiting transfers in order of arrival, and the money that they reserve.
 //!
-//! Each claims its amount if the wallet's expected money, less the claims before it, covers that.
-//! One that could not be paid anyway claims nothing, so an overdraft holds up nobody. Claims come
+//! Each reserves its amount if the wallet's expected money, less the reservations before it, covers that.
+//! One that could not be paid anyway reserves nothing, so an overdraft holds up nobody. Reservations come
 //! out of final funds, because pending value may be withdrawn. A later transfer waits until final
-//! funds cover every claim, and may then take only what is left.
+//! funds cover every reservation, and may then take only what is left.
 //!
 //! A review visits every waiter once. On a long line it takes several steps, in different turns of
 //! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
@@ -29,7 +29,7 @@ pub(super) struct Line {
     unvisited: usize,
     /// During a step of a review, the line seems to end at the waiter that is being visited.
     is_in_step: bool,
-    /// The claims of the first so many waiters.
+    /// The reservations of the first so many waiters.
     reservations: Reservations,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
@@ -39,8 +39,8 @@ pub(super) struct Line {
     pub paused_until: Instant,
 }
 
-/// A sum of claims, with the range of expected money for which it holds. Payments that leave the
-/// claims alone stay within that range, so they do not cost a walk along the line each.
+/// A sum of reservations, with the range of expected money for which it holds. Payments that leave the
+/// reservations alone stay within that range, so they do not cost a walk along the line each.
 struct Reservations {
     counted: usize,
     total: u128,
@@ -94,7 +94,7 @@ impl Line {
         self.rest.remove(place)
     }
 
-    /// The sum of the claims, given the wallet's `expected` money.
+    /// The sum of the reservations, given the wallet's `expected` money.
     pub fn reserved(&mut self, expected: Amount) -> Amount {
         let expected = u128::from(expected.0);
         if !(self.reservations.holds_from..self.reservations.holds_below).contains(&expected) {

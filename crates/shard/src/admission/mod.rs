@@ -21,7 +21,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Amount, Tier, TransferId, WalletId};
+use tollgate_ledger::{Account, Amount, Posting, Tier, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings};
 
@@ -35,6 +35,7 @@ use crate::{
     Caller, Context,
     budgets::Permit,
     peer::{Peers, message::FundingQuery},
+    request::peers_paid,
     roll::Progress,
     watcher::Submission,
 };
@@ -112,36 +113,36 @@ impl Admission {
         let verdict = loop {
             mode.instant = sender.wait == Tier::Instant;
             mode.downgraded = sender.downgraded.filter(|_| !planted::bug("unrecorded-downgrade"));
-            match speculation.submit(cx.now, cx.books, peers, transfer, mode) {
-                Verdict::Capped(cap) if *downgrade => {
-                    sender.wait = Tier::Fast;
-                    sender.downgraded = Some(cap);
-                    cx.counters.downgraded[cap as usize] += 1;
-                }
-                verdict => break verdict,
-            }
+            let verdict = speculation.submit(cx.now, cx.books, peers, transfer, mode);
+            let (&Verdict::Capped(cap), true) = (&verdict, *downgrade) else { break verdict };
+            sender.wait = Tier::Fast;
+            sender.downgraded = Some(cap);
+            cx.counters.downgraded[cap as usize] += 1;
         };
+        if let Verdict::Tentative(_) | Verdict::Posted = verdict {
+            for posting in transfer.postings() {
+                self.note_payment(cx.now, &transfer.id, posting);
+            }
+        }
         match verdict {
             Verdict::Tentative(depends_on) => {
                 let (exposure, counters) = (speculation.exposure(), &mut *cx.counters);
                 counters.dependent += (speculation.dependent_count() - dependents) as u64;
                 counters.exposure_peak = counters.exposure_peak.max(exposure.total);
                 counters.exposure_count_peak = counters.exposure_count_peak.max(exposure.count);
-                self.note_payment(cx.now, &transfer.id, transfer.payee());
                 Ok(Decision::Tentative(depends_on))
             }
-            Verdict::Posted => {
-                self.note_payment(cx.now, &transfer.id, transfer.payee());
-                Ok(Decision::Posted)
-            }
+            Verdict::Posted => Ok(Decision::Posted),
             Verdict::Rejected => Ok(Decision::Rejected),
             Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
             Verdict::Blocked(obstacle) => {
                 // A shard that is out of reach frees no room within the wait.
                 let is_out_of_reach = |peer| peers.is_halted(peer) || peers.is_absent(cx.now, peer);
-                let peer = transfer.payee().and_then(|payee| cx.books.remote(payee));
-                if obstacle == Obstacle::Window && peer.is_some_and(is_out_of_reach) {
+
+                if obstacle == Obstacle::Window
+                    && peers_paid(cx.books, transfer).any(is_out_of_reach)
+                {
                     return Ok(Decision::Refused(Refusal::WindowFull));
                 }
                 Err(Delay::Blocked(obstacle))
@@ -167,7 +168,7 @@ impl Admission {
                 expected = expected.saturating_add(amount);
             }
         }
-        Mode { coming, reserved: line.reserved(expected), ..Mode::default() }
+        Mode { coming, reserved_by_line: line.reserved(expected), ..Mode::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -206,8 +207,8 @@ impl Admission {
     }
 
     /// The offer or the receipt of this transfer has arrived, or it was accepted here.
-    pub fn note_payment(&mut self, now: Instant, id: &TransferId, to: Option<WalletId>) {
-        if let Some(to) = to
+    pub fn note_payment(&mut self, now: Instant, id: &TransferId, posting: Posting) {
+        if let Account::Wallet(to) = posting.to
             && let Some(line) = self.lines.get_mut(&to)
         {
             line.fundings.note_announced(id);

@@ -153,7 +153,11 @@ impl Waiter {
                 return Course::Reject;
             }
             _ if is_over && now >= since + wait => return pending(missing()),
-            _ => {}
+            Prospect::Nothing
+            | Prospect::Unreachable(_)
+            | Prospect::Unconfirmed
+            | Prospect::Live
+            | Prospect::Unanswered => {}
         }
         if short && prospect == Prospect::Nothing {
             // The end of the roll call wakes it, and so does news of money.

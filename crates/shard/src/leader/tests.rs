@@ -369,9 +369,9 @@ fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
             leader.review_waiting(cx);
             let ops = leader.proposer.queued()[paid.len()..].to_vec();
             assert!(ops.len() < 1_100, "one turn decided {} transfers", ops.len());
-            paid.extend(ops.into_iter().map(|op| match op {
-                Op::Post(transfer, _) => transfer,
-                other => panic!("{other:?} was proposed"),
+            paid.extend(ops.into_iter().map(|op| {
+                let Op::Post(transfer, _) = op else { panic!("{op:?} was proposed") };
+                transfer
             }));
         }
         assert_eq!(paid.len(), 1 + salaries.len());

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term};
+use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term, Transfer};
 use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
@@ -17,7 +17,7 @@ use super::{
     offers::AllowancePool,
     pacer::Pacer,
 };
-use crate::Context;
+use crate::{Context, request::peers_paid};
 
 /// How many times `funds_wait_ms` a silent shard is waited for: by default, past a failover.
 const ABSENT_AFTER_WAITS: u32 = 4;
@@ -142,6 +142,11 @@ impl Peers {
     /// Whether a shard has been silent for so long that nobody waits for its direct answer.
     pub(crate) fn is_absent(&self, now: Instant, shard: ShardId) -> bool {
         shard != self.own && self.get(shard).attendance.is_absent(now, self.absent_after)
+    }
+
+    /// Whether a transfer pays a shard that cannot be heard.
+    pub(crate) fn is_stuck(&self, books: &Books, transfer: &Transfer) -> bool {
+        peers_paid(books, transfer).any(|shard| !self.get(shard).link.can_answer())
     }
 
     /// Of the shards that have not answered this roll call, the one that has been silent longest.

@@ -215,14 +215,14 @@ fn hurry_offers(
     is_short: impl Fn(WalletId) -> bool,
 ) {
     let offers = peers.get(shard).offers.live().take(POLL_SEARCH_MAX);
-    if offers.filter_map(|offer| offer.transfer.payee()).any(is_short) {
+    if offers.filter_map(|offer| offer.posting().to.wallet()).any(is_short) {
         peers.get_mut(shard).link.owe_frame(now, Priority::Awaited);
     }
 }
 
 /// Whether money that we have acknowledged, and `peer` has not credited, may be for a polled wallet.
 fn may_be_paying(books: &Books, peer: &Peer, poll: &Poll) -> bool {
-    let offered = peer.offers.live().map(|offer| offer.transfer.payee());
+    let offered = peer.offers.live().map(|offer| offer.posting().to.wallet());
     let escrowed = books.channel(peer.shard).after(peer.channel.reported());
     let escrowed = escrowed.filter(|_| !planted::bug("poll-overlooks-receipts"));
     let mut payees = offered.chain(escrowed.map(|each| each.receipt.beneficiary()));
