@@ -1,17 +1,16 @@
-//! What surrounds one shard's router: the callers who wait for it, and keeping its addresses fresh.
+//! What surrounds one shard's router: carrying out its actions, and keeping its addresses fresh.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use slab::Slab;
-use tokio::sync::{oneshot, watch};
-use tollgate_ledger::{ShardId, Tier};
+use tokio::sync::watch;
+use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
 
 use crate::{
-    Error, ErrorKind, Handle, Options, Progress,
+    Listener, Options,
     connection::Incoming,
     dial::{Dialer, Target},
     pool::Pool,
@@ -21,31 +20,8 @@ use crate::{
 /// The least time between two requests for the cluster file, and the deadline of each.
 const DESCRIBE_GAP: Duration = Duration::from_millis(500);
 
-/// Who is told what becomes of an order.
-pub(crate) enum Waiter {
-    Handle(Handle),
-    Callback(Box<dyn FnMut(Progress) + Send>),
-    Reply(oneshot::Sender<Result<Reply, Error>>),
-    /// The client itself, which has asked for the cluster file.
-    Describe,
-}
-
-impl Waiter {
-    fn progress(&mut self, progress: Progress, is_last: bool) {
-        match self {
-            Self::Handle(handle) => handle.record(progress, is_last),
-            Self::Callback(callback) => callback(progress),
-            Self::Reply(_) | Self::Describe => {}
-        }
-    }
-
-    pub fn fail(mut self, error: Error) {
-        match self {
-            Self::Reply(sender) => _ = sender.send(Err(error)),
-            _ => self.progress(Progress::Failed(error), true),
-        }
-    }
-}
+/// The tag of the shard's own requests for the cluster file.
+const DESCRIBE: Tag = Tag::MAX;
 
 /// What callers may know of a shard without asking it.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,11 +34,8 @@ pub(crate) struct Shard {
     id: ShardId,
     seats: Seat,
     router: Router,
-    follow_until: Tier,
     follows_moves: bool,
     standing: watch::Sender<Standing>,
-    /// By tag.
-    waiters: Slab<Waiter>,
     /// The shards that the leader should hurry its offers to. Each is there at most once.
     hurries: Vec<ShardId>,
     dialer: Arc<Dialer>,
@@ -83,10 +56,8 @@ impl Shard {
             id,
             seats,
             router,
-            follow_until: options.follow_until,
             follows_moves: options.follows_moves,
             standing: watch::Sender::new(Standing { leader: None, is_reachable: true }),
-            waiters: Slab::new(),
             hurries: Vec::new(),
             dialer: dialer.clone(),
             next_describe: now,
@@ -98,12 +69,8 @@ impl Shard {
         self.standing.subscribe()
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.waiters.is_empty()
-    }
-
-    pub fn handle_order(&mut self, now: Instant, order: Order, waiter: Waiter) {
-        self.router.handle_order(now, self.waiters.insert(waiter) as Tag, order);
+    pub fn handle_order(&mut self, now: Instant, tag: Tag, order: Order) {
+        self.router.handle_order(now, tag, order);
     }
 
     pub fn hurry(&mut self, to: ShardId) {
@@ -130,7 +97,12 @@ impl Shard {
     }
 
     /// Does what is due, and returns when to be polled again if nothing else happens.
-    pub fn poll(&mut self, now: Instant, pool: &mut Pool) -> Option<Instant> {
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        listener: &mut impl Listener,
+    ) -> Option<Instant> {
         // A seat can move without any connection breaking.
         if self.router.doubted_for(now) >= DESCRIBE_GAP {
             self.ask_around(now, pool);
@@ -144,12 +116,12 @@ impl Shard {
         // A hurry goes behind the orders, since it is about one of them.
         self.hurries.drain(..).for_each(|to| self.router.hurry(to));
         while let Some(action) = self.router.poll_action() {
-            self.act(now, pool, action);
+            self.act(now, pool, action, listener);
         }
         self.router.next_wake()
     }
 
-    fn act(&mut self, now: Instant, pool: &mut Pool, action: Action) {
+    fn act(&mut self, now: Instant, pool: &mut Pool, action: Action, listener: &mut impl Listener) {
         match action {
             Action::Send(seat, call) => pool.send(now, self.node(seat), call),
             Action::HangUp(seat) => {
@@ -157,15 +129,10 @@ impl Shard {
                 self.ask_around(now, pool);
             }
             Action::Redirect(seat, cluster) => self.redirect(now, pool, seat, *cluster),
-            Action::Progress(tag, progress) if progress.is_last_at(self.follow_until) => {
-                self.waiters.remove(tag as usize).progress(progress, true);
-            }
-            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
-            Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
-                (Waiter::Reply(sender), result) => _ = sender.send(result),
-                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => _ = self.dialer.learn(&cluster),
-                _ => {}
-            },
+            Action::Progress(tag, progress) => listener.progress(tag, progress),
+            Action::Reply(DESCRIBE, Ok(Reply::Cluster(cluster))) => _ = self.dialer.learn(&cluster),
+            Action::Reply(DESCRIBE, _) => {}
+            Action::Reply(tag, result) => listener.reply(tag, result),
         }
     }
 
@@ -210,16 +177,10 @@ impl Shard {
         }
         let (request, route) = (Request::Describe, Route::Seat(seat));
         let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
-        self.handle_order(now, order, Waiter::Describe);
+        self.handle_order(now, DESCRIBE, order);
     }
 
     fn node(&self, seat: Seat) -> Node {
         Node { shard: self.id, seat }
-    }
-}
-
-impl Drop for Shard {
-    fn drop(&mut self) {
-        self.waiters.drain().for_each(|waiter| waiter.fail(Error::unknown(ErrorKind::Closed)));
     }
 }

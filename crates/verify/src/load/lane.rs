@@ -1,18 +1,20 @@
 //! One thread's share of a load: a single loop that sends what is due and takes in what came back.
 //!
-//! A transfer costs it a slot and a callback, never a timer, and a read costs a task. It ends by finding out what
+//! A transfer costs it a slot, and no timer or task. It ends by finding out what
 //! became of each transfer that timed out. It does so by sending it again, because a lookup that
 //! finds nothing proves nothing while the first sending may still be on its way.
 
 use std::{
     collections::VecDeque,
+    future::poll_fn,
     sync::{Arc, atomic::Ordering::Relaxed},
+    task::{Context, Poll},
     time::Duration,
 };
 
 use anyhow::Result;
 use slab::Slab;
-use tokio::{sync::mpsc, task::yield_now, time::timeout};
+use tokio::time::timeout;
 use tollgate_ledger::{Tier, TransferId};
 use tollgate_wire::Balance;
 
@@ -77,8 +79,8 @@ pub struct Lane {
     traffic: Box<dyn Traffic>,
     start_us: u64,
     via: Via,
-    /// Holds at most three items for each flight, and one for each read.
-    news: mpsc::UnboundedReceiver<LoadEvent>,
+    /// What has arrived in this turn.
+    news: Vec<LoadEvent>,
     flights: Slab<Flight>,
     readings: Slab<Reading>,
     /// The orders that were kept for a funding which has just been answered.
@@ -96,7 +98,7 @@ pub struct Lane {
 impl Lane {
     pub fn new(
         context: LoadContext,
-        (via, news): (Via, mpsc::UnboundedReceiver<LoadEvent>),
+        via: Via,
         accounts: Arc<Accounts>,
         scoring: Scoring,
         meter: Arc<Meter>,
@@ -119,7 +121,7 @@ impl Lane {
             traffic,
             start_us,
             via,
-            news,
+            news: Vec::new(),
         }
     }
 
@@ -134,7 +136,11 @@ impl Lane {
     async fn offer(&mut self) -> Result<()> {
         let (mut pacer, mut is_set) = (Pacer::new()?, false);
         let (mut next, mut next_read) = (self.traffic.next(), self.traffic.next_read());
-        while !self.meter.stop.load(Relaxed) {
+        let turn = |cx: &mut Context<'_>| {
+            if self.meter.stop.load(Relaxed) {
+                return Poll::Ready(Ok(()));
+            }
+            self.begin_turn(cx);
             let now_us = self.context.clock.now_us();
             let start_us = self.start_us;
             for _ in 0..SENDS_PER_TURN_MAX {
@@ -149,46 +155,42 @@ impl Lane {
                 self.read(read, now_us);
                 next_read = self.traffic.next_read();
             }
-            self.take_news();
+            self.end_turn(cx);
             let dues_us = [next.as_ref().map(|it| it.due_us), next_read.map(|it| it.due_us)];
-            let Some(due_us) = dues_us.into_iter().flatten().min() else { break };
-            let due_us = start_us + due_us;
+            let Some(due_us) = dues_us.into_iter().flatten().min().map(|it| start_us + it) else {
+                return Poll::Ready(Ok(()));
+            };
             if due_us <= now_us {
-                yield_now().await;
-                continue;
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
             }
-            if !is_set {
-                let wake_us = due_us.max(now_us + self.context.tick_us).min(now_us + SLEEP_MAX_US);
-                pacer.set(Duration::from_micros(
-                    wake_us.saturating_sub(self.context.clock.now_us()),
-                ))?;
-                is_set = true;
+            let wake_us = due_us.max(now_us + self.context.tick_us).min(now_us + SLEEP_MAX_US);
+            while !is_set || pacer.poll_rung(cx)?.is_ready() {
+                let wait_us = wake_us.saturating_sub(self.context.clock.now_us());
+                is_set = wait_us > 0;
+                if !is_set {
+                    cx.waker().wake_by_ref();
+                    break;
+                }
+                pacer.set(Duration::from_micros(wait_us))?;
             }
-            tokio::select! {
-                rung = pacer.rung() => is_set = rung.map(|()| false)?,
-                Some(news) = self.news.recv() => self.hear(news),
-            }
-        }
-        Ok(())
+            Poll::Pending
+        };
+        poll_fn(turn).await
     }
 
     async fn settle(&mut self) {
         let mut progress = (self.flights.len(), self.context.clock.now_us());
         while self.is_waiting() && self.context.clock.now_us() < progress.1 + PATIENCE_US {
-            while self.resending < RESENDS_MAX
-                && let Some(slot) = self.in_doubt.pop_front()
-            {
-                self.resending += 1;
-                self.call(slot, self.context.clock.now_us());
-            }
-            let listen = async {
-                while self.is_waiting()
-                    && let Some(news) = self.news.recv().await
-                {
-                    self.hear(news);
-                    self.take_news();
+            let mut may_resend = true;
+            let listen = poll_fn(|cx| {
+                self.begin_turn(cx);
+                if std::mem::take(&mut may_resend) {
+                    self.resend();
                 }
-            };
+                self.end_turn(cx);
+                if self.is_waiting() { Poll::Pending } else { Poll::Ready(()) }
+            });
             let _ = timeout(RESEND_GAP, listen).await;
             if self.flights.len() != progress.0 {
                 progress = (self.flights.len(), self.context.clock.now_us());
@@ -205,6 +207,15 @@ impl Lane {
         for Reading { order, .. } in std::mem::take(&mut self.readings).drain() {
             let at_us = at_us.saturating_sub(self.start_us);
             self.tally.score_read(&self.scoring, order, at_us, Some(&abandoned.code));
+        }
+    }
+
+    fn resend(&mut self) {
+        while self.resending < RESENDS_MAX
+            && let Some(slot) = self.in_doubt.pop_front()
+        {
+            self.resending += 1;
+            self.call(slot, self.context.clock.now_us());
         }
     }
 
@@ -298,12 +309,21 @@ impl Lane {
         self.via.send(slot, sent, from_other_client);
     }
 
-    fn take_news(&mut self) {
-        while let Ok(news) = self.news.try_recv() {
-            self.hear(news);
-        }
+    /// Takes in what has arrived, and sends what was waiting for it.
+    fn begin_turn(&mut self, cx: &mut Context<'_>) {
+        let mut news = std::mem::take(&mut self.news);
+        self.via.receive(cx, &mut news);
+        news.drain(..).for_each(|news| self.hear(news));
+        self.news = news;
         while let Some(order) = self.released.pop_front() {
             self.send(order, self.context.clock.now_us());
+        }
+    }
+
+    fn end_turn(&mut self, cx: &mut Context<'_>) {
+        self.via.flush(cx, &mut self.news);
+        if !self.news.is_empty() {
+            cx.waker().wake_by_ref();
         }
         let Meter { sent, answered, prompt, .. } = &*self.meter;
         for (meter, count) in [sent, answered, prompt].into_iter().zip(&mut self.unmetered) {

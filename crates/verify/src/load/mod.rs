@@ -10,8 +10,10 @@ mod bounds;
 mod context;
 mod gateways;
 mod grid;
+mod http;
 mod lane;
 mod latencies;
+mod native;
 mod pacer;
 mod pool;
 mod script;
@@ -181,14 +183,12 @@ impl Load {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
             context.spawn("lane", async move |context: LoadContext| {
-                let (via, news) = Via::new(&context, traffic.needs_other_client())?;
+                let mut via = Via::new(&context, traffic.needs_other_client())?;
                 let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
                 drop(connecting);
                 start.changed().await?;
                 let start_us = *start.borrow();
-                Lane::new(context, (via, news), accounts, scoring, meter, traffic, start_us)
-                    .run()
-                    .await
+                Lane::new(context, via, accounts, scoring, meter, traffic, start_us).run().await
             })
         };
         let lanes = traffic.into_iter().map(spawn).collect::<Result<_>>()?;

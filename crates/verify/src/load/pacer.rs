@@ -8,7 +8,12 @@ pub use imp::Pacer;
 
 #[cfg(target_os = "linux")]
 mod imp {
-    use std::{io, os::fd::OwnedFd, time::Duration};
+    use std::{
+        io,
+        os::fd::OwnedFd,
+        task::{Context, Poll},
+        time::Duration,
+    };
 
     use rustix::time::{
         Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
@@ -36,33 +41,37 @@ mod imp {
             Ok(())
         }
 
-        pub async fn rung(&mut self) -> io::Result<()> {
-            self.0.readable().await.map(|mut ready| ready.clear_ready())
+        pub fn poll_rung(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+            self.0.poll_read_ready(cx).map_ok(|mut ready| ready.clear_ready())
         }
     }
 }
 
 #[cfg(not(target_os = "linux"))]
 mod imp {
-    use std::{io, time::Duration};
+    use std::{
+        io,
+        pin::Pin,
+        task::{Context, Poll},
+        time::Duration,
+    };
 
-    use tokio::time::{Instant, sleep_until};
+    use tokio::time::{Instant, Sleep, sleep};
 
-    pub struct Pacer(Instant);
+    pub struct Pacer(Pin<Box<Sleep>>);
 
     impl Pacer {
         pub fn new() -> io::Result<Self> {
-            Ok(Self(Instant::now()))
+            Ok(Self(Box::pin(sleep(Duration::ZERO))))
         }
 
         pub fn set(&mut self, wait: Duration) -> io::Result<()> {
-            self.0 = Instant::now() + wait;
+            self.0.as_mut().reset(Instant::now() + wait);
             Ok(())
         }
 
-        pub async fn rung(&mut self) -> io::Result<()> {
-            sleep_until(self.0).await;
-            Ok(())
+        pub fn poll_rung(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+            self.0.as_mut().poll(cx).map(Ok)
         }
     }
 }

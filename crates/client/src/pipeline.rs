@@ -1,0 +1,209 @@
+//! A client's shards, its connections and its one timer, driven by whoever owns them.
+//!
+//! A turn reads what there is, takes orders, and then writes once to each connection. That is all
+//! the batching there is: the busier its owner, the more a write carries. A turn touches only the
+//! shards and connections that have something to do.
+
+use std::{
+    future::poll_fn,
+    mem,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use rand::seq::IteratorRandom;
+use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
+use tollgate_ledger::{ShardId, Transfer};
+use tollgate_wire::{Cluster, Node, Reply, Request};
+
+use crate::{
+    Error, Options, Progress,
+    agenda::Agenda,
+    dial::Dialer,
+    payees::PAYEES,
+    pool::Pool,
+    router::{Loss, Order, Tag},
+    shard::{Shard, Standing},
+};
+
+/// The least time between two questions to other shards about one that cannot be found.
+const SEARCH_GAP: Duration = Duration::from_millis(200);
+
+/// Takes what has become of a [`Pipeline`]'s orders.
+pub trait Listener {
+    /// News of a transfer. Its tag is free once this [is the last](Progress::is_last_at).
+    fn progress(&mut self, tag: Tag, progress: Progress);
+
+    /// The end of any other order.
+    fn reply(&mut self, tag: Tag, result: Result<Reply, Error>);
+}
+
+/// All that a [`Client`](crate::Client)'s task does, for a program with an event loop of its own.
+///
+/// It spares each order a lock, a callback and two wake-ups. Whenever the owner's task is woken, it
+/// must call [`receive`](Self::receive), [`send`](Self::send) any orders, and [`flush`](Self::flush).
+pub struct Pipeline {
+    shards: Vec<Shard>,
+    to_poll: Agenda,
+    pool: Pool,
+    dialer: Arc<Dialer>,
+    /// The cluster file as it was on the last turn.
+    cluster: Arc<Cluster>,
+    hurries_funds: bool,
+    next_search: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Pipeline {
+    /// A pipeline to `cluster`, whose sockets belong to the current tokio runtime.
+    pub fn new(cluster: Cluster, options: &Options) -> Result<Self, Error> {
+        cluster.check().map_err(Error::config)?;
+        runtime::Handle::try_current().map_err(Error::config)?;
+        let dialer = Arc::new(Dialer::new(cluster, options.ca_pem.as_deref())?);
+        let (now, cluster) = (Instant::now(), dialer.cluster());
+        let shards = (0..cluster.shard_count()).map(|id| Shard::new(now, id, &dialer, options));
+        let shards: Vec<_> = shards.collect();
+        let mut to_poll = Agenda::default();
+        (0..shards.len()).for_each(|shard| to_poll.mark_ready(shard));
+        Ok(Self {
+            shards,
+            to_poll,
+            pool: Pool::new(&dialer, options.write_gap),
+            dialer,
+            cluster,
+            hurries_funds: true,
+            next_search: now,
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        })
+    }
+
+    /// The same, but as if it were in another process: it does not know whom this one has just paid,
+    /// and so asks no leader to hurry that money.
+    pub fn without_hurrying(self) -> Self {
+        Self { hurries_funds: false, ..self }
+    }
+
+    /// Queues an order for one of the cluster's shards. Its tag may be any number but the largest.
+    pub fn send(&mut self, now: Instant, shard: ShardId, tag: Tag, order: Order) {
+        if let Request::Submit { transfer, .. } = &order.request
+            && self.hurries_funds
+            && self.shards.len() > 1
+        {
+            self.hurry_funds(now, shard, transfer);
+        }
+        self.shards[usize::from(shard)].handle_order(now, tag, order);
+        self.to_poll.mark_ready(shard.into());
+    }
+
+    /// Reads what has arrived, and only then passes it on. It has `cx` woken when more arrives.
+    pub fn receive(&mut self, cx: &mut Context<'_>, now: Instant, listener: &mut impl Listener) {
+        // This comes before the read, since news of a removal does not wake the task.
+        self.leave_former_holders(now);
+        without_budget(cx, |cx| {
+            self.pool.read(cx, now, |node, incoming| {
+                self.shards[usize::from(node.shard)].handle_incoming(now, node.seat, incoming);
+                self.to_poll.mark_ready(node.shard.into());
+            });
+        });
+        while let Some((node, loss)) = self.pool.pop_lost() {
+            self.lose(now, node, loss);
+        }
+        self.poll_shards(now, listener);
+    }
+
+    /// Writes what is queued, and passes on the failures of orders that could not be queued.
+    pub fn flush(&mut self, cx: &mut Context<'_>, now: Instant, listener: &mut impl Listener) {
+        self.poll_shards(now, listener);
+        without_budget(cx, |cx| {
+            self.pool.write(cx, now);
+            self.set_timer(cx);
+        });
+    }
+
+    pub(crate) fn dialer(&self) -> Arc<Dialer> {
+        self.dialer.clone()
+    }
+
+    pub(crate) fn standings(&self) -> Vec<watch::Receiver<Standing>> {
+        self.shards.iter().map(Shard::standing).collect()
+    }
+
+    fn poll_shards(&mut self, now: Instant, listener: &mut impl Listener) {
+        self.to_poll.advance(now);
+        while let Some(shard) = self.to_poll.pop_ready() {
+            self.to_poll.schedule(shard, self.shards[shard].poll(now, &mut self.pool, listener));
+            if now >= self.next_search && self.shards[shard].is_lost(now, &self.pool) {
+                self.search_for(now, shard);
+            }
+        }
+    }
+
+    /// If the payer, on `shard`, has only just been paid, asks that the money not linger.
+    fn hurry_funds(&mut self, now: Instant, shard: ShardId, transfer: &Transfer) {
+        let shards = self.shards.len() as u16;
+        if let Some(source) = PAYEES.take(now, transfer.id.wallet).filter(|&it| it < shards) {
+            self.shards[usize::from(source)].hurry(shard);
+            self.to_poll.mark_ready(source.into());
+        }
+        if let Some(payee) = transfer.payee().filter(|payee| payee.shard(shards) != shard) {
+            PAYEES.note(now, payee, shard);
+        }
+    }
+
+    /// A replica that has been replaced may not know it, and go on answering pings for its seat.
+    fn leave_former_holders(&mut self, now: Instant) {
+        let before = mem::replace(&mut self.cluster, self.dialer.cluster());
+        if Arc::ptr_eq(&before, &self.cluster) {
+            return;
+        }
+        for node in before.nodes() {
+            // A follower may have led us to a holder that `before` did not name.
+            let is_removed = |dialled_by| self.cluster.has_removed_holder(node, dialled_by);
+            if self.cluster.has_moved(node, &before)
+                || self.pool.cluster_of(node).map(Arc::as_ref).is_some_and(is_removed)
+            {
+                self.lose(now, node, Loss::Broken("its seat has moved".into()));
+            }
+        }
+    }
+
+    /// Asks a replica of another shard for the cluster file. It is drawn at random, since any of
+    /// them may have moved too.
+    fn search_for(&mut self, now: Instant, lost: usize) {
+        self.next_search = now + SEARCH_GAP;
+        let others = self.cluster.nodes().filter(|node| usize::from(node.shard) != lost);
+        if let Some(Node { shard, seat }) = others.choose(&mut rand::rng()) {
+            self.shards[usize::from(shard)].describe(now, seat);
+            self.to_poll.mark_ready(shard.into());
+        }
+    }
+
+    fn lose(&mut self, now: Instant, node: Node, loss: Loss) {
+        self.shards[usize::from(node.shard)].lose(now, &mut self.pool, node.seat, loss);
+        self.to_poll.mark_ready(node.shard.into());
+    }
+
+    /// Leaving the timer early, to go off for nothing now and then, is cheaper than moving it on
+    /// every turn.
+    fn set_timer(&mut self, cx: &mut Context<'_>) {
+        let wakes = self.to_poll.next_wake().into_iter().chain(self.pool.next_wake());
+        let Some(due) = wakes.min() else { return };
+        if self.timer.is_elapsed() || due < self.timer.deadline().into_std() {
+            self.timer.as_mut().reset(due.into());
+        }
+        if self.timer.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+    }
+}
+
+/// A turn limits its own reads. Under tokio's budget, they could leave none for its writes.
+fn without_budget(cx: &mut Context<'_>, mut work: impl FnMut(&mut Context<'_>)) {
+    let once = poll_fn(|cx| {
+        work(cx);
+        Poll::Ready(())
+    });
+    _ = pin!(unconstrained(once)).poll(cx);
+}

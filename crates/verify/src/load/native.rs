@@ -1,0 +1,141 @@
+//! Sends transfers and reads straight to the leaders, through pipelines that the lane itself drives.
+
+use std::{
+    future::poll_fn,
+    sync::Arc,
+    task::{Context, Poll},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use smol_str::SmolStr;
+use tollgate_client::{
+    Error, Listener, Pipeline, Progress,
+    router::{Order, Route, Tag},
+};
+use tollgate_ledger::{ShardId, WalletId};
+use tollgate_wire::{Reply, Request, Token};
+
+use super::{
+    Clock, LoadContext,
+    via::{LoadEvent, code, heard},
+};
+use crate::history::Sent;
+
+/// Any other tag is the slot of a transfer or of a read.
+const PING: Tag = 1 << 63;
+
+pub struct Native {
+    /// The lane's client, and then the other client, if there is one.
+    pipelines: Vec<Pipeline>,
+    shards: u16,
+    token: Option<Arc<Token>>,
+    deadline: Duration,
+    clock: Clock,
+    turn_began: Instant,
+}
+
+impl Native {
+    pub fn new(context: &LoadContext, needs_other_client: bool) -> Result<Self> {
+        let pipeline = || Pipeline::new((*context.client.cluster()).clone(), &context.options);
+        let mut pipelines = vec![pipeline()?];
+        if needs_other_client {
+            pipelines.push(pipeline()?.without_hurrying());
+        }
+        Ok(Self {
+            pipelines,
+            shards: context.shards(),
+            token: context.options.token.clone().map(Arc::new),
+            deadline: context.options.deadline,
+            clock: context.clock,
+            turn_began: Instant::now(),
+        })
+    }
+
+    pub async fn connect(&mut self) {
+        for client in 0..self.pipelines.len() {
+            (0..self.shards).for_each(|shard| self.ask(client, shard, PING, Request::Ping));
+        }
+        let mut unanswered = self.pipelines.len() * usize::from(self.shards);
+        let answered = poll_fn(|cx| {
+            unanswered -= self.receive(cx, &mut Vec::new());
+            self.flush(cx, &mut Vec::new());
+            if unanswered == 0 { Poll::Ready(()) } else { Poll::Pending }
+        });
+        answered.await;
+    }
+
+    pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
+        let Sent { transfer, tier, downgrade, after, .. } = sent;
+        let shard = transfer.id.wallet.shard(self.shards);
+        let request = Request::Submit { transfer, tier, downgrade, after };
+        self.ask(from_other_client.into(), shard, slot as Tag, request);
+    }
+
+    pub fn read(&mut self, slot: usize, wallet: WalletId) {
+        self.ask(0, wallet.shard(self.shards), slot as Tag, Request::Balances(vec![wallet]));
+    }
+
+    /// Gives how many pings have ended.
+    pub fn receive(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) -> usize {
+        self.turn_began = Instant::now();
+        let receive = |pipeline: &mut Pipeline| {
+            let mut arrivals = Arrivals::new(self.clock, news);
+            pipeline.receive(cx, self.turn_began, &mut arrivals);
+            arrivals.pings
+        };
+        self.pipelines.iter_mut().map(receive).sum()
+    }
+
+    pub fn flush(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) {
+        for pipeline in &mut self.pipelines {
+            pipeline.flush(cx, self.turn_began, &mut Arrivals::new(self.clock, news));
+        }
+    }
+
+    fn ask(&mut self, client: usize, shard: ShardId, tag: Tag, request: Request) {
+        let (token, deadline) = (self.token.clone(), self.deadline);
+        let order = Order { request, route: Route::Leader, token, deadline };
+        self.pipelines[client].send(self.turn_began, shard, tag, order);
+    }
+}
+
+/// What one pipeline has read in one turn. All of it had arrived before the first was passed on, so
+/// one look at the clock then is early for none of it.
+struct Arrivals<'a> {
+    clock: Clock,
+    at_us: Option<u64>,
+    news: &'a mut Vec<LoadEvent>,
+    pings: usize,
+}
+
+impl<'a> Arrivals<'a> {
+    fn new(clock: Clock, news: &'a mut Vec<LoadEvent>) -> Self {
+        Self { clock, at_us: None, news, pings: 0 }
+    }
+
+    fn at_us(&mut self) -> u64 {
+        *self.at_us.get_or_insert_with(|| self.clock.now_us())
+    }
+}
+
+impl Listener for Arrivals<'_> {
+    fn progress(&mut self, tag: Tag, progress: Progress) {
+        let answer = heard(progress.into_result(), self.at_us());
+        self.news.push(LoadEvent::Transfer(tag as usize, answer));
+    }
+
+    fn reply(&mut self, tag: Tag, result: Result<Reply, Error>) {
+        if tag == PING {
+            self.pings += 1;
+            return;
+        }
+        let balance = match result {
+            Ok(Reply::Balances(mut balances)) if balances.len() == 1 => Ok(balances.remove(0)),
+            Ok(_) => Err("bad_answer"),
+            Err(error) => Err(code(&error.kind)),
+        };
+        let at_us = self.at_us();
+        self.news.push(LoadEvent::read(tag as usize, balance.map_err(SmolStr::new_static), at_us));
+    }
+}
