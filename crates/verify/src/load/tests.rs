@@ -244,9 +244,9 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
         Sent { at_us: 0, call, transfer, tier: Tier::Instant, downgrade: true, after: vec![] };
     context.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
     context.recorder.record(|| Record::Sent(sent.clone()));
-    let (via, mut news) = Via::new(&context, false).unwrap();
+    let (via, mut news) = http::Http::new(&context).unwrap();
     via.connect().await;
-    via.send(0, sent, false);
+    via.send(0, sent);
     news.recv().await.unwrap();
 
     for (outcome, ticket_term) in [(Stage::Tentative.into(), Some(1)), (Outcome::SUPERSEDED, None)]
