@@ -183,7 +183,7 @@ async fn read_shared(
     let at_us = context.clock.now_us();
     let view = |((wallet, before), balance): (_, Option<Balance>)| {
         let balance = balance.unwrap_or_default();
-        accounts.touch(wallet, &context.recorder);
+        accounts.touch(accounts.place(wallet), &context.recorder);
         context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
         let told = accounts.expected(wallet).wrapping_sub(before).cast_signed();
         SharedWallet { wallet, before, after: balance.r#final.0, told }

@@ -4,6 +4,7 @@
 //! before the run, and moved here whenever a client is told that a transfer has completed.
 
 use std::{
+    hint::black_box,
     ops::Range,
     sync::{
         Arc, Mutex,
@@ -18,6 +19,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use foldhash::HashSet;
 use futures::future::try_join_all;
+use smallvec::SmallVec;
 use tokio::{sync::mpsc, time::sleep};
 use tollgate_client::{Client, Progress};
 use tollgate_ledger::{Amount, Status, Tier, Transfer, WalletId};
@@ -71,16 +73,49 @@ pub enum Provision {
 pub struct Accounts {
     population: Arc<dyn Population>,
     shared: HashSet<WalletId>,
-    /// By place.
-    sums: Vec<Sums>,
-    /// By place, or empty if answers are not checked as they come.
-    bounds: Vec<Bounds>,
+    records: Records,
     /// A bit for each place.
     touched: Vec<AtomicU64>,
     /// How many wallets set-up has been through, and how many of them it opened and funded.
     pub prepared: AtomicU64,
     pub opened: AtomicU64,
     pub funded: AtomicU64,
+}
+
+/// One for each place.
+enum Records {
+    Plain(Vec<Sums>),
+    /// For checking answers as they come.
+    Bounded(Vec<Bounded>),
+}
+
+/// All that is known of one wallet, in one cache line.
+#[derive(Default)]
+#[repr(align(64))]
+struct Bounded(Sums, Bounds);
+
+/// Where a wallet's records are.
+#[derive(Clone, Copy)]
+pub struct Place {
+    index: u32,
+    /// Whether other machines move its money too.
+    is_shared: bool,
+}
+
+/// The wallets of a [prefetch](Accounts::prefetch).
+pub type Places = SmallVec<[Place; 128]>;
+
+/// The places of a transfer's wallets. An issue has no payer, and a redemption no payee.
+#[derive(Clone, Copy)]
+pub struct Parties {
+    pub payer: Option<Place>,
+    pub payee: Option<Place>,
+}
+
+impl Parties {
+    pub fn iter(self) -> impl Iterator<Item = Place> {
+        self.payer.into_iter().chain(self.payee)
+    }
 }
 
 /// What a wallet holds, by two reckonings. They wrap, since a debit may be heard of before the
@@ -94,21 +129,24 @@ struct Sums {
 }
 
 impl Accounts {
+    /// For how many requests to prefetch at a time.
+    pub const PREFETCH_MAX: usize = 32;
+
     pub fn new(population: Arc<dyn Population>) -> Arc<Self> {
-        Self::keeping(population, Vec::new())
+        let records = Records::Plain((0..population.len()).map(|_| Sums::default()).collect());
+        Self::keeping(population, records)
     }
 
-    /// Accounts that also keep each wallet's [`Bounds`], for 40 bytes a wallet.
+    /// Accounts that also keep each wallet's [`Bounds`], for 48 more bytes a wallet.
     pub fn with_bounds(population: Arc<dyn Population>) -> Arc<Self> {
-        let bounds = (0..population.len()).map(|_| Bounds::default()).collect();
-        Self::keeping(population, bounds)
+        let records = Records::Bounded((0..population.len()).map(|_| Bounded::default()).collect());
+        Self::keeping(population, records)
     }
 
-    fn keeping(population: Arc<dyn Population>, bounds: Vec<Bounds>) -> Arc<Self> {
+    fn keeping(population: Arc<dyn Population>, records: Records) -> Arc<Self> {
         Arc::new(Self {
-            bounds,
+            records,
             shared: population.shared().into_iter().collect(),
-            sums: (0..population.len()).map(|_| Sums::default()).collect(),
             touched: (0..population.len().div_ceil(64)).map(|_| 0.into()).collect(),
             population,
             prepared: 0.into(),
@@ -118,42 +156,69 @@ impl Accounts {
     }
 
     pub fn len(&self) -> usize {
-        self.sums.len()
+        self.population.len()
+    }
+
+    pub fn place(&self, wallet: WalletId) -> Place {
+        let index = self.population.place(wallet).try_into().expect("no machine holds more");
+        Place { index, is_shared: self.shared.contains(&wallet) }
+    }
+
+    pub fn parties(&self, transfer: &Transfer) -> Parties {
+        let place = |wallet| self.place(wallet);
+        Parties { payer: transfer.payer().map(place), payee: transfer.payee().map(place) }
+    }
+
+    /// Brings these wallets' records into the cache. Nearly every one is a miss. Here the misses
+    /// overlap, whereas each atomic update would wait for its own.
+    pub fn prefetch(&self, places: &[Place]) {
+        let load = |place: &Place| {
+            let index = place.index as usize;
+            self.sums(index).assured.load(Relaxed) ^ self.touched[index / 64].load(Relaxed)
+        };
+        black_box(places.iter().fold(0, |all, place| all ^ load(place)));
     }
 
     /// The balance that the outcomes so far add up to.
     pub fn expected(&self, wallet: WalletId) -> u64 {
-        self.sums(wallet).expected.load(Relaxed)
+        self.sums(self.population.place(wallet)).expected.load(Relaxed)
     }
 
-    fn sums(&self, wallet: WalletId) -> &Sums {
-        &self.sums[self.population.place(wallet)]
+    fn sums(&self, index: usize) -> &Sums {
+        match &self.records {
+            Records::Plain(records) => &records[index],
+            Records::Bounded(records) => &records[index].0,
+        }
+    }
+
+    fn sums_at(&self, place: Option<Place>) -> Option<&Sums> {
+        place.map(|place| self.sums(place.index as usize))
     }
 
     /// A wallet's bounds, if those are kept and no other machine moves its money.
-    pub fn bounds(&self, wallet: Option<WalletId>) -> Option<&Bounds> {
-        let wallet = wallet.filter(|it| !self.bounds.is_empty() && !self.shared.contains(it))?;
-        Some(&self.bounds[self.population.place(wallet)])
+    pub fn bounds(&self, place: Option<Place>) -> Option<&Bounds> {
+        let Records::Bounded(records) = &self.records else { return None };
+        place.filter(|place| !place.is_shared).map(|place| &records[place.index as usize].1)
     }
 
     /// Adds to what a wallet has been assured of: a credit acknowledged, or a debit that failed.
-    pub fn assure(&self, wallet: Option<WalletId>, amount: Amount) {
-        wallet.inspect(|&wallet| _ = self.sums(wallet).assured.fetch_add(amount.0, Relaxed));
+    pub fn assure(&self, place: Option<Place>, amount: Amount) {
+        self.sums_at(place).inspect(|sums| _ = sums.assured.fetch_add(amount.0, Relaxed));
     }
 
     /// Takes from it: a debit sent, or a credit that failed.
-    pub fn claim(&self, wallet: Option<WalletId>, amount: Amount) {
-        self.assure(wallet, Amount(amount.0.wrapping_neg()));
+    pub fn claim(&self, place: Option<Place>, amount: Amount) {
+        self.assure(place, Amount(amount.0.wrapping_neg()));
     }
 
-    /// Whether all that has been claimed of a wallet is covered by what it has been assured of.
-    pub fn is_solvent(&self, wallet: WalletId) -> bool {
-        self.sums(wallet).assured.load(Relaxed).cast_signed() >= 0
+    /// Whether all that has been claimed of a payer is covered by what it has been assured of.
+    pub fn is_solvent(&self, payer: Option<Place>) -> bool {
+        self.sums_at(payer).is_none_or(|sums| sums.assured.load(Relaxed).cast_signed() >= 0)
     }
 
     /// Notes that a wallet is about to pay, be paid or be read.
-    pub fn touch(&self, wallet: WalletId, recorder: &Recorder) {
-        self.touch_place(self.population.place(wallet), recorder);
+    pub fn touch(&self, place: Place, recorder: &Recorder) {
+        self.touch_place(place.index as usize, recorder);
     }
 
     /// Has every wallet checked at the end, whether or not a transfer names it.
@@ -166,7 +231,7 @@ impl Accounts {
             return;
         }
         // Read first: once the bit is set, another lane may send, and hear, and pay.
-        let (balance, bit) = (self.sums[place].expected.load(Relaxed), 1 << (place % 64));
+        let (balance, bit) = (self.sums(place).expected.load(Relaxed), 1 << (place % 64));
         if self.touched[place / 64].fetch_or(bit, AcqRel) & bit == 0 {
             recorder.record(|| match self.population.wallet(place) {
                 wallet if self.shared.contains(&wallet) => Record::Shared { wallet },
@@ -180,14 +245,9 @@ impl Accounts {
     }
 
     /// Notes that a transfer has completed.
-    pub fn pay(&self, transfer: &Transfer) {
-        let balance = |wallet| &self.sums(wallet).expected;
-        if let Some(payer) = transfer.payer() {
-            balance(payer).fetch_sub(transfer.amount.0, Relaxed);
-        }
-        if let Some(payee) = transfer.payee() {
-            balance(payee).fetch_add(transfer.amount.0, Relaxed);
-        }
+    pub fn pay(&self, Parties { payer, payee }: Parties, amount: Amount) {
+        self.sums_at(payer).inspect(|sums| _ = sums.expected.fetch_sub(amount.0, Relaxed));
+        self.sums_at(payee).inspect(|sums| _ = sums.expected.fetch_add(amount.0, Relaxed));
     }
 
     /// Reads every balance, having first opened and funded what needs it if `set_up` allows.
@@ -200,10 +260,12 @@ impl Accounts {
             }
             this.prepared.fetch_add(places.len() as u64, Relaxed);
             for (place, balance) in places.zip(balances) {
-                let (sums, balance) = (&this.sums[place], balance.unwrap_or_default().r#final.0);
+                let (sums, balance) = (this.sums(place), balance.unwrap_or_default().r#final.0);
                 sums.expected.store(balance, Relaxed);
                 sums.assured.store(balance, Relaxed);
-                this.bounds.get(place).inspect(|bounds| bounds.open(Amount(balance)));
+                if let Records::Bounded(records) = &this.records {
+                    records[place].1.open(Amount(balance));
+                }
             }
             Ok(())
         });

@@ -20,9 +20,11 @@ use tollgate_wire::Balance;
 
 use super::{
     Accounts, LoadContext, Meter, Order, ReadOrder, Scoring, Tally, Traffic,
+    accounts::{Parties, Place, Places},
     bounds::{Bounds, Known},
     context::thread_cpu_time,
     pacer::Pacer,
+    schedule::Schedule,
     tally::{Acknowledgment, Ending},
     via::{LoadEvent, Via},
 };
@@ -49,6 +51,7 @@ const PATIENCE_US: u64 = 60_000_000;
 
 struct Flight {
     order: Order,
+    parties: Parties,
     /// The number of its present call in the history.
     call: u64,
     first: Option<Acknowledgment>,
@@ -67,6 +70,7 @@ struct Flight {
 /// A read that has not been answered.
 struct Reading {
     order: ReadOrder,
+    place: Place,
     asked_us: u64,
     known: Known,
 }
@@ -135,29 +139,16 @@ impl Lane {
 
     async fn offer(&mut self) -> Result<()> {
         let (mut pacer, mut is_set) = (Pacer::new()?, false);
-        let (mut next, mut next_read) = (self.traffic.next(), self.traffic.next_read());
+        let mut schedule = Schedule::default();
         let turn = |cx: &mut Context<'_>| {
             if self.meter.stop.load(Relaxed) {
                 return Poll::Ready(Ok(()));
             }
             self.begin_turn(cx);
             let now_us = self.context.clock.now_us();
-            let start_us = self.start_us;
-            for _ in 0..SENDS_PER_TURN_MAX {
-                let Some(order) = next.take_if(|it| start_us + it.due_us <= now_us) else { break };
-                self.send(order, now_us);
-                next = self.traffic.next();
-            }
-            for _ in 0..SENDS_PER_TURN_MAX {
-                let Some(read) = next_read.take_if(|it| start_us + it.due_us <= now_us) else {
-                    break;
-                };
-                self.read(read, now_us);
-                next_read = self.traffic.next_read();
-            }
+            let due_us = self.send_due(&mut schedule, now_us);
             self.end_turn(cx);
-            let dues_us = [next.as_ref().map(|it| it.due_us), next_read.map(|it| it.due_us)];
-            let Some(due_us) = dues_us.into_iter().flatten().min().map(|it| start_us + it) else {
+            let Some(due_us) = due_us else {
                 return Poll::Ready(Ok(()));
             };
             if due_us <= now_us {
@@ -177,6 +168,25 @@ impl Lane {
             Poll::Pending
         };
         poll_fn(turn).await
+    }
+
+    /// Sends what is due, and gives when more is.
+    fn send_due(&mut self, schedule: &mut Schedule, now_us: u64) -> Option<u64> {
+        let (elapsed_us, mut sent) = (now_us.saturating_sub(self.start_us), 0);
+        loop {
+            let due_us = schedule.refill(&mut *self.traffic, &self.accounts, elapsed_us)?;
+            if self.start_us + due_us > now_us || sent >= SENDS_PER_TURN_MAX {
+                return Some(self.start_us + due_us);
+            }
+            while let Some((order, parties)) = schedule.pop_order(elapsed_us) {
+                self.send(order, parties, now_us);
+                sent += 1;
+            }
+            while let Some((read, place)) = schedule.pop_read(elapsed_us) {
+                self.read(read, place, now_us);
+                sent += 1;
+            }
+        }
     }
 
     async fn settle(&mut self) {
@@ -223,17 +233,18 @@ impl Lane {
         !self.flights.is_empty() || !self.readings.is_empty()
     }
 
-    fn read(&mut self, order: ReadOrder, asked_us: u64) {
+    fn read(&mut self, order: ReadOrder, place: Place, asked_us: u64) {
         if self.readings.len() >= FLIGHTS_MAX {
             return self.tally.score_read(&self.scoring, order, 0, Some("backlog"));
         }
-        self.accounts.touch(order.wallet, &self.context.recorder);
-        let known = self.accounts.bounds(Some(order.wallet)).map(Bounds::known).unwrap_or_default();
-        self.via.read(self.readings.insert(Reading { order, asked_us, known }), order.wallet);
+        self.accounts.touch(place, &self.context.recorder);
+        let known = self.accounts.bounds(Some(place)).map(Bounds::known).unwrap_or_default();
+        self.via
+            .read(self.readings.insert(Reading { order, place, asked_us, known }), order.wallet);
     }
 
     fn hear_read(&mut self, slot: usize, answer: Result<(u64, Balance), Failed>) {
-        let Reading { order, asked_us, known } = self.readings.remove(slot);
+        let Reading { order, place, asked_us, known } = self.readings.remove(slot);
         let (at_us, failure) = match &answer {
             Ok((at_us, _)) => (*at_us, None),
             Err(failed) => (failed.at_us, Some(failed.code.as_str())),
@@ -241,7 +252,7 @@ impl Lane {
         self.tally.score_read(&self.scoring, order, at_us.saturating_sub(self.start_us), failure);
         let (Ok((_, balance)), wallet) = (answer, order.wallet) else { return };
         self.context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
-        let Some(bounds) = self.accounts.bounds(Some(wallet)) else { return };
+        let Some(bounds) = self.accounts.bounds(Some(place)) else { return };
         let verdict = &mut self.tally.verdict;
         verdict.reads += 1;
         verdict.exact_reads += u64::from(bounds.least(known) == bounds.most(known));
@@ -250,7 +261,13 @@ impl Lane {
         }
     }
 
-    fn send(&mut self, order: Order, now_us: u64) {
+    /// Sends an order that an answer has brought about.
+    fn send_unscheduled(&mut self, order: Order) {
+        let parties = self.accounts.parties(&order.transfer);
+        self.send(order, parties, self.context.clock.now_us());
+    }
+
+    fn send(&mut self, order: Order, parties: Parties, now_us: u64) {
         let Some(order) = self.traffic.admit(order) else { return };
         self.unmetered[0] += 1;
         if order.due_us >= self.scoring.warmup_us {
@@ -270,15 +287,16 @@ impl Lane {
         if waits_alone && (is_local || order.tier == Tier::Fast) {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
-        order.wallets().for_each(|wallet| self.accounts.touch(wallet, &self.context.recorder));
-        self.accounts.claim(order.transfer.payer(), order.transfer.amount);
-        let funded = !order.is_payer_shared && self.accounts.is_solvent(order.transfer.id.wallet);
-        let payer = self.accounts.bounds(order.transfer.payer());
+        parties.iter().for_each(|place| self.accounts.touch(place, &self.context.recorder));
+        self.accounts.claim(parties.payer, order.transfer.amount);
+        let funded = !order.is_payer_shared && self.accounts.is_solvent(parties.payer);
+        let payer = self.accounts.bounds(parties.payer);
         payer.inspect(|payer| payer.debit_sent(order.transfer.amount));
-        let payee = self.accounts.bounds(order.transfer.payee());
+        let payee = self.accounts.bounds(parties.payee);
         payee.inspect(|payee| payee.credit_sent(order.transfer.amount));
         let flight = Flight {
             order,
+            parties,
             call: 0,
             first: None,
             written_off: false,
@@ -313,11 +331,27 @@ impl Lane {
     fn begin_turn(&mut self, cx: &mut Context<'_>) {
         let mut news = std::mem::take(&mut self.news);
         self.via.receive(cx, &mut news);
-        news.drain(..).for_each(|news| self.hear(news));
+        let mut unheard = news.drain(..);
+        while let Some(some) = unheard.as_slice().chunks(Accounts::PREFETCH_MAX).next() {
+            self.prefetch(some);
+            unheard.by_ref().take(Accounts::PREFETCH_MAX).for_each(|news| self.hear(news));
+        }
+        drop(unheard);
         self.news = news;
         while let Some(order) = self.released.pop_front() {
-            self.send(order, self.context.clock.now_us());
+            self.send_unscheduled(order);
         }
+    }
+
+    fn prefetch(&self, news: &[LoadEvent]) {
+        let mut places = Places::new();
+        for news in news {
+            match *news {
+                LoadEvent::Transfer(slot, _) => places.extend(self.flights[slot].parties.iter()),
+                LoadEvent::Read(slot, _) => places.push(self.readings[slot].place),
+            }
+        }
+        self.accounts.prefetch(&places);
     }
 
     fn end_turn(&mut self, cx: &mut Context<'_>) {
@@ -381,13 +415,13 @@ impl Lane {
 
     /// Holds an answer against the bounds of its payer and payee, and moves them.
     fn check_decision(&mut self, slot: usize, Told { outcome, .. }: &Told) {
-        let Flight { order, first, committed, known, .. } = &mut self.flights[slot];
+        let Flight { order, parties, first, committed, known, .. } = &mut self.flights[slot];
         let (id, amount) = (&order.transfer.id, order.transfer.amount);
         if outcome.status == Stage::Completed {
-            let payee = self.accounts.bounds(order.transfer.payee());
+            let payee = self.accounts.bounds(parties.payee);
             payee.inspect(|payee| payee.credit_completed(amount));
         }
-        let Some(payer) = self.accounts.bounds(order.transfer.payer()) else { return };
+        let Some(payer) = self.accounts.bounds(parties.payer) else { return };
         if outcome.is_decline() {
             // The least balance counts this very debit.
             let least = payer.least(*known) + i128::from(amount.0);
@@ -417,7 +451,7 @@ impl Lane {
         let pays = debited || told.outcome.status == Stage::Tentative;
         if pays {
             flight.assured = true;
-            self.accounts.assure(flight.order.transfer.payee(), flight.order.transfer.amount);
+            self.accounts.assure(flight.parties.payee, flight.order.transfer.amount);
         }
         if flight.written_off {
             return;
@@ -430,7 +464,7 @@ impl Lane {
         match self.traffic.onward(order, at_us) {
             Some(onward) => {
                 let is_dependent = told.outcome.status != Stage::Completed;
-                self.send(Order { is_dependent, ..onward }, self.context.clock.now_us());
+                self.send_unscheduled(Order { is_dependent, ..onward });
             }
             None if chain.begun_us < self.scoring.warmup_us => {}
             None => self.tally.chains.record(at_us.saturating_sub(chain.begun_us)),
@@ -441,16 +475,15 @@ impl Lane {
         let flight = self.flights.remove(slot);
         let is_news = self.traffic.ends(&flight.order.transfer);
         // A debit sent later may have taken the money first, or a credit been reverted.
-        let payer = flight.order.transfer.id.wallet;
-        let funded = is_news && flight.funded && self.accounts.is_solvent(payer);
+        let funded = is_news && flight.funded && self.accounts.is_solvent(flight.parties.payer);
         if !is_news || outcome.status != Stage::Completed {
             self.take_back(&flight);
         }
-        let Flight { order, first, written_off, .. } = flight;
+        let Flight { order, parties, first, written_off, .. } = flight;
         let first = first.expect("an end is also an acknowledgment");
         if is_news {
             match outcome.status {
-                Stage::Completed => self.accounts.pay(&order.transfer),
+                Stage::Completed => self.accounts.pay(parties, order.transfer.amount),
                 Stage::Reverted => {
                     let at_us = at_us.saturating_sub(self.start_us);
                     self.tally.revert(&order, outcome, first.at_us, at_us);
@@ -488,9 +521,8 @@ impl Lane {
     }
 
     /// A flight has moved no money.
-    fn take_back(&self, Flight { order, assured, committed, .. }: &Flight) {
-        let (payer, payee, amount) =
-            (order.transfer.payer(), order.transfer.payee(), order.transfer.amount);
+    fn take_back(&self, Flight { order, parties, assured, committed, .. }: &Flight) {
+        let (payer, payee, amount) = (parties.payer, parties.payee, order.transfer.amount);
         self.accounts.assure(payer, amount);
         self.accounts.claim(payee.filter(|_| *assured), amount);
         self.accounts.bounds(payer).inspect(|payer| payer.debit_failed(amount, *committed));

@@ -16,6 +16,7 @@ mod latencies;
 mod native;
 mod pacer;
 mod pool;
+mod schedule;
 mod script;
 mod tally;
 #[cfg(test)]

@@ -340,6 +340,9 @@ impl Traffic for Workload {
     }
 
     fn next_read(&mut self) -> Option<ReadOrder> {
+        if self.reads_per_us <= 0.0 {
+            return None;
+        }
         std::mem::swap(&mut self.draws, &mut self.read_draws);
         self.read_us += self.gap_us(self.read_us, self.reads_per_us);
         let read = ReadOrder { due_us: self.read_us as u64, wallet: self.payer() };
