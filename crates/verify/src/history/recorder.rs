@@ -7,9 +7,10 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
-        mpsc::{self, Receiver, SyncSender},
+        mpsc::{self, Receiver, SyncSender, TryRecvError},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow};
@@ -19,6 +20,9 @@ use crate::check::{Checker, Verdict};
 
 /// The most records waiting for that thread. Beyond it the clients wait, and show as late.
 const QUEUE_MAX: usize = 1 << 18;
+
+/// How long that thread sleeps when it has no record.
+const NAP: Duration = Duration::from_millis(5);
 
 /// Where records go. The default drops them, at no cost.
 #[derive(Clone, Default)]
@@ -105,7 +109,7 @@ fn keep(
 ) -> io::Result<Recorded> {
     let mut records = Vec::new();
     let mut file = file.map(|file| BufWriter::with_capacity(1 << 20, file));
-    while let Ok(Some(record)) = arrivals.recv() {
+    while let Some(record) = next(arrivals) {
         if let Some(file) = &mut file {
             serde_json::to_writer(&mut *file, &record)?;
             file.write_all(b"\n")?;
@@ -119,4 +123,14 @@ fn keep(
     }
     file.iter_mut().try_for_each(Write::flush)?;
     Ok(Recorded { verdict: checker.map(Checker::finish), records })
+}
+
+/// Waits without blocking on the channel, which would make each sender wake this thread.
+fn next(arrivals: &Receiver<Option<Record>>) -> Option<Record> {
+    loop {
+        match arrivals.try_recv() {
+            Err(TryRecvError::Empty) => thread::sleep(NAP),
+            arrival => return arrival.ok().flatten(),
+        }
+    }
 }
