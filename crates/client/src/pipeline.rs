@@ -5,6 +5,7 @@
 //! shards and connections that have something to do.
 
 use std::{
+    collections::BTreeSet,
     future::poll_fn,
     mem,
     pin::{Pin, pin},
@@ -120,6 +121,14 @@ impl Pipeline {
             self.pool.write(cx, now);
             self.set_timer(cx);
         });
+    }
+
+    /// Over how many connections it reaches the leaders that it has found.
+    pub fn connections_to_leaders(&self) -> usize {
+        let leaders = (0..).zip(self.standings()).filter_map(|(shard, standing)| {
+            self.pool.connection_of(Node { shard, seat: standing.borrow().leader? })
+        });
+        BTreeSet::from_iter(leaders).len()
     }
 
     pub(crate) fn dialer(&self) -> Arc<Dialer> {

@@ -141,6 +141,11 @@ impl Pool {
         }
     }
 
+    /// A number for the connection that has the stream to `node`, if that is open.
+    pub fn connection_of(&self, node: Node) -> Option<Key> {
+        if let Stream::Open(key, _) = self.stream(node) { Some(*key) } else { None }
+    }
+
     /// Queues a call, and opens a stream first if there is none.
     pub fn send(&mut self, now: Instant, node: Node, call: Call) {
         match self.stream_mut(node) {

@@ -8,6 +8,7 @@ mod replay;
 mod report;
 mod result;
 mod text;
+mod threads;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},

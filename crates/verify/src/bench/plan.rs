@@ -14,18 +14,13 @@ use super::{
     args::{MixName, Via},
     replay::{Replay, Saboteur},
     result::Description,
+    threads::{streams, threads},
 };
 use crate::load::{
-    Dealer, Grid, Listed, LoadContext, Order, Population, Scoring, Traffic, Workload, cores,
+    Dealer, Grid, Interleaved, Listed, LoadContext, Order, Population, Scoring, Traffic, Workload,
 };
 
 const WARMUP: Duration = Duration::from_secs(2);
-
-/// The rate that one thread is given unless the flags say otherwise, well within what it can do.
-/// Transfers for one shard leave many to a write, and those for many shards nearly one by one.
-const ONE_SHARD_RATE_PER_THREAD: f64 = 100_000.0;
-const MANY_SHARDS_RATE_PER_THREAD: f64 = 30_000.0;
-const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 
 pub struct Plan {
     pub description: Description,
@@ -41,11 +36,11 @@ impl Plan {
         ensure!(is_alone || has_start || args.setup_only, "--part needs --start-at");
         match &args.replay {
             Some(dir) => Self::replayed(args, context, Replay::read(dir, context.shards())?).await,
-            None => Self::drawn(args, context),
+            None => Self::drawn(args, context).await,
         }
     }
 
-    fn drawn(args: &Args, context: &LoadContext) -> Result<Self> {
+    async fn drawn(args: &Args, context: &LoadContext) -> Result<Self> {
         let (drawn, warmup) = (&args.drawn, args.warmup.unwrap_or(WARMUP));
         let (part, parts) = args.spread.part.unwrap_or((0, 1));
         let mut grid =
@@ -60,18 +55,19 @@ impl Plan {
         let (burst_us, warmup_us) = (&mix.burst.0, warmup.as_micros() as u64);
         let factor = if burst_us.is_empty() { 1.0 } else { mix.burst.1 };
         let peak = mix.peak_requests_per_s() * factor;
-        let threads = threads(args, context, peak / f64::from(parts));
+        let streams = streams(args, context.shards(), peak / f64::from(parts));
+        let threads = threads(args, context, peak / f64::from(parts)).await?.min(streams);
         let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
-        let share = 1.0 / (f64::from(parts) * threads as f64);
-        let lane = |thread| {
-            let lane = usize::from(part) * threads + thread;
-            let own = lane as f64 * share..(lane + 1) as f64 * share;
+        let share = 1.0 / (f64::from(parts) * streams as f64);
+        let workload = |stream| {
+            let index = usize::from(part) * streams + stream;
+            let own = index as f64 * share..(index + 1) as f64 * share;
             let payers = if drawn.split_by_shard { own } else { 0.0..1.0 };
-            let seed = seed ^ (u64::from(part) << 48 | (thread as u64) << 32);
-            Box::new(Workload::new(&mix, &grid, share, payers, seed)) as Box<dyn Traffic>
+            let seed = seed ^ (u64::from(part) << 48 | (stream as u64) << 32);
+            Workload::new(&mix, &grid, share, payers, seed)
         };
         Ok(Self {
-            traffic: (0..threads).map(lane).collect(),
+            traffic: Interleaved::deal((0..streams).map(workload).collect(), threads),
             population: Arc::new(grid),
             saboteur: Saboteur::default(),
             description: Description {
@@ -97,7 +93,7 @@ impl Plan {
         let ended_before = replay.ended_before(context).await?;
         let Replay { funding, funding_key, hash, orders, reads, mut faults, .. } = replay;
         let rate = (orders.len() + reads.len()) as f64 / end.as_secs_f64().max(1.0);
-        let threads = threads(args, context, rate);
+        let threads = threads(args, context, rate).await?;
         let mut description = describe(args, context, warmup, end - warmup, threads);
         description.replay_hash = Some(hash);
         let apart = &mut description.scoring.apart;
@@ -160,15 +156,6 @@ fn describe(
         threads,
         seeds: Vec::new(),
     }
-}
-
-fn threads(args: &Args, context: &LoadContext, rate: f64) -> usize {
-    let each = match (args.via, context.shards()) {
-        (Via::Http, _) => HTTP_RATE_PER_THREAD,
-        (Via::Native, 1) => ONE_SHARD_RATE_PER_THREAD,
-        (Via::Native, _) => MANY_SHARDS_RATE_PER_THREAD,
-    };
-    args.threads.map_or_else(|| ((rate / each).ceil() as usize).clamp(1, cores()), usize::from)
 }
 
 /// The URLs of the gateways to use. There is at least one.

@@ -11,6 +11,7 @@ mod context;
 mod gateways;
 mod grid;
 mod http;
+mod interleaved;
 mod lane;
 mod latencies;
 mod native;
@@ -38,6 +39,7 @@ use anyhow::{Context, Result};
 pub use context::{Clock, LoadContext, Task, cores};
 use futures::future::try_join_all;
 pub use grid::Grid;
+pub use interleaved::Interleaved;
 pub use latencies::Latencies;
 pub use script::{Dealer, Listed, Script};
 pub use tally::{Counts, HELD_SHARE, Network, Score, Scoring, Tally, named_counts};
@@ -146,6 +148,13 @@ pub trait Traffic: Send {
     fn ends(&mut self, _transfer: &Transfer) -> bool {
         true
     }
+}
+
+/// Over how many connections a lane would send straight to the leaders.
+pub async fn connections_per_lane(context: &LoadContext) -> Result<usize> {
+    let mut native = native::Native::new(context, false)?;
+    let _ = tokio::time::timeout(CONNECT_MAX, native.connect()).await;
+    Ok(native.connections_to_leaders().max(1))
 }
 
 /// How a load is getting on.

@@ -65,6 +65,10 @@ impl Native {
         answered.await;
     }
 
+    pub fn connections_to_leaders(&self) -> usize {
+        self.pipelines[0].connections_to_leaders()
+    }
+
     pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
         let Sent { transfer, tier, downgrade, after, .. } = sent;
         let shard = transfer.id.wallet.shard(self.shards);

@@ -138,6 +138,8 @@ pub struct Workload {
     due_us: f64,
     /// When the next salary is, on a clock that stands still between payrolls.
     payroll_us: f64,
+    /// The same, since the start of the load.
+    salary_us: f64,
     /// When the last read was.
     read_us: f64,
     draws: SmallRng,
@@ -177,6 +179,7 @@ impl Workload {
             cross_shard: (mix.cross_shard - merchant_across) / (1.0 - mix.merchant),
             due_us: 0.0,
             payroll_us: 0.0,
+            salary_us: 0.0,
             read_us: 0.0,
             draws: SmallRng::seed_from_u64(seed),
             read_draws: SmallRng::seed_from_u64(!seed),
@@ -185,7 +188,7 @@ impl Workload {
             grid: grid.clone(),
         };
         workload.due_us = workload.gap_us(0.0, workload.arrivals_per_us);
-        workload.payroll_us = workload.gap_us(0.0, workload.salaries_per_us);
+        workload.draw_salary_time();
         workload
     }
 
@@ -199,10 +202,15 @@ impl Workload {
         -(1.0 - self.draws.random::<f64>()).ln() / (per_us * factor)
     }
 
-    /// When the next salary is due.
-    fn salary_us(&self) -> f64 {
+    /// When the next transfer is due, unless that is after the end.
+    pub fn next_due_us(&self) -> u64 {
+        self.due_us.min(self.salary_us) as u64
+    }
+
+    fn draw_salary_time(&mut self) {
+        self.payroll_us += self.gap_us(self.salary_us, self.salaries_per_us);
         let payrolls = (self.payroll_us / PAYROLL_US).floor();
-        self.payroll_us + payrolls * (PAYROLL_PERIOD_US - PAYROLL_US)
+        self.salary_us = self.payroll_us + payrolls * (PAYROLL_PERIOD_US - PAYROLL_US);
     }
 
     /// The index of one of these chances, or their count if they add up to less than the draw.
@@ -326,12 +334,11 @@ impl Workload {
 
 impl Traffic for Workload {
     fn next(&mut self) -> Option<Order> {
-        let salary_us = self.salary_us();
-        let due_us = Some(self.due_us.min(salary_us) as u64).filter(|&it| it < self.mix.end_us)?;
+        let due_us = Some(self.next_due_us()).filter(|&it| it < self.mix.end_us)?;
         let order;
-        if salary_us < self.due_us {
+        if self.salary_us < self.due_us {
             order = self.salary(due_us);
-            self.payroll_us += self.gap_us(salary_us, self.salaries_per_us);
+            self.draw_salary_time();
         } else {
             order = self.arrival(due_us);
             self.due_us += self.gap_us(self.due_us, self.arrivals_per_us);
