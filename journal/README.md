@@ -62,6 +62,7 @@ in the repository.
 | [client-streams](client-streams.md) | A client has one task and one connection to each server, and finds out each machine's layout by dialling |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
+| [one-start-command](one-start-command.md) | When an empty disk may be founded without an operator; a pod's readiness and its mark |
 | [typescript-client](typescript-client.md) | The TypeScript client's libraries, how it avoids the Python client's bugs, and what it costs |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |

@@ -123,6 +123,7 @@ impl LocalCluster {
             secrets,
             insecure: false,
             json_logs,
+            log_to_stdout: false,
         };
         let mut supervisor = Supervisor::with_lock(launch, cluster, lock)?;
         supervisor.check_ports()?;

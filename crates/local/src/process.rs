@@ -8,6 +8,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
+    os::fd::AsFd,
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -41,6 +42,8 @@ pub(crate) struct Recipe {
     pub binary: PathBuf,
     pub arguments: Vec<OsString>,
     pub log: PathBuf,
+    /// Whether its output goes to our standard output, instead of to `log`.
+    pub log_to_stdout: bool,
 }
 
 /// What a process is doing.
@@ -184,7 +187,7 @@ impl Keeper {
                 }
                 Some(exit) = async { Some(self.child.as_mut()?.wait().await) } => {
                     let exit = exit.map_or_else(|error| error.to_string(), |s| s.to_string());
-                    self.crashed(format!("{exit}: {}", last_line(&self.recipe.log)));
+                    self.crashed(format!("{exit}: {}", self.recipe.last_words()));
                 }
                 () = sleep_until(self.retry_at.unwrap_or(self.since)), if self.retry_at.is_some() => {
                     self.spawn();
@@ -247,8 +250,16 @@ impl Keeper {
 }
 
 impl Recipe {
+    fn last_words(&self) -> String {
+        if self.log_to_stdout { "its last lines are above".into() } else { last_line(&self.log) }
+    }
+
     fn spawn(&self) -> io::Result<Child> {
-        let log = File::options().create(true).append(true).open(&self.log)?;
+        let log = if self.log_to_stdout {
+            io::stdout().as_fd().try_clone_to_owned()?
+        } else {
+            File::options().create(true).append(true).open(&self.log)?.into()
+        };
         Command::new(&self.binary)
             .args(&self.arguments)
             .env(SUPERVISOR_VARIABLE, std::process::id().to_string())
@@ -322,7 +333,13 @@ mod tests {
 
     fn shell(spawner: &Spawner, dir: &Path, script: &str) -> Process {
         let (name, binary, log) = ("shell".into(), "sh".into(), dir.join("log"));
-        spawner.adopt(Recipe { name, binary, arguments: vec!["-c".into(), script.into()], log })
+        spawner.adopt(Recipe {
+            name,
+            binary,
+            arguments: vec!["-c".into(), script.into()],
+            log,
+            log_to_stdout: false,
+        })
     }
 
     #[tokio::test]

@@ -188,7 +188,7 @@ impl Shard {
 fn is_harmless(request: &Request) -> bool {
     match request {
         // Anybody may ask these.
-        Request::Ping | Request::Describe | Request::Serves(..) => true,
+        Request::Ping | Request::Describe | Request::Serves(..) | Request::Ready => true,
         // It holds no balance and no secret, and is most needed from a replica that is cut off.
         Request::Status => true,
         Request::Submit { .. }
@@ -246,6 +246,7 @@ fn requests() -> Vec<Request> {
         Request::CopyAndMove(order.clone()),
         Request::Move(order),
         Request::Serves(0, Default::default()),
+        Request::Ready,
         Request::HandOver(None),
     ]
 }

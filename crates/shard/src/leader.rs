@@ -331,6 +331,7 @@ impl Leader {
             | Request::Move(_)
             | Request::CopyAndMove(_)
             | Request::Serves(..)
+            | Request::Ready
             | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }
         Ok(())

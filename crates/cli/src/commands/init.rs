@@ -121,11 +121,11 @@ fn explain(cluster: &Cluster, out: &Folder) {
         counted(cluster.machines.len() as u64, "machine"),
     );
     let start = match cluster.restored_from {
-        None => "tollgate up --machine NAME --found",
+        None => "tollgate up --machine NAME --found-if-new",
         Some(_) => "tollgate restore BACKUP --machine NAME\n  tollgate up --machine NAME",
     };
     if cluster.root_token_hash.is_none() {
-        println!("Copy it to each machine, and start each for the first time with:\n");
+        println!("Copy it to each machine, and start each with:\n");
         println!("  {start} --insecure");
         return;
     }
@@ -133,7 +133,7 @@ fn explain(cluster: &Cluster, out: &Folder) {
     let token = birth::root_token_path(&secrets);
     println!("Give each machine cluster.toml, secrets/ca.pem and its own secrets/machines/NAME/.");
     println!("Keep secrets/ca.key and secrets/root.token to yourself.");
-    println!("Start each machine for the first time with:\n");
+    println!("Start each machine with:\n");
     println!("  {start}\n\nThen, from here:\n");
     println!("  export TOLLGATE_URL=https://{}", cluster.machines[0].gateway());
     println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());

@@ -11,6 +11,7 @@ mod found;
 mod gateway;
 mod init;
 mod lookup;
+mod ready;
 mod relocate;
 mod restore;
 mod server;
@@ -55,6 +56,8 @@ pub enum Command {
 
     /// Show every shard, replica and gateway
     Status(status::Args),
+    /// Exit with 3 unless this machine's replicas have caught up and its gateway is ready. Needs no token
+    Ready(ready::Args),
     /// Take a checkpoint, and fail unless it balances
     Audit(audit::Args),
     /// Change caps and other limits with no restart, or show the settings in force
@@ -129,6 +132,7 @@ impl Command {
             Self::Lookup(args) => light(lookup::run(args)),
             Self::Watch(args) => light(watch::run(args)),
             Self::Status(args) => light(status::run(args)),
+            Self::Ready(args) => light(ready::run(args)),
             Self::Audit(args) => light(audit::run(args)),
             Self::Set(args) => light(set::run(args)),
             Self::Token(args) => light(token::run(args)),

@@ -15,6 +15,7 @@ use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::Remote;
 use tollgate_wire::Role;
 
+pub use self::gateways::gateway_url;
 use self::gateways::{Exemptions, Gateway};
 use crate::{
     exit::Exit,

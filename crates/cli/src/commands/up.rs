@@ -1,5 +1,7 @@
 //! `tollgate up`: this machine's replicas and gateway, kept running.
 
+mod newness;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -22,7 +24,11 @@ pub struct Args {
     /// The folder of certificates [default: secrets, beside the cluster file]
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
-    /// The cluster is new. Never for a machine that has lost its disk, or that joins later
+    /// Found the folder if it is empty, `init` ran less than a day ago, and nothing shows that the
+    /// cluster has run. This is safe on every boot
+    #[arg(long, conflicts_with = "found")]
+    found_if_new: bool,
+    /// Your word that the cluster is new, for one start. Never for a machine that has lost its disk, or that joins later
     #[arg(long)]
     found: bool,
     /// Give each replica a process of its own, in place of one server for all. A folder that has
@@ -34,12 +40,19 @@ pub struct Args {
     /// Agree to run a cluster that has no TLS and no tokens
     #[arg(long)]
     insecure: bool,
+    /// Write the logs of all processes to standard output, and none to files
+    #[arg(long, env = "TOLLGATE_LOG_TO_STDOUT")]
+    log_to_stdout: bool,
     #[command(flatten)]
     logging: Logging,
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
-    args.logging.start();
+    if args.log_to_stdout {
+        args.logging.start_on_stdout();
+    } else {
+        args.logging.start();
+    }
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
     let mut supervisor = Supervisor::open(launch(&args, &cluster)?, cluster).await?;
@@ -52,6 +65,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     }
     if args.found {
         supervisor.found().await?;
+    } else if args.found_if_new && supervisor.is_unformatted() {
+        found_if_new(&supervisor, &args.machine).await?;
     } else if !supervisor.folder().cluster_file().exists() {
         tracing::info!("the folder is new, so its replicas wait to be filled by their peers");
         tracing::info!("(if the whole cluster is new, stop this and start it again with --found)");
@@ -63,10 +78,11 @@ pub async fn run(args: Args) -> Result<Exit> {
         Layout::Shared => "in one server",
         Layout::ProcessPerReplica => "with a process each",
     };
-    tracing::info!(
-        "running {replicas} {layout}, and a gateway; logs are in {}",
-        supervisor.folder().logs().display()
-    );
+    let logs = match args.log_to_stdout {
+        true => String::new(),
+        false => format!("; logs are in {}", supervisor.folder().logs().display()),
+    };
+    tracing::info!("running {replicas} {layout}, and a gateway{logs}");
 
     let followed = tokio::select! {
         followed = supervisor.follow() => followed,
@@ -75,6 +91,15 @@ pub async fn run(args: Args) -> Result<Exit> {
     tracing::info!("draining");
     supervisor.drain().await;
     followed.map(|()| Exit::Done)
+}
+
+async fn found_if_new(supervisor: &Supervisor, machine: &str) -> Result<()> {
+    if let Some(objection) = newness::objection(supervisor, machine).await? {
+        tracing::warn!("the folder is new, and waits to be filled by its peers, since {objection}");
+        return Ok(());
+    }
+    tracing::info!("the folder is new, and so is the cluster as far as can be seen; founding it");
+    supervisor.found().await
 }
 
 fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
@@ -96,5 +121,6 @@ fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
         insecure: args.insecure,
         memory_bytes: args.memory.memory,
         json_logs: args.logging.json_logs,
+        log_to_stdout: args.log_to_stdout,
     })
 }

@@ -3,6 +3,7 @@
 //! Each machine has an address of its own on loopback, which also keeps tests off each other's ports.
 //! A test is given the machines that run a shared server. The others have a process for each replica.
 
+mod boots;
 mod gateways;
 mod growth;
 mod removal;

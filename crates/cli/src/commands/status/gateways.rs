@@ -47,9 +47,8 @@ impl Gateway {
 /// Asks all gateways at once.
 pub async fn survey(cluster: &Cluster, options: Options, exempt: &Exemptions) -> Vec<Gateway> {
     let options = Options { token: None, deadline: ANSWER_WAIT, ..options };
-    let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
     let ask = async |machine: &Machine| {
-        let url = format!("{scheme}://{}", machine.gateway());
+        let url = gateway_url(cluster, machine);
         let trouble = check(&url, cluster, &options).await.err().map(|error| error.to_string());
         Gateway { machine: machine.name.clone(), url, trouble }
     };
@@ -61,6 +60,11 @@ pub async fn survey(cluster: &Cluster, options: Options, exempt: &Exemptions) ->
             && addresses.insert(machine.gateway())
     });
     join_all(machines.map(ask)).await
+}
+
+pub fn gateway_url(cluster: &Cluster, machine: &Machine) -> String {
+    let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
+    format!("{scheme}://{}", machine.gateway())
 }
 
 async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<()> {

@@ -1,0 +1,16 @@
+# The program, run as an ordinary user. docs/containers.md says how to use it.
+FROM rust:1.95-bookworm AS build
+WORKDIR /source
+COPY Cargo.toml Cargo.lock ./
+COPY crates crates
+RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo install --locked --path crates/cli --root /built
+
+FROM debian:bookworm-slim
+RUN install --directory --owner 10001 --group 10001 --mode 700 /var/lib/tollgate
+COPY --from=build /built/bin/tollgate /usr/local/bin/tollgate
+USER 10001:10001
+WORKDIR /var/lib/tollgate
+ENV TOLLGATE_LOG_TO_STDOUT=true
+EXPOSE 7400
+ENTRYPOINT ["tollgate"]
+CMD ["up", "--found-if-new", "--cluster=/etc/tollgate/cluster.toml", "--dir=/var/lib/tollgate", "--json-logs"]
