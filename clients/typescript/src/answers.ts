@@ -66,6 +66,7 @@ export const wallet = z.object({
 /** A wallet, now. Only `final` is money, since `pending` may be withdrawn. */
 export type Wallet = z.infer<typeof wallet>;
 
+export const wallets = z.object({ wallets: z.array(wallet.nullable()) });
 export const opened = z.object({ count });
 export const closed = z.object({ id: exact, closed: z.literal(true) });
 
@@ -170,3 +171,7 @@ export const clusterStatus = z.object({
 });
 /** Every shard's state. */
 export type ClusterStatus = z.infer<typeof clusterStatus>;
+
+export const readiness = z.object({ cluster: text, shards: count, unreachable: z.array(count) });
+/** Which shards a gateway can pass requests to. */
+export type Readiness = z.infer<typeof readiness>;

@@ -6,6 +6,7 @@ import type {
   Audit,
   ClusterStatus,
   Outcome,
+  Readiness,
   StreamEvent,
   Tier,
   TransferEvent,
@@ -28,6 +29,7 @@ import {
 import { type Call, Router } from "./router.js";
 
 const OPEN_CHUNK = 100_000;
+const READ_CHUNK = 1000;
 const LOOKUP_WAIT_MAX_MS = 8000;
 
 export interface ClientOptions {
@@ -107,6 +109,26 @@ export class Client {
   /** A wallet's balances. */
   async wallet(id: Whole, options?: CallOptions): Promise<Wallet> {
     return this.#call({ ...aboutWallet(id), method: "GET", answer: answers.wallet }, options);
+  }
+
+  /** Any number of wallets, in order, with null for one that was never opened. It is no snapshot. */
+  async wallets(wallets: Iterable<Whole>, options?: CallOptions): Promise<(Wallet | null)[]> {
+    const all = encode(requests.wholes, [...wallets], "wallets");
+    const deadline = this.#deadline(options);
+    const found: (Wallet | null)[] = [];
+    for (let start = 0; start < all.length; start += READ_CHUNK) {
+      const ids = all.slice(start, start + READ_CHUNK);
+      const call: Call<{ wallets: (Wallet | null)[] }> = {
+        method: "GET",
+        path: `/v1/wallets?ids=${ids.join()}`,
+        answer: answers.wallets,
+        matches: ({ wallets }) =>
+          wallets.length === ids.length &&
+          wallets.every((it, at) => !it || String(it.id) === ids[at]),
+      };
+      found.push(...(await this.#router.call(call, deadline)).wallets);
+    }
+    return found;
   }
 
   /** A wallet's committed events, newest first. Each page has its own deadline. */
@@ -229,6 +251,11 @@ export class Client {
    */
   async *events(options: EventOptions = {}): AsyncGenerator<StreamEvent, void> {
     yield* follow(this.#router, options, this.#deadline(options));
+  }
+
+  /** Waits until one of the gateways reaches a leader. */
+  async ready(options?: CallOptions): Promise<Readiness> {
+    return this.#call({ method: "GET", path: "/readyz", answer: answers.readiness }, options);
   }
 
   /** Every shard's state. */

@@ -4,6 +4,7 @@ export type {
   Audit,
   ClusterStatus,
   Outcome,
+  Readiness,
   Status,
   StreamEvent,
   Tier,

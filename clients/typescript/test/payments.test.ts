@@ -43,6 +43,14 @@ test("a wallet's life keeps every digit", async () => {
   assert.equal((await ledger.wallet(id - 1n)).closed, false);
 });
 
+test("any number of wallets are read in order", async () => {
+  assert.equal((await ledger.ready()).shards, 2);
+  const ids = Array.from({ length: 2500 }, (_, at) => 10n ** 19n + BigInt(at));
+  await ledger.openWallets(ids.slice(1));
+  const found = (await ledger.wallets(ids)).map((it) => it?.id);
+  assert.deepEqual(found, [undefined, ...ids.slice(1)]);
+});
+
 test("an inexact number or a misspelt field is refused before anything is sent", async () => {
   const payment = await order();
   for (const fault of [{ amount: 2 ** 53 }, { amount: 1.5 }, { to: 2n ** 64n }, { dryRun: true }]) {
