@@ -17,6 +17,9 @@ from tollgate import Client, Outcome, Payment, TollgateError, new_key
 CLIENT = ROOT / "clients/python"
 # Nothing listens on this port.
 DEAD_GATEWAY = "http://127.0.0.1:1"
+# Long enough to hear that a shard is down, which a gateway says within 5 s.
+OUTAGE_DEADLINE_S = 8
+UNDECIDED = {"unreachable", "unavailable", "funds_pending"}
 
 
 class Lossy(httpx.HTTPTransport):
@@ -246,6 +249,8 @@ def test_a_row_is_not_sent_while_its_funding_in_an_earlier_chunk_is_undecided(de
     rows = [*chain[:2], *payroll(dev, 1_000), *chain[2:]]
     dev.fault("lose-majority", 0)
     results = words(dev.client(deadline_s=1).batch(rows))
+    assert set(results[:2] + results[-2:]) <= UNDECIDED
+    results = words(dev.client(deadline_s=OUTAGE_DEADLINE_S).batch(rows))
     assert results[:2] + results[-2:] == ["unavailable", *["funds_pending"] * 3]
     dev.fault("heal", 0)
     assert set(words(dev.client().batch(rows))) == {"completed"}
@@ -268,7 +273,9 @@ def test_a_payers_later_row_does_not_overtake_one_that_waits_for_its_funding(dev
         return [results[rows.index(payment)] for payment in (salary, rent, coffee)]
 
     dev.fault("lose-majority", 0)
-    assert send(dev.client(deadline_s=1)) == ["unavailable", "funds_pending", "funds_pending"]
+    assert set(send(dev.client(deadline_s=1))) <= UNDECIDED
+    patient = dev.client(deadline_s=OUTAGE_DEADLINE_S)
+    assert send(patient) == ["unavailable", "funds_pending", "funds_pending"]
     dev.fault("heal", 0)
     assert send(dev.client()) == ["completed", "completed", "rejected"]
 
