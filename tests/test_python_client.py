@@ -47,7 +47,9 @@ class Breaking(httpx.HTTPTransport):
 
         def broken():
             try:
-                yield from islice((bytes([byte]) for part in response.stream for byte in part), 1000)
+                yield from islice(
+                    (bytes([byte]) for part in response.stream for byte in part), 1000
+                )
             finally:
                 response.close()
             raise httpx.ReadError("broken")
@@ -136,7 +138,9 @@ def test_every_tier_settles_even_if_the_first_gateway_is_dead(dev):
     assert ledger.wallet(bob).final == 30
 
 
-@pytest.mark.parametrize("hint, asked", [("b", "abab" + "ba" + "a"), ("stranger", "aaaa" + "a" + "a")])
+@pytest.mark.parametrize(
+    "hint, asked", [("b", "abab" + "ba" + "a"), ("stranger", "aaaa" + "a" + "a")]
+)
 def test_a_hint_is_followed_only_to_a_given_gateway_and_only_while_that_answers(dev, hint, asked):
     gateways, payers = Renaming(hint), [dev.wallet(0, 100), dev.wallet(1, 100)]
     bob, urls = dev.wallet(2), [dev.url.replace("127.0.0.1", name) for name in "ab"]
@@ -244,7 +248,7 @@ def test_a_row_is_not_sent_while_its_funding_in_an_earlier_chunk_is_undecided(de
     wallets = [dev.wallet(0, 10), *(dev.wallet(1) for _ in range(4))]
     chain = [
         Payment(key="k", payer=payer, payee=payee, amount=10, after=[f"{funder}:k"])
-        for funder, payer, payee in zip([1, *wallets], wallets, wallets[1:])
+        for funder, payer, payee in zip([1, *wallets], wallets, wallets[1:], strict=False)
     ]
     rows = [*chain[:2], *payroll(dev, 1_000), *chain[2:]]
     dev.fault("lose-majority", 0)
@@ -263,7 +267,7 @@ def test_a_payers_later_row_does_not_overtake_one_that_waits_for_its_funding(dev
     rent = Payment(key="rent", payer=bob, payee=shop, amount=15, after=[f"{employer}:salary"])
     coffee = Payment(key="coffee", payer=bob, payee=shop, amount=10)
     rows = []
-    for chunk, payment in zip(chunks, [salary, rent, coffee]):
+    for chunk, payment in zip(chunks, [salary, rent, coffee], strict=True):
         if chunk * 1_000 > len(rows):
             rows += payroll(dev, chunk * 1_000 - len(rows))
         rows.append(payment)

@@ -1,7 +1,7 @@
 """A checkout that confirms at once, ships only when the money is final, and handles a revert.
 
-    python checkout.py            an ordinary day
-    python checkout.py --revert   the customer's leader is cut off first (dev cluster only)
+python checkout.py            an ordinary day
+python checkout.py --revert   the customer's leader is cut off first (dev cluster only)
 """
 
 import os

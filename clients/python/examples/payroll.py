@@ -1,6 +1,6 @@
 """A payroll that is safe to send twice: run it again, and nobody is paid again.
 
-    python payroll.py 2027-01
+python payroll.py 2027-01
 """
 
 import sys
