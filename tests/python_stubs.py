@@ -1,10 +1,18 @@
-"""A stand-in for a gateway, or for whatever is in front of one, on a real socket."""
+"""What the Python client's tests share, above all a stand-in for a gateway on a real socket."""
 
+import asyncio
 import json
+import multiprocessing
+import socket
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from types import SimpleNamespace
+
+import pytest
+from conftest import PATIENCE_S
+
+from tollgate import AsyncClient, Client
 
 ORDER = {"key": "k", "payer": 1, "payee": 2, "amount": 5}
 
@@ -29,7 +37,7 @@ def response(status, type, body):
 
 
 @contextmanager
-def stub_gateway(answer):
+def stub_gateway(answer, host="127.0.0.1"):
     """`answer` gives a response's bytes, or yields parts after which the connection is closed."""
     requests = []
 
@@ -59,11 +67,50 @@ def stub_gateway(answer):
 
     class Server(ThreadingHTTPServer):
         request_queue_size = 1024
+        address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
 
-    with Server(("127.0.0.1", 0), Handler) as server:
+        def server_bind(self):
+            # The usual one looks the address up.
+            self.socket.bind(self.server_address)
+
+    with Server((host, 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        port = server.server_port
+        port = server.socket.getsockname()[1]
+        url = f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
         try:
-            yield SimpleNamespace(url=f"http://127.0.0.1:{port}", port=port, requests=requests)
+            yield SimpleNamespace(url=url, port=port, requests=requests)
         finally:
             server.shutdown()
+
+
+def run_forked(*jobs):
+    children = [
+        multiprocessing.get_context("fork").Process(target=job, daemon=True) for job in jobs
+    ]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join(PATIENCE_S)
+    assert [child.exitcode for child in children] == [0] * len(jobs)
+
+
+class ThroughAsyncio:
+    """An `AsyncClient` that looks like a `Client`, so that one test serves for both."""
+
+    def __init__(self, *args, **options):
+        self.client = AsyncClient(*args, **options)
+
+    def __getattr__(self, name):
+        return lambda *args, **options: asyncio.run(getattr(self.client, name)(*args, **options))
+
+    def events(self, **options):
+        with closing(asyncio.new_event_loop()) as loop:
+            events = self.client.events(**options)
+            try:
+                while True:
+                    yield loop.run_until_complete(anext(events))
+            finally:
+                loop.run_until_complete(loop.shutdown_asyncgens())
+
+
+both_clients = pytest.mark.parametrize("connect", [Client, ThroughAsyncio])

@@ -8,27 +8,18 @@ import threading
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import islice
 
+import httpx
 import pytest
 from conftest import PATIENCE_S
-from python_stubs import ORDER, outcome, reply, stub_gateway
+from python_stubs import ORDER, both_clients, outcome, reply, run_forked, stub_gateway
 
 from tollgate import Client, Payment, TollgateError
 
-FORK = multiprocessing.get_context("fork")
 
-
-def run_forked(*jobs):
-    children = [FORK.Process(target=job, daemon=True) for job in jobs]
-    for child in children:
-        child.start()
-    for child in children:
-        child.join(PATIENCE_S)
-    assert [child.exitcode for child in children] == [0] * len(jobs)
-
-
-def test_a_forked_child_uses_none_of_its_parents_connections():
+@pytest.mark.parametrize("transport", [None, httpx.HTTPTransport()])
+def test_a_forked_child_uses_none_of_its_parents_connections(transport):
     with stub_gateway(lambda request: reply(outcome(request.json))) as gateway:
-        ledger = Client(gateway.url)
+        ledger = Client(gateway.url, transport=transport)
         ledger.transfer(**ORDER)
         run_forked(lambda: (ledger.transfer(**ORDER), ledger.close()))
         ledger.transfer(**ORDER)
@@ -112,7 +103,11 @@ WALLET = {"id": 9, "final": 1, "reserved": 0, "pending": 0, "depends_on": [], "c
     [
         *[
             (lambda ledger: ledger.transfer(**ORDER), answer)
-            for answer in [CONFLICT, WALLET, *(PAID | {n: "7"} for n in ["key", "from", "to", "amount"])]
+            for answer in [
+                CONFLICT,
+                WALLET,
+                *(PAID | {n: "7"} for n in ["key", "from", "to", "amount"]),
+            ]
         ],
         (lambda ledger: ledger.issue(key="k", to=2, amount=5), PAID),
         (lambda ledger: ledger.redeem(key="k", payer=1, amount=5), PAID),
@@ -144,6 +139,7 @@ def message(number):
     return f"id: c{number}\nevent: credited\ndata: {json.dumps(data, ensure_ascii=False)}\n\n"
 
 
+@both_clients
 @pytest.mark.parametrize(
     "rewrite",
     [
@@ -157,7 +153,7 @@ def message(number):
         lambda text: text.replace("id: c0", "\ufeffid: c0"),
     ],
 )
-def test_events_are_read_by_the_specification(rewrite):
+def test_events_are_read_by_the_specification(connect, rewrite):
     def answer(request):
         # The first stream ends within a message, which must therefore be dropped.
         first = rewrite(message(0)) + rewrite(message(1)) + message(9)[:-1]
@@ -166,6 +162,6 @@ def test_events_are_read_by_the_specification(rewrite):
         yield from (bytes([byte]) for byte in text.encode())
 
     with stub_gateway(answer) as gateway:
-        events = list(islice(Client(gateway.url).events(), 3))
+        events = list(islice(connect(gateway.url).events(), 3))
     heard = [(event.id, event.cursor, event.reason) for event in events]
     assert heard == [(f"1:k{number}", f"c{number}", "a\u2028b") for number in range(3)]

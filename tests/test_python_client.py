@@ -130,6 +130,24 @@ def test_a_closed_wallet_keeps_no_other_from_opening(dev):
     assert ledger.wallet(last).final == 0
 
 
+def test_many_wallets_are_read_in_order(dev):
+    ledger, ids = dev.client(), range(2**63, 2**63 + 1_500)
+    ledger.open_wallets(ids)
+    ledger.issue(key="in", to=ids[0], amount=7)
+    *wallets, unknown, again = ledger.wallets([*ids, 2**63 - 1, ids[0]])
+    assert ([wallet.id for wallet in wallets], unknown, again.final) == (list(ids), None, 7)
+    assert ledger.wallets([]) == []
+
+
+def test_a_conflict_shows_the_earlier_payment(dev):
+    ledger, order = dev.client(), dict(key="k", payer=dev.wallet(0, 10), payee=dev.wallet(1))
+    paid = ledger.transfer(**order, amount=1)
+    with pytest.raises(TollgateError, match="conflict") as refused:
+        ledger.transfer(**order, amount=2)
+    for error in [refused.value, *ledger.batch([Payment(**order, amount=2)])]:
+        assert (error.existing.id, error.existing.amount) == (paid.id, 1)
+
+
 def test_every_tier_settles_even_if_the_first_gateway_is_dead(dev):
     ledger, alice, bob = Client([DEAD_GATEWAY, dev.url]), dev.wallet(0, 100), dev.wallet(1)
     for tier, status in [("instant", "tentative"), ("fast", "debited"), ("safe", "completed")]:

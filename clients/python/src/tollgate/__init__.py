@@ -1,9 +1,10 @@
 """A client of the Tollgate ledger that retries safely and follows tickets."""
 
-from ._client import Client
+from ._client import AsyncClient, Client
 from ._types import Event, Outcome, Payment, Status, Tier, TollgateError, Wallet, new_key
 
 __all__ = [
+    "AsyncClient",
     "Client",
     "Event",
     "Outcome",

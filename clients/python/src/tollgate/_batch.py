@@ -74,6 +74,14 @@ class Batch:
             self._unanswered.add(row)
             self._note_failure(row)
 
+    def record_deadline(self, rows: Iterable[int], error: TollgateError, *, sent: bool) -> None:
+        """Takes a failure at the deadline, which says less about a row than an earlier one did."""
+        for row in rows:
+            if isinstance(last := self.results.get(row), TollgateError):
+                last.may_have_happened |= sent and error.may_have_happened
+            else:
+                self.record_failure([row], error, sent=sent)
+
     def select(self, chunk: Iterable[int]) -> list[int]:
         """The rows of a chunk that may be sent. The others are answered `funds_pending`.
 

@@ -8,30 +8,29 @@ from __future__ import annotations
 
 import re
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 import httpx
+
+from ._route import port_of
 
 _HINT = re.compile(r"(\S+); shard=(\d{1,4}); shards=([1-9]\d{0,3})")
 _SHUN_S = 10.0
 
 
 class Gateways:
-    """A pool of connections for each gateway, and which to use."""
+    """A gateway is known by the index of its URL."""
 
-    def __init__(self, gateways: Iterable[httpx.Client]):
-        self._all = list(gateways)
-        self._by_address = {_address(each.base_url): each for each in self._all}
-        self._turn = 0
-        self._shards = 1
-        self._hinted: dict[int, httpx.Client | None] = {}
-        self._shunned_until: dict[httpx.Client, float] = {}
-
-    def usual(self) -> httpx.Client:
+    def __init__(self, urls: Sequence[httpx.URL]):
+        self.count = len(urls)
+        self.usual = 0
         """The same one, until it fails."""
-        return self._all[self._turn % len(self._all)]
+        self._by_address = {_address(url): gateway for gateway, url in enumerate(urls)}
+        self._shards = 1
+        self._hinted: dict[int, int | None] = {}
+        self._shunned_until: dict[int, float] = {}
 
-    def hinted(self, wallet: int) -> httpx.Client | None:
+    def hinted(self, wallet: int) -> int | None:
         """The one beside the wallet's leader, if it is known and has not failed lately."""
         gateway = self._hinted.get(int(wallet) % self._shards)
         if gateway is None or time.monotonic() < self._shunned_until.get(gateway, 0.0):
@@ -40,21 +39,17 @@ class Gateways:
 
     def learn(self, header: str) -> None:
         """Takes an answer's `Tollgate-Leader`. With one gateway there is nothing to choose."""
-        if len(self._all) > 1 and (hint := _HINT.fullmatch(header)):
+        if self.count > 1 and (hint := _HINT.fullmatch(header)):
             self._shards = int(hint[3])
             self._hinted[int(hint[2])] = self._by_address.get(hint[1].lower())
 
-    def shun(self, gateway: httpx.Client) -> None:
+    def shun(self, gateway: int) -> None:
         """Notes that one has failed."""
         self._shunned_until[gateway] = time.monotonic() + _SHUN_S
-        self._turn += gateway is self.usual()
-
-    def close(self) -> None:
-        """Closes every connection."""
-        for gateway in self._all:
-            gateway.close()
+        if gateway == self.usual:
+            self.usual = (gateway + 1) % self.count
 
 
 def _address(url: httpx.URL) -> str:
     host = f"[{url.host}]" if ":" in url.host else url.host
-    return f"{host}:{url.port or (443 if url.scheme == 'https' else 80)}"
+    return f"{host}:{port_of(url)}"

@@ -1,17 +1,13 @@
 """Checks that an answer is about what was asked.
 
 The client never shares a connection between two requests, but a proxy or a cache on the way may.
-An answer that fails a check counts as lost, so the request is sent again.
+An answer that fails a check counts as lost, so the request is sent again. So does one that makes
+a check raise, as by lacking a field. A problem is checked only if it names a transfer.
 """
 
 from __future__ import annotations
 
 from ._types import Json
-
-
-def is_same_id(answered: str, asked: str) -> bool:
-    """Whether two texts name one transfer. The gateway writes a wallet without leading zeros."""
-    return answered == asked.lstrip("+0")
 
 
 def is_for_transfer(request: Json, answer: Json) -> bool:
@@ -28,25 +24,27 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
 
 
 def is_for_batch(request: Json, answer: Json) -> bool:
-    if "code" in answer:
-        return not answer.get("id")
     rows, results = request["transfers"], answer["results"]
     return len(rows) == len(results) and all(map(is_for_transfer, rows, results))
 
 
 def is_for_lookup(id: str, answer: Json) -> bool:
-    return ("code" in answer and not answer.get("id")) or is_same_id(answer["id"], id)
+    # The gateway writes a wallet's number without a sign or leading zeros.
+    return str(answer["id"]) == id.lstrip("+0")
 
 
 def is_for_wallet(id: int, answer: Json) -> bool:
-    return not answer.get("id") if "code" in answer else int(answer["id"]) == int(id)
+    return int(answer["id"]) == int(id)
+
+
+def is_for_wallets(ids: list[int], answer: Json) -> bool:
+    pairs = zip(ids, answer["wallets"], strict=True)
+    return all(wallet is None or is_for_wallet(id, wallet) for id, wallet in pairs)
 
 
 def is_for_opening(request: Json, answer: Json) -> bool:
-    return not answer.get("id") if "code" in answer else answer["count"] == len(request["ids"])
+    return int(answer["count"]) == len(request["ids"])
 
 
 def is_for_history(id: int, answer: Json) -> bool:
-    if "code" in answer:
-        return not answer.get("id")
     return all(int(id) in (int(it["from"] or 0), int(it["to"] or 0)) for it in answer["events"])

@@ -13,6 +13,8 @@ from typing import Any, Literal
 Json = dict[str, Any]
 Tier = Literal["instant", "fast", "safe"]
 Status = Literal["tentative", "debited", "completed", "refunded", "reverted", "rejected"]
+# The client's own codes for a URL at which no request can succeed.
+MISDIRECTED = ("tls_failed", "not_a_gateway")
 
 
 def new_key() -> str:
@@ -40,15 +42,16 @@ class Payment:
     """Up to 8 IDs of transfers whose money it may need."""
 
     def to_json(self) -> Json:
-        return {
-            "key": self.key,
-            "from": self.payer,
-            "to": self.payee,
-            "amount": self.amount,
-            "tier": self.tier,
-            "downgrade": self.downgrade,
-            "after": list(self.after),
-        }
+        return payment_json(
+            self.key, self.payer, self.payee, self.amount, self.tier, self.downgrade, self.after
+        )
+
+
+def payment_json(
+    key: str, payer: int, payee: int, amount: int, tier: Tier, downgrade: bool, after: Sequence[str]
+) -> Json:
+    transfer = {"key": key, "from": payer, "to": payee, "amount": amount}
+    return transfer | {"tier": tier, "downgrade": downgrade, "after": list(after)}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -75,14 +78,23 @@ class Outcome:
 
     @classmethod
     def from_json(cls, json: Json) -> Outcome:
-        same = ("id", "key", "status", "tier", "downgraded", "reason", "caused_by", "ticket")
-        return cls(
-            **{name: json[name] for name in same},
+        # A frozen class's own `__init__` takes three times as long.
+        outcome = object.__new__(cls)
+        outcome.__dict__.update(
+            id=json["id"],
+            key=json["key"],
             payer=_optional(json["from"]),
             payee=_optional(json["to"]),
             amount=int(json["amount"]),
+            status=json["status"],
+            tier=json["tier"],
+            downgraded=json["downgraded"],
+            reason=json["reason"],
+            caused_by=json["caused_by"],
+            ticket=json["ticket"],
             depends_on=tuple(json["depends_on"]),
         )
+        return outcome
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -140,22 +152,33 @@ class TollgateError(Exception):
         super().__init__(f"{detail} ({code})")
         self.detail = detail
         self.code = code
-        """The gateway's stable code, or `unreachable`."""
+        """The gateway's stable code, or else `unreachable`, `tls_failed` or `not_a_gateway`."""
         self.status = status
         """The HTTP status, if there was an answer."""
         self.may_have_happened = may_have_happened
         """False only if every try of this call surely moved no money."""
+        self.problem: Json = {}
+        """Every field of the gateway's answer, such as `cap` or `shard`."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         rebuild = partial(type(self), status=self.status, may_have_happened=self.may_have_happened)
         return rebuild, (self.code, self.detail), self.__dict__
 
     @property
+    def existing(self) -> Outcome | None:
+        """For a `conflict`, the transfer that has the key already, if the token may read."""
+        existing = self.problem.get("existing")
+        return Outcome.from_json(existing) if existing else None
+
+    @property
     def transient(self) -> bool:
         """Whether the same request may succeed later. A cap is what `downgrade=False` asks for."""
-        return self.code != "capped" and self.status in (None, 429, 502, 503, 504)
+        is_lasting = self.code == "capped" or self.code in MISDIRECTED
+        return not is_lasting and self.status in (None, 429, 502, 503, 504)
 
     @classmethod
     def from_json(cls, json: Json) -> TollgateError:
         unproven = json.get("effect") != "none"
-        return cls(json["code"], json["detail"], status=json["status"], may_have_happened=unproven)
+        error = cls(json["code"], json["detail"], status=json["status"], may_have_happened=unproven)
+        error.problem = json
+        return error

@@ -1,0 +1,255 @@
+"""Each call of the API, written once for both clients. See `_waiting` for how."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
+from functools import partial
+from time import monotonic
+from urllib.parse import quote
+
+from . import _matching as matching
+from ._batch import UNCOMMITTED, Batch
+from ._deadline import Deadline, is_sure_refusal, time_to_repeat_s
+from ._sender import Request, Sender, with_query
+from ._types import (
+    MISDIRECTED,
+    Event,
+    Json,
+    Outcome,
+    Payment,
+    Tier,
+    TollgateError,
+    Wallet,
+    payment_json,
+)
+
+_BATCH_SIZE = 1_000
+_OPEN_SIZE = 100_000
+# A gateway takes 1,000. These fit in the 8 KiB that proxies commonly allow a URL.
+_READ_SIZE = 350
+# How long a gateway lets a lookup wait, unless it is told otherwise.
+_LOOKUP_WAIT_S = 8.0
+# The time that is kept for a lookup's answer to arrive, after its wait has run out.
+_ANSWER_S = 0.5
+_TOO_EARLY = {"instant": (), "fast": ("tentative",), "safe": ("tentative", "debited")}
+
+
+class Calls:
+    def __init__(self, sender: Sender):
+        self._sender = sender
+
+    async def open_wallets(self, ids: Iterable[int]) -> None:
+        """Opens those that are not open yet. After `wallet_closed`, all the others are open."""
+        ids, closed = list(ids), None
+        for at in range(0, len(ids), _OPEN_SIZE):
+            body = {"ids": ids[at : at + _OPEN_SIZE]}
+            try:
+                await self._sender.call(Request("POST", "wallets", matching.is_for_opening, body))
+            except TollgateError as error:
+                if error.code != "wallet_closed":
+                    raise
+                closed = closed or error
+        if closed:
+            raise closed
+
+    async def close_wallet(self, id: int) -> None:
+        """Closes an empty wallet, for good."""
+        await self._sender.call(Request("DELETE", _wallet_path(id), matching.is_for_wallet, id))
+
+    async def wallet(self, id: int) -> Wallet:
+        """A wallet's balances."""
+        request = Request("GET", _wallet_path(id), matching.is_for_wallet, id, wallet=id)
+        return Wallet.from_json(await self._sender.call(request))
+
+    async def wallets(self, ids: Iterable[int]) -> list[Wallet | None]:
+        """Any number of wallets, in order, with None for one that was never opened.
+
+        Each is read by itself, so together they are not the books of a single moment.
+        """
+        ids = list(ids)
+        wallets: list[Wallet | None] = []
+        for at in range(0, len(ids), _READ_SIZE):
+            some = ids[at : at + _READ_SIZE]
+            path = with_query("wallets", ids=",".join(map(format, some)))
+            answer = await self._sender.call(Request("GET", path, matching.is_for_wallets, some))
+            wallets += [Wallet.from_json(each) if each else None for each in answer["wallets"]]
+        return wallets
+
+    async def issue(self, *, key: str, to: int, amount: int) -> Outcome:
+        """Makes new money."""
+        return await self._submit("issues", to, {"key": key, "to": to, "amount": amount})
+
+    async def redeem(
+        self, *, key: str, payer: int, amount: int, after: Sequence[str] = ()
+    ) -> Outcome:
+        """Takes final money out of the ledger. `after` is as for a transfer."""
+        body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
+        return await self._submit("redemptions", payer, body)
+
+    async def transfer(
+        self,
+        *,
+        key: str,
+        payer: int,
+        payee: int,
+        amount: int,
+        tier: Tier = "safe",
+        downgrade: bool = True,
+        after: Sequence[str] = (),
+    ) -> Outcome:
+        """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal.
+
+        `after` names up to 8 transfers whose money this one may need. While one of them may still
+        arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
+        The same holds for every overdraft while any shard is away. The error then has the code
+        `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
+        lost.
+        """
+        body = payment_json(key, payer, payee, amount, tier, downgrade, after)
+        deadline = Deadline(self._sender.deadline_s)
+        try:
+            return await self._submit("transfers", payer, body, deadline)
+        except TollgateError as error:
+            # Every resend may meet the same cap, so none would ever tell what the lost try did.
+            if error.code != "capped" or not error.may_have_happened:
+                raise
+        with _about_an_earlier_call():
+            return await self._submit("transfers/cancel", payer, body, deadline)
+
+    async def cancel(self, *, key: str, payer: int, payee: int, amount: int) -> Outcome:
+        """Ends the doubt about a payment whose error said that it `may_have_happened`.
+
+        If it was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
+        `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
+        and is then refused by a cap.
+        """
+        body = {"key": key, "from": payer, "to": payee, "amount": amount}
+        with _about_an_earlier_call():
+            return await self._submit("transfers/cancel", payer, body)
+
+    async def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
+        """Makes any number of payments, and gives each one's outcome or error, in order.
+
+        Every row is tried once before any is tried again, so rows for a dead shard do not hold up
+        the others. It gives up once `deadline_s` has passed in which no row was decided.
+        """
+        batch, left = Batch(payments), list(range(len(payments)))
+        deadline = Deadline(self._sender.deadline_s)
+        while (last_sent_at := await self._send_rows(payments, batch, left, deadline)) is not None:
+            left = [row for row in left if batch.should_retry(row)]
+            is_refused = any(is_sure_refusal(batch.results[row]) for row in left)
+            try_s = time_to_repeat_s(last_sent_at) if is_refused else 0.0
+            if not left or not await self._sender.pause(deadline, try_s):
+                break
+        return [batch.results[row] for row in range(len(payments))]
+
+    async def lookup(
+        self, id: str, *, ticket: str | None = None, wait: Tier = "instant"
+    ) -> Outcome:
+        """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
+        deadline, adopts_ticket = Deadline(self._sender.deadline_s), not ticket
+        while True:
+            path = partial(_lookup_path, id, ticket, wait, deadline)
+            try:
+                with _about_an_earlier_call():
+                    request = Request("GET", path, matching.is_for_lookup, id)
+                    outcome = Outcome.from_json(await self._sender.call(request, deadline))
+            except TollgateError as error:
+                # A token that can only read is told a ticket, but may not show it.
+                if error.code != "forbidden" or not adopts_ticket or not ticket:
+                    raise
+                ticket, adopts_ticket = None, False
+                continue
+            is_over = (
+                outcome.status not in _TOO_EARLY[wait] or deadline.end - monotonic() < _ANSWER_S
+            )
+            if is_over or not await self._sender.pause(deadline, _ANSWER_S / 2):
+                return outcome
+            if adopts_ticket:
+                ticket = ticket or outcome.ticket
+
+    async def settle(self, outcome: Outcome) -> Outcome:
+        """Follows a payment until it is terminal. If that raises, call it again."""
+        if outcome.ticket:
+            # Never by sending it again: after a failover that would be a new attempt.
+            outcome = await self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
+        elif not outcome.terminal:
+            # Its debit is committed, so this only waits, and needs no scope that paying did not.
+            assert outcome.payer and outcome.payee
+            with _about_an_earlier_call():
+                outcome = await self.transfer(
+                    key=outcome.key, payer=outcome.payer, payee=outcome.payee, amount=outcome.amount
+                )
+        if not outcome.terminal:
+            detail = f"{outcome.id} is still {outcome.status}"
+            raise TollgateError("unavailable", detail, status=503, may_have_happened=True)
+        return outcome
+
+    async def _submit(
+        self, path: str, wallet: int, body: Json, deadline: Deadline | None = None
+    ) -> Outcome:
+        request = Request("POST", path, matching.is_for_transfer, body, wallet)
+        return Outcome.from_json(await self._sender.call(request, deadline))
+
+    async def _send_rows(
+        self, payments: Sequence[Payment], batch: Batch, rows: list[int], deadline: Deadline
+    ) -> float | None:
+        """Tries each of the rows once, a chunk at a time. Says when its last request began."""
+        sent_at = None
+        for start in range(0, len(rows), _BATCH_SIZE):
+            end = start + _BATCH_SIZE
+            if not (chunk := batch.select(rows[start:end])):
+                continue
+            sent_at, body = monotonic(), {"transfers": [payments[row].to_json() for row in chunk]}
+            request = Request("POST", "transfers/batch", matching.is_for_batch, body)
+            try:
+                answers = (await self._sender.send(request, deadline))["results"]
+            except TollgateError as error:
+                record = (
+                    batch.record_deadline if deadline.has_cut_off(error) else batch.record_failure
+                )
+                record(chunk, error, sent=True)
+                if error.transient or error.code in MISDIRECTED:
+                    # The gateway failed, and not a shard, so no later row need overtake these.
+                    record(rows[end:], error, sent=False)
+                    break
+                continue
+            if request.is_in_doubt:
+                batch.record_failure(chunk, TollgateError.from_json(UNCOMMITTED), sent=True)
+            for row, answer in zip(chunk, answers, strict=True):
+                batch.record(row, answer)
+            if not all(map(batch.should_retry, chunk)):
+                deadline.renew()
+        return sent_at
+
+
+async def history_page(
+    sender: Sender, id: int, cursor: str | None
+) -> tuple[list[Event], str | None]:
+    """A page's events, and the cursor of the next page if there is one."""
+    path = with_query(f"{_wallet_path(id)}/history", cursor=cursor)
+    page = await sender.call(Request("GET", path, matching.is_for_history, id))
+    return [Event.from_json(event) for event in page["events"]], page["next"]
+
+
+def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) -> str:
+    left_s = deadline.end - monotonic()
+    wait_s = max(left_s / 2, left_s - _ANSWER_S)
+    timeout_ms = max(1, int(1000 * wait_s)) if wait_s < _LOOKUP_WAIT_S else None
+    path = f"transfers/{quote(id, safe='')}"
+    return with_query(path, wait=wait, ticket=ticket or None, timeout_ms=timeout_ms)
+
+
+def _wallet_path(id: int) -> str:
+    return f"wallets/{quote(format(id), safe='')}"
+
+
+@contextmanager
+def _about_an_earlier_call() -> Iterator[None]:
+    """Whatever a failed request did itself, it has not ruled out the payment that it is about."""
+    try:
+        yield
+    except TollgateError as error:
+        error.may_have_happened = True
+        raise

@@ -1,0 +1,98 @@
+"""Following the event stream over as many connections as it takes."""
+
+from __future__ import annotations
+
+import random
+from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
+
+import httpx
+import orjson
+from httpx_sse import EventSource, ServerSentEvent
+
+from ._route import NETWORK_ERRORS, unreachable
+from ._sender import Network, Sender, with_query
+from ._types import Event, TollgateError
+
+
+class _Connection(NamedTuple):
+    network: Network
+    response: httpx.Response
+    messages: AsyncIterator[ServerSentEvent]
+    report_break: Callable[[], None]
+
+
+class Events:
+    def __init__(self, sender: Sender, wallet: int | None, cursor: str | None):
+        self._sender = sender
+        self._wallet = wallet
+        self._cursor = cursor
+        self._pending: dict[tuple[str | None, int | None, int | None], Event] = {}
+        self._connection: _Connection | None = None
+        self._has_failed = False
+
+    async def next(self) -> Event:
+        if self._connection and self._connection.network is not self._sender.network():
+            # It belongs to the process from which this one was forked.
+            self._connection = None
+        while True:
+            if self._pending and not self._connection:
+                # The next stream would not repeat a withdrawal that came in between.
+                lost = self._pending.pop(next(iter(self._pending))).json
+                return Event.from_json(lost | {"type": "withdrawn", "status": None}, self._cursor)
+            try:
+                return self._note(await _read(self._connection or await self._connect()))
+            except TollgateError as error:
+                if not error.transient:
+                    raise
+            if self._connection:
+                self._connection.report_break()
+            self._has_failed = True
+            await self.disconnect()
+
+    async def disconnect(self) -> None:
+        connection, self._connection = self._connection, None
+        if connection and not connection.network.waiter.is_abandoned():
+            await connection.response.aclose()
+
+    async def _connect(self) -> _Connection:
+        network = self._sender.network()
+        if self._has_failed:
+            await network.waiter.sleep(random.uniform(0.1, 1.0))
+        path = with_query("events", wallet=self._wallet, cursor=self._cursor)
+        response, report_break = await self._sender.stream(path)
+        response.encoding = "utf-8-sig"
+        messages = EventSource(response).aiter_sse()
+        self._connection = _Connection(network, response, messages, report_break)
+        return self._connection
+
+    def _note(self, event: Event) -> Event:
+        self._cursor = event.cursor or self._cursor
+        payment = (event.id, event.payee, event.amount)
+        if event.type == "pending":
+            self._pending[payment] = event
+        elif event.type in ("credited", "completed", "withdrawn", "reverted"):
+            self._pending.pop(payment, None)
+        return event
+
+
+async def _read(connection: _Connection) -> Event:
+    try:
+        async for message in connection.messages:
+            # The library also reports a block without data, which is no event.
+            if message.data:
+                return _decode(message)
+    except NETWORK_ERRORS as error:
+        raise unreachable(repr(error), sent=True) from error
+    raise unreachable("the stream has ended", sent=True)
+
+
+def _decode(message: ServerSentEvent) -> Event:
+    try:
+        data = orjson.loads(message.data)
+        if message.event == "error":
+            raise TollgateError.from_json(data)
+        return Event.from_json(data, message.id)
+    except (AttributeError, LookupError, ValueError) as error:
+        detail = "the stream has a message that no gateway sends"
+        raise TollgateError("not_a_gateway", detail, status=200, may_have_happened=False) from error

@@ -1,0 +1,254 @@
+"""Getting a request answered.
+
+Every request can be repeated without harm, because every transfer has a key. So whatever fails
+for a passing reason is sent again, to another gateway, until the deadline.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Callable, Hashable
+from dataclasses import dataclass
+from time import monotonic
+from typing import Any, NamedTuple
+from urllib.parse import urlencode
+
+import httpx
+import orjson
+
+from ._batch import UNCOMMITTED
+from ._deadline import PATIENCE_S, Deadline, is_sure_refusal, time_to_repeat_s
+from ._direct import DirectRoute
+from ._gateways import Gateways
+from ._httpx import HttpxRoute, needs_httpx
+from ._route import NETWORK_ERRORS, Response, Route, failure, media_type, unreachable
+from ._settings import Settings
+from ._types import MISDIRECTED, Json, TollgateError
+from ._waiting import Waiter
+
+# For a gateway that was chosen only to save time. The next try is patient.
+_HINTED_PATIENCE_S = 0.5
+# Unlike orjson, this passes a number that is too large on to the gateway, which refuses that row.
+_encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
+
+
+@dataclass(slots=True)
+class Request:
+    method: str
+    path: str | Callable[[], str]
+    """A function is asked again for each try."""
+    is_answered_by: Callable[[Any, Json], bool]
+    """One of the checks in `_matching`, which is given `subject` and an answer."""
+    subject: Any
+    """What the request is about. For a POST this is also its body."""
+    wallet: int | None = None
+    """The first try goes to the gateway beside this wallet's leader, if that is known."""
+    is_in_doubt: bool = False
+    """Whether a try that failed may have had an effect. No later refusal rules that out."""
+
+
+class Network(NamedTuple):
+    """The connections of one process or event loop."""
+
+    waiter: Waiter
+    routes: list[Route]
+
+
+class Sender:
+    def __init__(self, settings: Settings, waiter_type: type[Waiter]):
+        self.deadline_s = settings.deadline_s
+        self._settings = settings
+        self._waiter_type = waiter_type
+        self._gateways = Gateways(settings.urls)
+        self._networks: dict[Hashable, Network] = {}
+        self._transport_pid = os.getpid()
+        self._is_closed = False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Sender, (self._settings, self._waiter_type)
+
+    def network(self) -> Network:
+        return self._networks.get(self._waiter_type.owner()) or self._new_network()
+
+    async def close(self) -> None:
+        network = self._networks.get(self._waiter_type.owner())
+        self._is_closed = True
+        self._networks.clear()
+        for route in network.routes if network else ():
+            await route.close()
+
+    async def call(self, request: Request, deadline: Deadline | None = None) -> Json:
+        """Tries until there is an answer, an error that cannot pass, or no time."""
+        deadline = deadline or Deadline(self.deadline_s)
+        last: TollgateError | None = None
+        while True:
+            started = monotonic()
+            try:
+                return await self.send(request, deadline)
+            except TollgateError as error:
+                # A try that the deadline cut off says less about the cause than the one before.
+                if not (last and deadline.has_cut_off(error)):
+                    last = error
+            last.may_have_happened = request.is_in_doubt
+            try_s = time_to_repeat_s(started) if is_sure_refusal(last) else 0.0
+            if not last.transient or not await self.pause(deadline, try_s):
+                raise last
+
+    async def pause(self, deadline: Deadline, try_s: float) -> bool:
+        """Waits before another try, unless less than `try_s` would then be left for it."""
+        if (pause_s := deadline.next_pause_s(try_s)) is None:
+            return False
+        await self.network().waiter.sleep(pause_s)
+        return True
+
+    async def send(self, request: Request, deadline: Deadline) -> Json:
+        """One try. It passes over a hinted gateway that fails, and any URL that cannot work."""
+        gateways, (waiter, routes) = self._gateways, self.network()
+        body = _encode(request.subject).encode() if request.method == "POST" else b""
+        try:
+            await waiter.enter(deadline.end)
+        except TimeoutError:
+            raise _too_late() from None
+        try:
+            hinted = gateways.hinted(request.wallet) if request.wallet else None
+            request.wallet = None
+            if hinted is not None:
+                try:
+                    return await self._ask(
+                        routes, hinted, request, body, _HINTED_PATIENCE_S, deadline
+                    )
+                except TollgateError as error:
+                    if error.code not in ("unreachable", *MISDIRECTED) or not deadline.allows_try():
+                        raise
+            gateway = first = gateways.usual
+            while True:
+                try:
+                    return await self._ask(routes, gateway, request, body, PATIENCE_S, deadline)
+                except TollgateError as error:
+                    gateway = self._next_or_raise(gateway, first, error)
+        finally:
+            waiter.leave()
+
+    async def stream(self, path: str) -> tuple[httpx.Response, Callable[[], None]]:
+        """Opens an event stream. Gives it, and what to call if it breaks."""
+        gateway = first = self._gateways.usual
+        while True:
+            try:
+                response = await self._open_stream(gateway, path)
+                break
+            except TollgateError as error:
+                self._gateways.shun(gateway)
+                gateway = self._next_or_raise(gateway, first, error)
+        return response, lambda: self._gateways.shun(gateway)
+
+    async def _ask(
+        self,
+        routes: list[Route],
+        gateway: int,
+        request: Request,
+        body: bytes,
+        patience_s: float,
+        deadline: Deadline,
+    ) -> Json:
+        try:
+            if monotonic() >= deadline.end:
+                raise _too_late()
+            path = request.path if isinstance(request.path, str) else request.path()
+            exchange = routes[gateway].exchange
+            response = await exchange(request.method, path, body, patience_s, deadline.end)
+            answer = _read(response, request.is_answered_by, request.subject)
+        except TollgateError as error:
+            request.is_in_doubt = error.may_have_happened = (
+                request.is_in_doubt or error.may_have_happened
+            )
+            if not 400 <= (error.status or 0) < 500:
+                self._gateways.shun(gateway)
+            raise
+        self._gateways.learn(response.leader)
+        if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
+            raise TollgateError.from_json(UNCOMMITTED)
+        return answer
+
+    async def _open_stream(self, gateway: int, path: str) -> httpx.Response:
+        try:
+            response = await self.network().routes[gateway].stream(path)
+            type = media_type(response.headers.get("content-type", ""))
+            if response.status_code == 200 and type == "text/event-stream":
+                return response
+            try:
+                body = await response.aread() if type == "application/problem+json" else b""
+            finally:
+                await response.aclose()
+        except NETWORK_ERRORS as error:
+            raise failure(self._settings.urls[gateway], error, sent=True) from error
+        raise _refusal(Response(response.status_code, type, "", body))
+
+    def _next_or_raise(self, gateway: int, first: int, error: TollgateError) -> int:
+        """One URL that cannot work, as with an expired certificate, is no reason to give up."""
+        following = (gateway + 1) % self._gateways.count
+        if error.code not in MISDIRECTED or following == first:
+            raise error
+        return following
+
+    def _new_network(self) -> Network:
+        if self._is_closed:
+            raise RuntimeError("the client has been closed")
+        for owner, network in list(self._networks.items()):
+            if network.waiter.is_abandoned():
+                self._networks.pop(owner, None)
+        settings, waiter = self._settings, self._waiter_type()
+        if (
+            isinstance(settings.transport, httpx.HTTPTransport)
+            and self._transport_pid != os.getpid()
+        ):
+            # This drops the connections that it inherited, and leaves it usable.
+            settings.transport.close()
+            self._transport_pid = os.getpid()
+        routes: list[Route] = [
+            (HttpxRoute if needs_httpx(url, settings) else DirectRoute)(url, settings, waiter)
+            for url in settings.urls
+        ]
+        return self._networks.setdefault(waiter.owner(), Network(waiter, routes))
+
+
+def with_query(path: str, **parameters: object) -> str:
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    return f"{path}?{query}" if query else path
+
+
+def _read(response: Response, is_answer: Callable[[Any, Json], bool], subject: Any) -> Json:
+    """The answer in a response, unless it is a refusal or is not about `subject`."""
+    is_success = response.status == 200 and response.media_type == "application/json"
+    refusal = None if is_success else _refusal(response)
+    if refusal and not refusal.problem.get("id"):
+        raise refusal
+    try:
+        answer: Json = refusal.problem if refusal else orjson.loads(response.body)
+        is_own = ("code" in answer) != is_success and is_answer(subject, answer)
+    except (AttributeError, LookupError, TypeError, ValueError):
+        is_own = False
+    if not is_own:
+        raise unreachable("the answer was not for this request", sent=True)
+    if refusal:
+        raise refusal
+    return answer
+
+
+def _refusal(response: Response) -> TollgateError:
+    status = response.status
+    if response.media_type == "application/problem+json":
+        try:
+            return TollgateError.from_json(orjson.loads(response.body))
+        except (AttributeError, LookupError, ValueError):
+            pass
+    # The answer of a proxy or of another server, which proves nothing.
+    if status >= 400:
+        return TollgateError("unreachable", f"HTTP {status}", status=status, may_have_happened=True)
+    what = "a redirect, which is never followed" if status >= 300 else "no answer of a gateway"
+    detail = f"HTTP {status} ({response.media_type or 'no content type'}) is {what}; check the URL"
+    return TollgateError("not_a_gateway", detail, status=status, may_have_happened=True)
+
+
+def _too_late() -> TollgateError:
+    return unreachable("the deadline passed before the request could be sent", sent=False)

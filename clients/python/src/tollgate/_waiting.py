@@ -1,0 +1,132 @@
+"""Waiting, which is all that differs between the two clients.
+
+Everything else is written once, as coroutines that wait through a `Waiter`. The blocking waiter
+never suspends a coroutine, so `finish` runs one to its end with no event loop.
+
+Every `end` is a time of `time.monotonic`. A wait that reaches it raises `TimeoutError`.
+"""
+
+from __future__ import annotations
+
+import contextvars
+import os
+import select
+import ssl
+import threading
+import time
+from collections.abc import Callable, Collection, Coroutine, Hashable
+from concurrent import futures
+from socket import socket
+from typing import Any, Protocol, TypeVar
+
+T = TypeVar("T")
+
+WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+# More than a TLS record holds, so that nothing stays unread where no poll would see it.
+READ_BYTES = 65_536
+
+
+class Waiter(Protocol):
+    @staticmethod
+    def owner() -> Hashable:
+        """The calling process or event loop. No two of them may use one connection."""
+
+    def is_abandoned(self) -> bool:
+        """Whether its owner can make no further call in this process."""
+
+    async def enter(self, end: float) -> None:
+        """Waits until another request may be in flight. `leave` must follow."""
+
+    def leave(self) -> None: ...
+
+    async def sleep(self, seconds: float) -> None: ...
+
+    async def ready(self, sockets: Collection[socket], end: float, *, to_write: bool) -> socket:
+        """The first of the sockets that can be read, or written."""
+
+    async def receive(self, sock: socket, end: float) -> bytes:
+        """The next bytes that arrive, or none if the peer has closed."""
+
+    async def in_thread(self, work: Callable[[], T], end: float) -> T:
+        """The result of work that blocks and cannot be cut off. At `end` it is left running."""
+
+    def close(self, sock: socket) -> None:
+        """Any thread may call this, and so may a finalizer."""
+
+
+class BlockingWaiter:
+    # Asked at each call, because a server that forks in C need not run Python's fork hooks.
+    @staticmethod
+    def owner() -> Hashable:
+        return os.getpid()
+
+    def __init__(self) -> None:
+        self._pid = os.getpid()
+
+    def is_abandoned(self) -> bool:
+        return self._pid != os.getpid()
+
+    async def enter(self, end: float) -> None:
+        """The caller's threads are the only limit."""
+
+    def leave(self) -> None:
+        pass
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+    async def ready(self, sockets: Collection[socket], end: float, *, to_write: bool) -> socket:
+        descriptor = _poll(sockets, select.POLLOUT if to_write else select.POLLIN, end)
+        return next(sock for sock in sockets if sock.fileno() == descriptor)
+
+    async def receive(self, sock: socket, end: float) -> bytes:
+        while True:
+            _poll((sock,), select.POLLIN, end)
+            try:
+                return sock.recv(READ_BYTES)
+            except WOULD_BLOCK:
+                pass
+
+    async def in_thread(self, work: Callable[[], T], end: float) -> T:
+        result = start_thread(work)
+        if not futures.wait([result], end - time.monotonic()).done:
+            raise TimeoutError
+        return result.result()
+
+    def close(self, sock: socket) -> None:
+        sock.close()
+
+
+def finish(call: Coroutine[Any, Any, T]) -> T:
+    """Runs a coroutine that waits only through a `BlockingWaiter`."""
+    try:
+        call.send(None)
+    except StopIteration as stop:
+        result: T = stop.value
+        return result
+    raise AssertionError("a blocking call was suspended")
+
+
+def start_thread(work: Callable[[], T]) -> futures.Future[T]:
+    """Unlike an executor's thread, this one does not keep the program from ending."""
+    result: futures.Future[T] = futures.Future()
+    result.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            result.set_result(work())
+        except BaseException as error:
+            result.set_exception(error)
+
+    threading.Thread(target=contextvars.copy_context().run, args=[run], daemon=True).start()
+    return result
+
+
+def _poll(sockets: Collection[socket], event: int, end: float) -> int:
+    poll = select.poll()
+    for sock in sockets:
+        poll.register(sock, event)
+    left_s = end - time.monotonic()
+    if left_s <= 0 or not (events := poll.poll(1000 * left_s)):
+        raise TimeoutError
+    return events[0][0]
