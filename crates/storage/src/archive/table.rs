@@ -201,7 +201,7 @@ impl Builder {
 
     pub fn push(&mut self, key: &DatedKey, number: u64, rests: &mut Rests) -> Result<()> {
         match self.levels.first() {
-            Some(leaf) => assert!(leaf.last[..] < key[..], "the keys of a table rise"),
+            Some(leaf) => assert!(leaf.last.compare(key).is_lt(), "the keys of a table rise"),
             None => self.table.summary.low = key.to_vec(),
         }
         self.table.summary.entries += 1;
