@@ -76,3 +76,22 @@ The reads rose, probably because the filter now sets four bits for a key, which 
 
 **What is left.** Releasing the archive's lock waits for the stores before it, which was about 0.8% of the thread. Without the lock, a snapshot's thread could not seal the open batch.
 A batch still takes about twenty syncs, of which fourteen are `lsm-tree`'s for its two tables and manifests. Sealing clears the next batch's slots on the replicas' thread, which is 220 KB on such a server.
+
+## The archive's own threads
+
+**The problem.** At one shard's top rate the archive's threads took about as much CPU as the rest of a follower. A profile of a server at 200,000 safe transfers a second put a third of merging in `memcmp`,
+and a third of writing in the one loop that spells the keys and adds them to the filter.
+
+These are ns of CPU for a transfer, by `perf`, in `examples/bench.rs archive --transfers 10000000` with UUIDv7 keys and its files in memory. Each row adds one change. They are three runs in turns, on a machine with a load of 33.
+
+| | writing | merging |
+|---|---|---|
+| before | 542, 543, 425 | 353, 344, 365 |
+| Keys compare as numbers, and never with an empty `Vec` | 500, 493, 556 | **230, 215, 228** |
+| Keys enter the filter 64 at a time, so that their misses overlap | **426, 403, 489** | 246, 230, 240 |
+| The prefix that two keys share is found by XOR. Not kept, since it is within the noise | 429, 398, 445 | 226, 187, 240 |
+
+No stored byte changed. With random keys writing takes 290 ns and merging 190, and neither change is aimed at those.
+
+**What is left.** Writing decodes each event only to find its key, which is about 100 ns, and sorts keys of 48 bytes, which is about 90. A path that keeps transfers in blocks of fixed rows would need no decoding.
+Copying 93 bytes a transfer into the page cache and sorting 16 would take about 100 ns in all.
