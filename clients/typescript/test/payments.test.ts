@@ -76,17 +76,17 @@ test("every tier settles, even if the first gateway is dead", async () => {
 });
 
 test("a lost answer is asked for again, pays once, and is never called tentative", async () => {
-  const payment = { ...(await order()), tier: "instant" } as const;
-  // Nothing can commit while the leader is cut off, so every resend is answered `tentative`.
-  await dev.fault("isolate-leader", 0, 3_600_000);
-  const hasty = { deadlineMs: 1500 };
-  const client = connect({ url: await losingTheFirstAnswer() });
-  await assert.rejects(client.transfer(payment, hasty), { effect: "unknown" });
-  const [row] = await connect({ url: await losingTheFirstAnswer() }).batch([payment], hasty);
-  assert(row instanceof TollgateError && row.effect === "unknown");
-  await dev.fault("heal", 0);
-  assert.equal((await client.settle(await client.transfer(payment))).status, "completed");
-  assert.equal((await ledger.wallet(payment.from)).final, 90n);
+  for (const inBatch of [false, true]) {
+    const payment = { ...(await order()), tier: "instant" } as const;
+    // The first answer is lost. The second try gets it, as if the debit had not committed yet.
+    const answers: string[] = [];
+    const url = await dev.proxy((answer) => (answers.push(answer), answers.at(-2) ?? null));
+    const client = connect({ url });
+    const results = inBatch ? await client.batch([payment]) : [await client.transfer(payment)];
+    assert.match(String(answers[0]), /"tentative"/);
+    assert.match(words(results).join(), /^(debited|completed)$/);
+    assert.equal((await ledger.wallet(payment.from)).final, 90n);
+  }
 });
 
 test("a lost answer to a payment above the cap ends in a status", async () => {
