@@ -15,4 +15,7 @@ one whose certificate clients refuse, one of another cluster, and one that is cu
 
 `machines::gateways` takes one machine through a missing certificate, another machine's, and a wrong cluster file. It fails if the gateways' answers are left out of the verdict.
 
+The first version asked every distinct address of a dev cluster too. That broke the retention probes of the check from outside, whose dev cluster has six hosts. A dev gateway always
+has the first machine's certificate, so only that one is asked now.
+
 `GET /v1/status` and the dashboard still speak only of replicas.

@@ -2,7 +2,7 @@
 //!
 //! The request carries no token. A gateway can use any token that it sees, and the operator's may be root.
 
-use std::{collections::HashSet, time::Duration};
+use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
@@ -52,13 +52,9 @@ pub async fn survey(cluster: &Cluster, options: Options, exempt: &Exemptions) ->
         let trouble = check(&url, cluster, &options).await.err().map(|error| error.to_string());
         Gateway { machine: machine.name.clone(), url, trouble }
     };
-    // The machines of a dev cluster share one gateway.
-    let mut addresses = HashSet::new();
-    let machines = cluster.machines.iter().filter(|machine| {
-        cluster.has_member(&machine.name)
-            && !exempt.covers(machine)
-            && addresses.insert(machine.gateway())
-    });
+    // A dev cluster has one gateway, which is its first machine's.
+    let machines = cluster.machines.iter().take(if cluster.dev { 1 } else { usize::MAX });
+    let machines = machines.filter(|it| cluster.has_member(&it.name) && !exempt.covers(it));
     join_all(machines.map(ask)).await
 }
 
