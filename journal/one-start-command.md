@@ -35,7 +35,7 @@ They were weighed on paper, and only the last was built.
 3. `init` ran over a day ago. The cluster's ID is now a UUIDv7, so no stored form changes, and files of earlier releases count as old.
 
 **What is left:** if every disk and every mark is lost within a day of `init`, the cluster begins again, empty. That is why this is a flag, and plain `up` founds nothing.
-The image, the unit and `init`'s advice all use the flag.
+The image and `init`'s advice use the flag. The systemd unit does not, since its users were promised that it never founds.
 
 `machines::boots` runs each row on real processes, and the first three in both layouts.
 
