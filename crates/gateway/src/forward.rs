@@ -1,6 +1,7 @@
 //! For wrappers that limit how a socket is read, and leave its writes alone.
 
-/// The methods of `AsyncWrite`, each passed on to `$field`. `io`, `Pin`, `Context` and `Poll` must be in scope.
+/// The `poll_` methods of `AsyncWrite`, each passed on to `$field`. `io`, `Pin`, `Context` and `Poll`
+/// must be in scope.
 /// `$meter` is told of each write that does not have to wait.
 macro_rules! forward_writes {
     ($field:ident $(, $meter:ident)?) => {
@@ -22,10 +23,6 @@ macro_rules! forward_writes {
             let result = std::task::ready!(Pin::new(&mut self.$field).poll_write_vectored(cx, slices));
             $(self.$meter.note_write();)?
             Poll::Ready(result)
-        }
-
-        fn is_write_vectored(&self) -> bool {
-            self.$field.is_write_vectored()
         }
 
         fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -186,6 +186,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Rewritten<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Rewritten<S> {
     forward_writes!(socket);
+
+    /// Given vectored writes, the HTTP/2 library makes a system call for each answer of 256 bytes or
+    /// more. Without them it gathers those under 1 KiB in the buffer that it has anyway.
+    fn is_write_vectored(&self) -> bool {
+        self.protocol != Protocol::Http2 && self.socket.is_write_vectored()
+    }
 }
 
 struct Frame<'a> {

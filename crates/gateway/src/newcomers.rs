@@ -161,4 +161,8 @@ impl<S: AsyncRead + Unpin, F: Fn() -> BoxFuture<'static, ()> + Unpin> AsyncRead 
 
 impl<S: AsyncWrite + Unpin, F: Unpin> AsyncWrite for Metered<S, F> {
     forward_writes!(socket, meter);
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
 }
