@@ -1,7 +1,6 @@
 //! Telling a caller which gateway would have spared its request a trip across the network.
 
 use axum::{
-    Json,
     http::HeaderValue,
     response::{IntoResponse, Response},
 };
@@ -9,6 +8,8 @@ use serde::Serialize;
 use tollgate_client::Client;
 use tollgate_ledger::WalletId;
 use tollgate_wire::Hint;
+
+use crate::json::Json;
 
 /// An answer about one wallet, with the hint for that wallet's shard.
 pub struct Hinted<T> {

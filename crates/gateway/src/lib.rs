@@ -19,6 +19,7 @@ mod hint;
 mod hpack;
 mod http2;
 mod idempotency;
+mod json;
 mod listener;
 mod long_poll;
 mod metrics;

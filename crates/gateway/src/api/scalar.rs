@@ -3,7 +3,7 @@
 //! JavaScript rounds integers above 2^53. So a number is written as a JSON number while that is
 //! safe and as a decimal string beyond, and either form is read.
 
-use std::{fmt, num::NonZeroU64, str::FromStr};
+use std::{fmt, marker::PhantomData, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use tollgate_ledger::{Amount, Tier, WalletId};
@@ -146,7 +146,22 @@ impl<T: fmt::Display> Serialize for Text<T> {
 
 impl<'de, T: FromStr<Err: fmt::Display>> Deserialize<'de> for Text<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        String::deserialize(from)?.parse().map(Self).map_err(de::Error::custom)
+        from.deserialize_str(Parser(PhantomData)).map(Self)
+    }
+}
+
+/// Parses a string where it lies.
+struct Parser<T>(PhantomData<T>);
+
+impl<T: FromStr<Err: fmt::Display>> de::Visitor<'_> for Parser<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string")
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
+        text.parse().map_err(E::custom)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{Extension, Json, extract::State, http::HeaderMap};
+use axum::{Extension, extract::State, http::HeaderMap};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -13,6 +13,7 @@ use crate::{
     Gateway,
     api::{Code, FaultDone, FaultRequest, Problem},
     extract::{Body, bearer},
+    json::Json,
 };
 
 const SUPERVISOR_TIME_MAX: Duration = Duration::from_secs(60);

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Json, extract::State};
+use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::{self as client, Client, ErrorKind, Handle};
@@ -22,6 +22,7 @@ use crate::{
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     hint::Hinted,
     idempotency::IdempotencyKey,
+    json::Json,
     long_poll::LongPoll,
 };
 

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use axum::{Json, extract::State, http::HeaderMap};
+use axum::{extract::State, http::HeaderMap};
 use serde::Deserialize;
 use tollgate_ledger::{Fact, Scope, WalletId};
 use utoipa::IntoParams;
@@ -15,6 +15,7 @@ use crate::{
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     hint::Hinted,
+    json::Json,
 };
 
 const OPEN_MAX: usize = 100_000;
