@@ -14,7 +14,7 @@ use tollgate_ledger::{ShardId, Tier};
 use tollgate_wire::Reply;
 
 use crate::{
-    Error, ErrorKind, Handle, Listener, Options, Pipeline, Progress,
+    Error, ErrorKind, Handle, Listener, Options, Outcome, Pipeline, Progress,
     router::{Order, Tag},
     shard::Standing,
 };
@@ -22,6 +22,8 @@ use crate::{
 /// Who is told what becomes of an order.
 pub(crate) enum Waiter {
     Handle(Handle),
+    /// Wants only a transfer's first answer.
+    First(Option<oneshot::Sender<Result<Outcome, Error>>>),
     Callback(Box<dyn FnMut(Progress) + Send>),
     Reply(oneshot::Sender<Result<Reply, Error>>),
 }
@@ -30,6 +32,11 @@ impl Waiter {
     fn progress(&mut self, progress: Progress, is_last: bool) {
         match self {
             Self::Handle(handle) => handle.record(progress, is_last),
+            Self::First(sender) => {
+                if let Some(sender) = sender.take() {
+                    _ = sender.send(progress.into_result());
+                }
+            }
             Self::Callback(callback) => callback(progress),
             Self::Reply(_) => {}
         }

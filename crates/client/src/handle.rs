@@ -1,10 +1,14 @@
 //! One transfer's acknowledgment and, later, its final outcome.
 
-use std::sync::Arc;
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
 
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, oneshot};
 
-use crate::{Error, Outcome, Progress};
+use crate::{Error, ErrorKind, Outcome, Progress};
 
 /// A submitted transfer. The client follows it to its end whether or not the handle is kept.
 #[derive(Clone, Debug, Default)]
@@ -38,5 +42,18 @@ impl Handle {
         if is_last {
             let _ = self.0.last.set(result);
         }
+    }
+}
+
+/// The [first answer](Handle::acknowledged) to a transfer that has been sent.
+#[derive(Debug)]
+pub struct Acknowledgment(pub(crate) oneshot::Receiver<Result<Outcome, Error>>);
+
+impl Future for Acknowledgment {
+    type Output = Result<Outcome, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let answer = Pin::new(&mut self.0).poll(cx);
+        answer.map(|it| it.unwrap_or(Err(Error::unknown(ErrorKind::Closed))))
     }
 }

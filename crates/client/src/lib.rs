@@ -67,7 +67,7 @@ pub use client::{Client, Options, new_key};
 pub use conflict::Conflict;
 pub use dial::connect_tcp;
 pub use error::{Effect, Error, ErrorKind};
-pub use handle::Handle;
+pub use handle::{Acknowledgment, Handle};
 pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
 pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;

@@ -28,6 +28,7 @@ mod newcomers;
 mod origin;
 mod read_quota;
 mod routes;
+mod submission;
 mod survey;
 mod tokens;
 mod unread_bodies;

@@ -5,25 +5,26 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::extract::State;
+use axum::{extract::State, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tollgate_client::{self as client, Client, ErrorKind, Handle};
-use tollgate_ledger::{ShardId, Tier, Transfer, TransferId};
-use tollgate_wire::{BATCH_MAX, Refusal, Ticket, after_flaw};
+use tollgate_client::Client;
+use tollgate_ledger::{Tier, Transfer, TransferId};
+use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
 use utoipa::IntoParams;
 
 use crate::{
     Gateway,
     api::{
-        Batch, BatchResult, BatchResults, Code, Effect, IssueRequest, Outcome, Problem,
-        RedemptionRequest, Text, TierName, TransferRequest,
+        Batch, BatchResults, Code, IssueRequest, Outcome, Problem, RedemptionRequest, Text,
+        TierName, TransferRequest,
     },
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     hint::Hinted,
     idempotency::IdempotencyKey,
-    json::Json,
+    json::{self, Json},
     long_poll::LongPoll,
+    submission::Submission,
 };
 
 /// About what one payment of a batch holds while it is under way, however short its text.
@@ -48,7 +49,7 @@ pub async fn transfer(
 ) -> Result<Hinted<Outcome>, Problem> {
     let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
     let payer = request.from.into();
-    let outcome = Submission::of_payment(request, header)?.send(client.clone()).await?;
+    let outcome = Submission::of_payment(request, header)?.send(&client).answer(&client).await?;
     gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
     Ok(Hinted::new(&client, payer, outcome))
 }
@@ -87,7 +88,7 @@ pub async fn batch(
     KnownCaller(client): KnownCaller,
     header: IdempotencyKey,
     Raw(json): Raw,
-) -> Result<Json<BatchResults>, Problem> {
+) -> Result<Response, Problem> {
     header.refuse_for_batch()?;
     let items = split(&json)?;
     let _charge = gateway
@@ -102,9 +103,7 @@ pub async fn batch(
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;
     }
-    let answers = crate::batch::send(&client, rows).await.into_iter();
-    let results = answers.map(|it| it.map_or_else(BatchResult::Problem, BatchResult::Outcome));
-    Ok(Json(BatchResults { results: unless_unauthorised(results.collect())? }))
+    crate::batch::answer(&client, rows).await.map(json::response)
 }
 
 /// A batch's items, unread, so that a bad one spoils no other.
@@ -125,20 +124,6 @@ pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
         _ => Code::BatchTooLarge,
     };
     Err(Problem::new(code, format_args!("a batch has 1 to {BATCH_MAX} transfers")).without_effect())
-}
-
-/// A token that was refused for every payment is the request's problem, and not each payment's.
-fn unless_unauthorised(results: Vec<BatchResult>) -> Result<Vec<BatchResult>, Problem> {
-    let refused = |result: &BatchResult| {
-        matches!(result, BatchResult::Problem(problem)
-            if problem.refuses_token() && problem.effect == Some(Effect::None))
-    };
-    match results.first() {
-        Some(BatchResult::Problem(first)) if results.iter().all(refused) => {
-            Err(Problem { id: None, ..first.clone() })
-        }
-        _ => Ok(results),
-    }
 }
 
 /// Issue new money
@@ -178,114 +163,9 @@ async fn submit_safely(
     after: Option<Vec<Text<TransferId>>>,
 ) -> Result<Hinted<Outcome>, Problem> {
     let wallet = transfer.id.wallet;
-    let outcome = Submission::new(transfer, Tier::Safe, true, after)?.send(client.clone()).await?;
+    let outcome =
+        Submission::new(transfer, Tier::Safe, true, after)?.send(&client).answer(&client).await?;
     Ok(Hinted::new(client, wallet, outcome))
-}
-
-/// A transfer that has been checked, and how to send it.
-pub struct Submission {
-    pub transfer: Transfer,
-    pub after: Vec<TransferId>,
-    tier: Tier,
-    downgrade: bool,
-}
-
-impl Submission {
-    fn new(
-        transfer: Transfer,
-        tier: Tier,
-        downgrade: bool,
-        after: Option<Vec<Text<TransferId>>>,
-    ) -> Result<Self, Problem> {
-        let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
-        match transfer.flaw().or_else(|| after_flaw(&after)) {
-            Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
-            None => Ok(Self { transfer, after, tier, downgrade }),
-        }
-    }
-
-    fn of_payment(mut request: TransferRequest, header: IdempotencyKey) -> Result<Self, Problem> {
-        let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
-        let downgrade = request.downgrade.unwrap_or(true);
-        let after = request.after.take();
-        Self::new(request.into_transfer(header)?, tier, downgrade, after)
-    }
-
-    /// Sends it at once, and gives its acknowledgment when awaited. The client library follows a
-    /// ticket from there by itself, so a revert is committed and told even if nobody asks.
-    pub fn send(self, client: Client) -> impl Future<Output = Result<Outcome, Problem>> {
-        let id = self.transfer.id.clone();
-        let wait = Wait::of(&client, &self.transfer, self.tier);
-        let sent = client.submit_after(self.transfer, wait.tier(), self.downgrade, self.after);
-        async move {
-            match wait.until_over(&client, sent).await {
-                Ok(outcome) => Ok(outcome.into()),
-                Err(error) => Err(Box::pin(Problem::explained(&client, id, error)).await),
-            }
-        }
-    }
-}
-
-/// What a transfer's answer waits for. It never waits for a shard that is known to be unreachable,
-/// since it would hold a connection, or a whole batch, for nothing.
-#[derive(Clone, Copy)]
-enum Wait {
-    /// The payer's shard alone, at this tier.
-    Payer(Tier),
-    /// The credit on the payee's shard, for as long as that is reachable.
-    Credit(ShardId),
-    /// Only the debit, although safe was asked for, because the payee's shard is unreachable.
-    Escrow(ShardId),
-}
-
-impl Wait {
-    fn of(client: &Client, transfer: &Transfer, tier: Tier) -> Self {
-        let payee = transfer.payee().filter(|_| tier == Tier::Safe);
-        match payee.map(|payee| client.shard_of(payee)) {
-            None => Self::Payer(tier),
-            Some(shard) if shard == client.shard_of(transfer.id.wallet) => Self::Payer(tier),
-            Some(shard) if client.is_reachable(shard) => Self::Credit(shard),
-            Some(shard) => Self::Escrow(shard),
-        }
-    }
-
-    /// The tier to ask the payer's shard for.
-    fn tier(self) -> Tier {
-        match self {
-            Self::Payer(tier) => tier,
-            Self::Credit(_) => Tier::Safe,
-            Self::Escrow(_) => Tier::Fast,
-        }
-    }
-
-    async fn until_over(
-        self,
-        client: &Client,
-        sent: Handle,
-    ) -> Result<client::Outcome, client::Error> {
-        let unreachable = |shard, progress| {
-            let why = format!(
-                "the payee's shard {shard} cannot be reached, and the payment {progress}; ask \
-                 again under the same ID"
-            );
-            client::Error { kind: ErrorKind::Unreachable(why), effect: client::Effect::Unknown }
-        };
-        match self {
-            Self::Payer(_) => sent.acknowledged().await,
-            Self::Credit(shard) => tokio::select! {
-                biased;
-                acknowledged = sent.acknowledged() => acknowledged,
-                () = client.until_unreachable(shard) => Err(unreachable(shard, "may be in escrow")),
-            },
-            Self::Escrow(shard) => {
-                let outcome = sent.acknowledged().await?;
-                if !outcome.status.satisfies(Tier::Safe) {
-                    return Err(unreachable(shard, "is in escrow"));
-                }
-                Ok(client::Outcome { tier: Tier::Safe, ..outcome })
-            }
-        }
-    }
 }
 
 #[derive(Deserialize, IntoParams)]
