@@ -28,6 +28,12 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
+        Self::of(parts, state)
+    }
+}
+
+impl Caller {
+    pub fn of(parts: &Parts, state: &Gateway) -> Result<Self, Problem> {
         if state.is_open {
             return Ok(Self(state.client.clone()));
         }
@@ -84,7 +90,12 @@ impl<S: Sync> FromRequest<S> for Raw {
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let body = request.into_body().collect().await;
         let body = body.map_err(|error| Problem::new(Code::BodyIncomplete, error).without_effect());
-        let bytes = body?.to_bytes();
+        Self::decode(body?.to_bytes())
+    }
+}
+
+impl Raw {
+    pub fn decode(bytes: Bytes) -> Result<Self, Problem> {
         // This follows a byte order mark, and drops it.
         match encoding_rs::UTF_8.decode(&bytes) {
             (Cow::Borrowed(text), _, false) => Ok(Self(bytes.slice_ref(text.as_bytes()))),

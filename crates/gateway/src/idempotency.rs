@@ -49,7 +49,7 @@ impl IdempotencyKey {
         }
     }
 
-    fn parse(headers: &HeaderMap) -> Result<Self, Problem> {
+    pub fn parse(headers: &HeaderMap) -> Result<Self, Problem> {
         let mut values = headers.get_all(HEADER).iter();
         let key = values.next().map(parse_key).transpose();
         let key = key.map_err(|bad| invalid(format_args!("Idempotency-Key: {bad}")))?;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{HeaderValue, Request, header::CACHE_CONTROL, request::Parts},
+    http::{HeaderValue, Method, Request, header::CACHE_CONTROL, request::Parts},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -23,10 +23,10 @@ use crate::{
     api::{Code, Effect, Problem},
     budget::{Budget, Charge},
     contract::Contract,
-    extract::turned_away,
+    extract::{Raw, turned_away},
     listener::Handler,
     origin,
-    routes::RouteClass,
+    routes::{RouteClass, transfers},
     tokens,
     unread_bodies::UnreadBodies,
 };
@@ -91,6 +91,14 @@ impl Middleware {
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Problem> {
         let (parts, body) = request.into_parts();
         let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
+        if parts.method == Method::POST && parts.uri.path() == transfers::PAYMENT_PATH {
+            // The router would come to the same function, through several boxes and copies.
+            return transfers::pay(&self.gateway, parts, Raw::decode(body.bytes.into())?)?.await;
+        }
+        Box::pin(self.route(parts, body)).await
+    }
+
+    async fn route(&self, parts: Parts, body: Charged<Vec<u8>>) -> Result<Response, Problem> {
         let effect = (!parts.method.is_safe()).then_some(Effect::Unknown);
         let budget = self.budget_for_answer(&parts);
         let request = Request::from_parts(parts, Body::from(body.bytes));
@@ -140,7 +148,7 @@ impl Middleware {
                 None => {
                     let _unread = parts.extensions.get().map(UnreadBodies::add);
                     // Only batches and bulk openings need a large body, and both need this scope.
-                    known_tokens.check(client, &parts.headers, Scope::Transfer).await?;
+                    Box::pin(known_tokens.check(client, &parts.headers, Scope::Transfer)).await?;
                     read.charge = Some(budgets.writes.charge(size)?);
                 }
             }

@@ -13,7 +13,7 @@ use crate::{
 pub struct Submission {
     pub transfer: Transfer,
     pub after: Vec<TransferId>,
-    tier: Tier,
+    pub tier: Tier,
     downgrade: bool,
 }
 

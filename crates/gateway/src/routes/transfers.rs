@@ -5,7 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{extract::State, response::Response};
+use axum::{
+    extract::State,
+    http::request::Parts,
+    response::{IntoResponse, Response},
+};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::Client;
@@ -27,6 +31,7 @@ use crate::{
     submission::Submission,
 };
 
+pub const PAYMENT_PATH: &str = "/v1/transfers";
 /// About what one payment of a batch holds while it is under way, however short its text.
 const PAYMENT_BYTES: usize = 512;
 const WAIT_MS_DEFAULT: u64 = 8_000;
@@ -37,21 +42,34 @@ const WAIT_MS_MAX: u64 = 60_000;
 /// Answers once the transfer has reached its tier, or has been rejected. If the gateway had to resend
 /// an instant one, it may wait for a committed status, which can be `reverted`. Sending the same
 /// transfer again never pays twice, and gives its present status. Needs the `transfer` scope.
-#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = TransferRequest,
+#[utoipa::path(post, path = PAYMENT_PATH, tag = "transfers", request_body = TransferRequest,
     params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn transfer(
     State(gateway): State<Arc<Gateway>>,
-    Caller(client): Caller,
-    header: IdempotencyKey,
-    Body(request): Body<TransferRequest>,
-) -> Result<Hinted<Outcome>, Problem> {
-    let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
-    let payer = request.from.into();
-    let outcome = Submission::of_payment(request, header)?.send(&client).answer(&client).await?;
-    gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
-    Ok(Hinted::new(&client, payer, outcome))
+    head: Parts,
+    body: Raw,
+) -> Result<Response, Problem> {
+    pay(&gateway, head, body)?.await
+}
+
+/// Sends a payment at once. The future keeps nothing of the request, since hundreds wait at a time.
+pub fn pay(
+    gateway: &Gateway,
+    head: Parts,
+    Raw(json): Raw,
+) -> Result<impl Future<Output = Result<Response, Problem>>, Problem> {
+    let Caller(client) = Caller::of(&head, gateway)?;
+    let header = IdempotencyKey::parse(&head.headers)?;
+    let payment = Submission::of_payment(decode_object(&json)?, header)?;
+    let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
+    let sent = payment.send(&client);
+    Ok(async move {
+        let outcome = sent.answer(&client).await?;
+        gateway.meters.time_transfer(asked, arrived.elapsed());
+        Ok(Hinted::new(&client, payer, outcome).into_response())
+    })
 }
 
 /// End the doubt about a payment
