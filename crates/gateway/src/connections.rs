@@ -18,7 +18,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use tollgate_wire::Token;
 
-use crate::{extract::token_in, listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
+use crate::{extract::token_text, listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
 
 /// One in this many is evicted at a time, so that the search is shared by many newcomers.
 const EVICTED_ONE_IN: usize = 100;
@@ -86,8 +86,10 @@ impl Slot {
 
     /// Notes the `Authorization` header of a request.
     pub fn note_authorization(&self, authorization: &HeaderValue) {
-        if let Some(token) = token_in(authorization) {
-            *lock(&self.token) = Some(token);
+        let Some(text) = token_text(authorization) else { return };
+        let mut last = lock(&self.token);
+        if last.as_ref().is_none_or(|last| last.expose() != text) {
+            *last = Some(text.into());
         }
     }
 

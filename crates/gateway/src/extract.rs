@@ -64,8 +64,13 @@ pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
 
 /// The token in the value of an `Authorization` header.
 pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
+    token_text(authorization).map(Token::from)
+}
+
+/// The same, without a copy.
+pub fn token_text(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
-    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then(|| token.into())
+    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then_some(token)
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as

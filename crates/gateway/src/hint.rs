@@ -1,37 +1,53 @@
 //! Telling a caller which gateway would have spared its request a trip across the network.
 
+use std::sync::{Arc, Mutex};
+
 use axum::{
-    http::HeaderValue,
+    http::{HeaderName, HeaderValue},
     response::{IntoResponse, Response},
 };
 use serde::Serialize;
 use tollgate_client::Client;
 use tollgate_ledger::WalletId;
-use tollgate_wire::Hint;
+use tollgate_wire::{Cluster, Hint, Node};
 
-use crate::json::Json;
+use crate::{connections::lock, json::Json};
 
-/// An answer about one wallet, with the hint for that wallet's shard.
-pub struct Hinted<T> {
-    answer: T,
-    hint: Option<HeaderValue>,
+const HEADER: HeaderName = HeaderName::from_static(Hint::HEADER);
+
+/// The last hint that was given for each shard.
+pub struct Hints(Vec<Mutex<Option<Given>>>);
+
+struct Given {
+    cluster: Arc<Cluster>,
+    leader: Node,
+    value: HeaderValue,
 }
 
-impl<T> Hinted<T> {
-    /// Call it once the answer has come, so that it names the leader who gave it.
-    pub fn new(client: &Client, wallet: WalletId, answer: T) -> Self {
-        Self { answer, hint: hint(client, wallet) }
+impl Hints {
+    pub fn new(shards: u16) -> Self {
+        Self((0..shards).map(|_| Mutex::default()).collect())
     }
-}
 
-fn hint(client: &Client, wallet: WalletId) -> Option<HeaderValue> {
-    let (cluster, shard) = (client.cluster(), client.shard_of(wallet));
-    let gateway = &cluster.machine_of(client.leader(shard)?)?.gateway();
-    Hint { gateway, shard, shards: cluster.shard_count() }.to_string().try_into().ok()
-}
+    /// An answer about one wallet, with the hint for that wallet's shard. Call it once the answer has
+    /// come, so that it names the leader who gave it.
+    pub fn add(&self, client: &Client, wallet: WalletId, answer: impl Serialize) -> Response {
+        let mut response = Json(answer).into_response();
+        if let Some(hint) = self.hint(client, wallet) {
+            response.headers_mut().insert(HEADER, hint);
+        }
+        response
+    }
 
-impl<T: Serialize> IntoResponse for Hinted<T> {
-    fn into_response(self) -> Response {
-        (self.hint.map(|hint| [(Hint::HEADER, hint)]), Json(self.answer)).into_response()
+    fn hint(&self, client: &Client, wallet: WalletId) -> Option<HeaderValue> {
+        let (cluster, shard) = (client.cluster(), client.shard_of(wallet));
+        let (leader, mut given) = (client.leader(shard)?, lock(&self.0[usize::from(shard)]));
+        given.take_if(|it| it.leader != leader || !Arc::ptr_eq(&it.cluster, &cluster));
+        if given.is_none() {
+            let (gateway, shards) = (&cluster.machine_of(leader)?.gateway(), cluster.shard_count());
+            let value = Hint { gateway, shard, shards }.to_string().try_into().ok()?;
+            *given = Some(Given { cluster, leader, value });
+        }
+        given.as_ref().map(|it| it.value.clone())
     }
 }

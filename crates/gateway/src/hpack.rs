@@ -16,6 +16,7 @@
 mod tests;
 
 use std::{
+    borrow::Cow,
     collections::VecDeque,
     io,
     pin::Pin,
@@ -211,8 +212,8 @@ fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
         // The library has no use for it, but skips the block of a stream that depends on itself.
         payload.split_off(..PRIORITY_BYTES)?;
     }
-    let mut block = payload.to_vec();
-    frames[1..].iter().for_each(|frame| block.extend(frame.payload));
+    let mut block = Cow::from(payload);
+    frames[1..].iter().for_each(|frame| block.to_mut().extend(frame.payload));
 
     let (mut rest, mut payloads) = (&block[..], Vec::with_capacity(2 * block.len()));
     while !rest.is_empty() {

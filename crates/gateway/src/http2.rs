@@ -15,7 +15,6 @@
 mod tests;
 
 use std::{
-    collections::HashMap,
     pin::Pin,
     sync::{
         Arc, Mutex, MutexGuard,
@@ -26,6 +25,7 @@ use std::{
 
 use axum::body::{Body, HttpBody};
 use bytes::{Buf, Bytes};
+use foldhash::HashMap;
 use futures::FutureExt;
 use hyper::{
     body::{Frame, SizeHint},
@@ -162,7 +162,7 @@ impl Streams {
             open: 0,
             idle_since: now,
             opened: 0,
-            unwritten: HashMap::new(),
+            unwritten: HashMap::default(),
             abandoned: 0,
         };
         Arc::new(Self { unread_bodies: UnreadBodies::default(), slot, state: state.into() })

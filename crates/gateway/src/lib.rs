@@ -32,6 +32,7 @@ mod submission;
 mod survey;
 mod tokens;
 mod unread_bodies;
+mod woken;
 
 use std::{
     fs,
@@ -52,8 +53,8 @@ use tollgate_ledger::Tier;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
-    budget::Budgets, feed::Feeds, metrics::Meters, middleware::Middleware, routes::ClusterJson,
-    survey::Surveyor, tokens::KnownTokens,
+    budget::Budgets, feed::Feeds, hint::Hints, metrics::Meters, middleware::Middleware,
+    routes::ClusterJson, survey::Surveyor, tokens::KnownTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -93,6 +94,7 @@ struct Gateway {
     is_dev: bool,
     everywhere: Surveyor,
     nearby: Surveyor,
+    hints: Hints,
     meters: Meters,
     budgets: Budgets,
     known_tokens: KnownTokens,
@@ -121,6 +123,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
     let gateway = Arc::new(Gateway {
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
+        hints: Hints::new(cluster.shard_count()),
         client: Client::new(cluster, client_options)?,
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),

@@ -12,6 +12,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tollgate_ledger::Scope;
@@ -35,7 +36,7 @@ use crate::{
 const BODY_BYTES_MAX: usize = 4 << 20;
 const BODY_TIME_MAX: Duration = Duration::from_secs(10);
 /// Up to these sizes nothing is charged. Status and metrics must get out of a gateway that is full.
-const SMALL_BODY_BYTES: usize = 4 << 10;
+pub const SMALL_BODY_BYTES: usize = 4 << 10;
 const SMALL_ANSWER_BYTES: u64 = 128 << 10;
 
 /// The way in.
@@ -59,18 +60,11 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
 }
 
 impl Handler for Middleware {
-    async fn handle(&self, request: Request<Incoming>) -> Response {
-        let is_read = request.method().is_safe();
-        let mut response = self.answer(request).await.unwrap_or_else(Problem::into_response);
-        if is_read {
-            // A cache could otherwise repeat an old balance, or a 404 for a payment made since.
-            let no_store = HeaderValue::from_static("no-store");
-            response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
-        }
-        if let Some(&code) = response.extensions().get() {
-            self.gateway.meters.count_problem(code);
-        }
-        response
+    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response> {
+        let (parts, body) = request.into_parts();
+        let is_read = parts.method.is_safe();
+        // Boxed, because a future keeps room for each of its copies for as long as the answer takes.
+        self.answer(Box::new(parts), body).map(move |answer| self.finish(answer, is_read))
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {
@@ -88,14 +82,28 @@ impl Handler for Middleware {
 }
 
 impl Middleware {
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response, Problem> {
-        let (parts, body) = request.into_parts();
+    async fn answer(&self, parts: Box<Parts>, body: Incoming) -> Result<Response, Problem> {
         let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
         if parts.method == Method::POST && parts.uri.path() == transfers::PAYMENT_PATH {
             // The router would come to the same function, through several boxes and copies.
-            return transfers::pay(&self.gateway, parts, Raw::decode(body.bytes.into())?)?.await;
+            let paid = transfers::pay(&self.gateway, &parts, Raw::decode(body.bytes.into())?)?;
+            drop(parts);
+            return paid.await;
         }
-        Box::pin(self.route(parts, body)).await
+        Box::pin(self.route(*parts, body)).await
+    }
+
+    fn finish(&self, answer: Result<Response, Problem>, is_read: bool) -> Response {
+        let mut response = answer.unwrap_or_else(Problem::into_response);
+        if is_read {
+            // A cache could otherwise repeat an old balance, or a 404 for a payment made since.
+            let no_store = HeaderValue::from_static("no-store");
+            response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
+        }
+        if let Some(&code) = response.extensions().get() {
+            self.gateway.meters.count_problem(code);
+        }
+        response
     }
 
     async fn route(&self, parts: Parts, body: Charged<Vec<u8>>) -> Result<Response, Problem> {

@@ -5,11 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{
-    extract::State,
-    http::request::Parts,
-    response::{IntoResponse, Response},
-};
+use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::Client;
@@ -24,7 +20,6 @@ use crate::{
         TierName, TransferRequest,
     },
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
-    hint::Hinted,
     idempotency::IdempotencyKey,
     json::{self, Json},
     long_poll::LongPoll,
@@ -51,16 +46,16 @@ pub async fn transfer(
     head: Parts,
     body: Raw,
 ) -> Result<Response, Problem> {
-    pay(&gateway, head, body)?.await
+    pay(&gateway, &head, body)?.await
 }
 
 /// Sends a payment at once. The future keeps nothing of the request, since hundreds wait at a time.
-pub fn pay(
-    gateway: &Gateway,
-    head: Parts,
+pub fn pay<'a>(
+    gateway: &'a Gateway,
+    head: &Parts,
     Raw(json): Raw,
-) -> Result<impl Future<Output = Result<Response, Problem>>, Problem> {
-    let Caller(client) = Caller::of(&head, gateway)?;
+) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
+    let Caller(client) = Caller::of(head, gateway)?;
     let header = IdempotencyKey::parse(&head.headers)?;
     let payment = Submission::of_payment(decode_object(&json)?, header)?;
     let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
@@ -68,7 +63,7 @@ pub fn pay(
     Ok(async move {
         let outcome = sent.answer(&client).await?;
         gateway.meters.time_transfer(asked, arrived.elapsed());
-        Ok(Hinted::new(&client, payer, outcome).into_response())
+        Ok(gateway.hints.add(&client, payer, outcome))
     })
 }
 
@@ -152,11 +147,12 @@ pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn issue(
+    State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     header: IdempotencyKey,
     Body(request): Body<IssueRequest>,
-) -> Result<Hinted<Outcome>, Problem> {
-    submit_safely(&client, request.into_transfer(header)?, None).await
+) -> Result<Response, Problem> {
+    submit_safely(&gateway, &client, request.into_transfer(header)?, None).await
 }
 
 /// Take money out of the ledger
@@ -167,23 +163,25 @@ pub async fn issue(
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn redeem(
+    State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     header: IdempotencyKey,
     Body(mut request): Body<RedemptionRequest>,
-) -> Result<Hinted<Outcome>, Problem> {
+) -> Result<Response, Problem> {
     let after = request.after.take();
-    submit_safely(&client, request.into_transfer(header)?, after).await
+    submit_safely(&gateway, &client, request.into_transfer(header)?, after).await
 }
 
 async fn submit_safely(
+    gateway: &Gateway,
     client: &Client,
     transfer: Transfer,
     after: Option<Vec<Text<TransferId>>>,
-) -> Result<Hinted<Outcome>, Problem> {
+) -> Result<Response, Problem> {
     let wallet = transfer.id.wallet;
     let outcome =
         Submission::new(transfer, Tier::Safe, true, after)?.send(&client).answer(&client).await?;
-    Ok(Hinted::new(client, wallet, outcome))
+    Ok(gateway.hints.add(client, wallet, outcome))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -215,7 +213,7 @@ pub async fn lookup(
     Caller(client): Caller,
     Path(Text(id)): Path<Text<TransferId>>,
     Query(query): Query<Lookup>,
-) -> Result<Hinted<Outcome>, Problem> {
+) -> Result<Response, Problem> {
     let ticket = query.ticket.map(|text| ticket_for(&id, &text)).transpose()?;
     let wait = query.wait.map_or(Tier::Instant, |tier| tier.0);
     let timeout_ms = query.timeout_ms.unwrap_or(WAIT_MS_DEFAULT);
@@ -226,7 +224,7 @@ pub async fn lookup(
     let (wallet, end) = (id.wallet, Instant::now() + Duration::from_millis(timeout_ms));
     let outcome =
         LongPoll { client: &client, id, ticket }.run(&gateway.long_polls, wait, end).await?;
-    Ok(Hinted::new(&client, wallet, outcome.into()))
+    Ok(gateway.hints.add(&client, wallet, Outcome::from(outcome)))
 }
 
 fn ticket_for(id: &TransferId, text: &str) -> Result<Ticket, Problem> {

@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use axum::{extract::State, http::HeaderMap};
+use axum::{extract::State, http::HeaderMap, response::Response};
 use serde::Deserialize;
 use tollgate_ledger::{Fact, Scope, WalletId};
 use utoipa::IntoParams;
@@ -14,7 +14,6 @@ use crate::{
         Wallet, Wallets,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
-    hint::Hinted,
     json::Json,
 };
 
@@ -81,12 +80,13 @@ pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
     responses((status = 200, description = "Its balances", body = Wallet,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn wallet(
+    State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     Path(id): Path<Positive>,
-) -> Result<Hinted<Wallet>, Problem> {
+) -> Result<Response, Problem> {
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
     let balance = client.balance(id.into()).await?.ok_or_else(never)?;
-    Ok(Hinted::new(&client, id.into(), Wallet::new(id.into(), balance)))
+    Ok(gateway.hints.add(&client, id.into(), Wallet::new(id.into(), balance)))
 }
 
 #[derive(Deserialize, IntoParams)]
