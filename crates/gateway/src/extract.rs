@@ -9,6 +9,7 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
+use tokio::sync::SemaphorePermit;
 use tollgate_client::Client;
 use tollgate_ledger::Scope;
 use tollgate_wire::Token;
@@ -28,17 +29,26 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
-        Self::of(parts, state)
+        Self::of(parts, state, &state.client)
     }
 }
 
 impl Caller {
-    pub fn of(parts: &Parts, state: &Gateway) -> Result<Self, Problem> {
+    /// For a single payment or read. Keep the place until it has been answered.
+    pub fn on_own_thread<'a>(
+        parts: &Parts,
+        state: &'a Gateway,
+    ) -> Result<(Self, Option<SemaphorePermit<'a>>), Problem> {
+        let (client, place) = state.own_client.or(&state.client);
+        Ok((Self::of(parts, state, client)?, place))
+    }
+
+    fn of(parts: &Parts, state: &Gateway, client: &Client) -> Result<Self, Problem> {
         if state.is_open {
-            return Ok(Self(state.client.clone()));
+            return Ok(Self(client.clone()));
         }
         let token = bearer(&parts.headers).map_err(|why| turned_away(&parts.method, why))?;
-        Ok(Self(state.client.with_token(Some(token))))
+        Ok(Self(client.with_token(Some(token))))
     }
 }
 

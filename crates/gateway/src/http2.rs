@@ -52,6 +52,7 @@ const ABANDONED_MAX: u32 = STREAMS_MAX;
 pub const PROGRESS_BYTES: usize = 4 << 10;
 
 /// The places for streams beyond each connection's first.
+#[derive(Clone)]
 pub struct StreamPlaces {
     authenticated: Arc<Semaphore>,
     /// Kept apart, so that callers without a token cannot use up the others.

@@ -30,6 +30,7 @@ mod read_quota;
 mod routes;
 mod submission;
 mod survey;
+mod threads;
 mod tokens;
 mod unread_bodies;
 mod woken;
@@ -38,6 +39,7 @@ use std::{
     fs,
     net::SocketAddr,
     num::NonZeroU32,
+    ops::Deref,
     path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
@@ -45,7 +47,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
-use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
+use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking, time::sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
@@ -54,7 +56,7 @@ use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
     budget::Budgets, feed::Feeds, hint::Hints, metrics::Meters, middleware::Middleware,
-    routes::ClusterJson, survey::Surveyor, tokens::KnownTokens,
+    routes::ClusterJson, survey::Surveyor, threads::OwnClient, tokens::KnownTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -85,8 +87,23 @@ pub struct Options {
     pub dev_control: Option<SocketAddr>,
 }
 
-/// What requests share.
+/// What the requests of one thread share.
 struct Gateway {
+    own_client: OwnClient,
+    hints: Hints,
+    shared: Arc<Shared>,
+}
+
+impl Deref for Gateway {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+/// What all requests share.
+struct Shared {
     /// Has no token.
     client: Client,
     /// Whether the cluster has no tokens.
@@ -94,7 +111,6 @@ struct Gateway {
     is_dev: bool,
     everywhere: Surveyor,
     nearby: Surveyor,
-    hints: Hints,
     meters: Meters,
     budgets: Budgets,
     known_tokens: KnownTokens,
@@ -107,6 +123,15 @@ struct Gateway {
 
 /// Serves until `shutdown`, and then until the requests in flight are answered.
 pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> {
+    run_on_threads(1, options, shutdown).await
+}
+
+/// Like [`run`], on so many threads. The caller's runtime counts as the first.
+pub async fn run_on_threads(
+    count: u16,
+    options: Options,
+    shutdown: impl Future,
+) -> anyhow::Result<()> {
     options.check()?;
     let (tls, ca_pem) = options.tls()?.unzip();
     let Options { cluster, watch, listen, machine, dev_control, .. } = options;
@@ -120,11 +145,10 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         follow_until: Tier::Fast,
         ..Default::default()
     };
-    let gateway = Arc::new(Gateway {
+    let shared = Arc::new(Shared {
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
-        hints: Hints::new(cluster.shard_count()),
-        client: Client::new(cluster, client_options)?,
+        client: Client::new(cluster.clone(), client_options.clone())?,
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
@@ -135,32 +159,43 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         feeds: Feeds::new(),
         stopping: CancellationToken::new(),
     });
-    let (router, contract) = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
-    let middleware = Middleware { gateway: gateway.clone(), router, contract };
+    let (mut clients, mut handlers, ended) = (Vec::new(), Vec::new(), CancellationToken::new());
+    let _end_threads = ended.clone().drop_guard();
+    for number in 0..count {
+        let (runtime, client) = if number == 0 {
+            (Handle::current(), shared.client.clone())
+        } else {
+            let runtime = threads::start(&ended).context("the gateway cannot start a thread")?;
+            let _there = runtime.enter();
+            (runtime.clone(), Client::new(cluster.clone(), client_options.clone())?)
+        };
+        clients.push(client.clone());
+        let (own_client, hints) = (OwnClient::new(client), Hints::new(cluster.shard_count()));
+        let gateway = Arc::new(Gateway { own_client, hints, shared: shared.clone() });
+        let (router, contract) = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
+        handlers.push((runtime, Middleware { gateway, router, contract }));
+    }
     let listener = listener::bind(listen)
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
 
     if let Some(path) = watch {
-        let following = follow_file(path, gateway.client.clone());
-        tokio::spawn(gateway.stopping.clone().run_until_cancelled_owned(following));
+        tokio::spawn(shared.stopping.clone().run_until_cancelled_owned(follow_file(path, clients)));
     }
     let stop = async {
         shutdown.await;
-        gateway.stopping.cancel();
+        shared.stopping.cancel();
     };
-    tokio::join!(
-        stop,
-        listener::serve(listener, connections_max, tls, middleware, &gateway.stopping)
-    );
+    tokio::join!(stop, listener::serve(listener, connections_max, tls, handlers, &shared.stopping));
     Ok(())
 }
 
-/// Gives `client` each revision of the cluster file at `path`.
-async fn follow_file(path: PathBuf, client: Client) {
-    let mut seen = None;
+/// Gives the first client each revision of the cluster file at `path`, and the others whatever the
+/// first has learnt.
+async fn follow_file(path: PathBuf, clients: Vec<Client>) {
+    let (mut seen, mut passed_on) = (None, clients[0].cluster());
     loop {
-        let (path, client) = (path.clone(), client.clone());
+        let (path, client) = (path.clone(), clients[0].clone());
         let look = move || {
             let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
             if modified != seen {
@@ -169,6 +204,11 @@ async fn follow_file(path: PathBuf, client: Client) {
             modified
         };
         seen = spawn_blocking(look).await.ok().flatten();
+        let latest = clients[0].cluster();
+        if !Arc::ptr_eq(&latest, &passed_on) {
+            clients[1..].iter().for_each(|client| client.learn_cluster(&latest));
+            passed_on = latest;
+        }
         sleep(WATCH_INTERVAL).await;
     }
 }

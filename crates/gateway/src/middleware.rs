@@ -20,7 +20,7 @@ use tollgate_wire::Token;
 use tower_service::Service;
 
 use crate::{
-    Gateway,
+    Gateway, Shared,
     api::{Code, Effect, Problem},
     budget::{Budget, Charge},
     contract::Contract,
@@ -141,7 +141,7 @@ impl Middleware {
 
     async fn read(&self, parts: &Parts, body: &mut Incoming) -> Result<Charged<Vec<u8>>, Problem> {
         self.check_origin(parts)?;
-        let Gateway { client, known_tokens, budgets, .. } = &*self.gateway;
+        let Shared { client, known_tokens, budgets, .. } = &*self.gateway.shared;
         let mut read = Charged::<Vec<u8>>::default();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| Problem::new(Code::BodyIncomplete, error))?;

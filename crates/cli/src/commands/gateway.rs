@@ -40,7 +40,7 @@ pub struct Args {
     /// How many cores it may use [default: 2 on a machine of 8 or more, and otherwise 1]
     #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = usual_threads())]
     #[arg(hide_default_value = true, value_parser = clap::value_parser!(u16).range(1..))]
-    pub threads: u16,
+    threads: u16,
     /// Where a dev cluster's supervisor takes faults
     #[arg(long, hide = true)]
     dev_control: Option<SocketAddr>,
@@ -48,7 +48,7 @@ pub struct Args {
     logging: Logging,
 }
 
-/// Two threads wake each other for every request, which a small machine's replicas would pay for.
+/// Each thread has connections to the leaders, so more threads mean smaller packets for them to read.
 fn usual_threads() -> u16 {
     if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8) { 2 } else { 1 }
 }
@@ -73,6 +73,6 @@ pub async fn run(args: Args) -> Result<Exit> {
         insecure,
         dev_control,
     };
-    tollgate_gateway::run(options, stop).await?;
+    tollgate_gateway::run_on_threads(args.threads, options, stop).await?;
     Ok(Exit::Done)
 }

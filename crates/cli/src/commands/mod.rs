@@ -153,8 +153,7 @@ impl Command {
             Self::Drill(args) => light(drill::run(args)),
             Self::Server(args) => server::run_server(args),
             Self::Replica(args) => server::run_replica(args),
-            Self::Gateway(args) if args.threads == 1 => light(gateway::run(args)),
-            Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
+            Self::Gateway(args) => light(gateway::run(args)),
             Self::Found(args) => found::run(args),
         }
     }
@@ -163,10 +162,4 @@ impl Command {
 /// Runs a command that mostly waits.
 fn light(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
     runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
-}
-
-/// Runs a command that has work for several cores.
-fn on_threads(threads: u16, command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
-    let mut builder = runtime::Builder::new_multi_thread();
-    builder.worker_threads(threads.into()).enable_all().build()?.block_on(command)
 }

@@ -55,13 +55,14 @@ pub fn pay<'a>(
     head: &Parts,
     Raw(json): Raw,
 ) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
-    let Caller(client) = Caller::of(head, gateway)?;
+    let (Caller(client), place) = Caller::on_own_thread(head, gateway)?;
     let header = IdempotencyKey::parse(&head.headers)?;
     let payment = Submission::of_payment(decode_object(&json)?, header)?;
     let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
     let sent = payment.send(&client);
     Ok(async move {
         let outcome = sent.answer(&client).await?;
+        drop(place);
         gateway.meters.time_transfer(asked, arrived.elapsed());
         Ok(gateway.hints.add(&client, payer, outcome))
     })
@@ -180,7 +181,7 @@ async fn submit_safely(
 ) -> Result<Response, Problem> {
     let wallet = transfer.id.wallet;
     let outcome =
-        Submission::new(transfer, Tier::Safe, true, after)?.send(&client).answer(&client).await?;
+        Submission::new(transfer, Tier::Safe, true, after)?.send(client).answer(client).await?;
     Ok(gateway.hints.add(client, wallet, outcome))
 }
 

@@ -2,7 +2,11 @@
 
 use std::{fmt, str::FromStr, sync::Arc};
 
-use axum::{extract::State, http::HeaderMap, response::Response};
+use axum::{
+    extract::{Request, State},
+    http::HeaderMap,
+    response::Response,
+};
 use serde::Deserialize;
 use tollgate_ledger::{Fact, Scope, WalletId};
 use utoipa::IntoParams;
@@ -81,9 +85,11 @@ pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn wallet(
     State(gateway): State<Arc<Gateway>>,
-    Caller(client): Caller,
-    Path(id): Path<Positive>,
+    path: Result<Path<Positive>, Problem>,
+    request: Request,
 ) -> Result<Response, Problem> {
+    let (Caller(client), _place) = Caller::on_own_thread(&request.into_parts().0, &gateway)?;
+    let Path(id) = path?;
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
     let balance = client.balance(id.into()).await?.ok_or_else(never)?;
     Ok(gateway.hints.add(&client, id.into(), Wallet::new(id.into(), balance)))
