@@ -11,6 +11,7 @@ mod keys;
 mod operations;
 mod outage;
 mod retention;
+mod threads;
 mod transfers;
 mod wallets;
 
