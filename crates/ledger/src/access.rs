@@ -2,16 +2,13 @@
 
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
-
 use crate::BadName;
 
 /// The hash of an API token. The token itself is never stored.
 pub type TokenHash = [u8; 32];
 
 /// A kind of request that a token may be allowed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Scope {
     /// Balances, transfers, history, events and status.
     Read,
@@ -47,7 +44,7 @@ impl FromStr for Scope {
 }
 
 /// What one token may do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// Which token.
     pub token: TokenHash,

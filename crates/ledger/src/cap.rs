@@ -1,10 +1,8 @@
 //! The reasons for a downgrade. The books record them, so that a resend gets the same answer as the
 //! first request, but know nothing of the limits themselves.
 
-use serde::{Deserialize, Serialize};
-
 /// Which limit kept a transfer from going instant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Cap {
     /// The limit on one transfer's amount.
     Amount,

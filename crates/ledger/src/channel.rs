@@ -6,32 +6,30 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Amount, Attempt, Reason, Transfer, WalletId};
+use crate::{Amount, Attempt, Reason, Transfer, WalletId, with_encoding};
 
 /// A place in a channel: a receipt's sequence number, and the hash of all receipts up to it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Head {
     /// The sequence number, from 1.
     pub sequence: u64,
     /// The running hash.
-    #[serde(with = "postcard::fixint::le")]
     pub hash: u64,
 }
 
 impl Head {
     /// The place of the receipt that follows this one.
     pub fn then(self, transfer: &Transfer, returned: Option<Return>) -> Self {
-        let mut buffer = [0; 128];
-        let bytes = postcard::to_slice(&(transfer, returned), &mut buffer).expect("keys are short");
-        Self { sequence: self.sequence + 1, hash: xxh3_64_with_seed(bytes, self.hash) }
+        let hash =
+            with_encoding(&(transfer, returned), |bytes| xxh3_64_with_seed(bytes, self.hash));
+        Self { sequence: self.sequence + 1, hash }
     }
 }
 
 /// Money in escrow, on its way to another shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Receipt {
     /// Its place in the channel.
     pub head: Head,
@@ -57,7 +55,7 @@ impl Receipt {
 }
 
 /// Which receipt is being returned, and why.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Return {
     /// Its sequence number on the opposite channel.
     pub of: u64,
@@ -66,7 +64,7 @@ pub struct Return {
 }
 
 /// A destination's word on how far it has committed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// The last receipt that it has applied.
     pub through: Head,
@@ -76,7 +74,7 @@ pub struct Report {
 }
 
 /// A receipt in the outbox.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Escrowed {
     /// The receipt.
     pub receipt: Receipt,
@@ -88,13 +86,11 @@ pub struct Escrowed {
 }
 
 /// Both directions between this shard and one other.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Channel {
     /// The last receipt written for the peer.
     pub sent: Head,
-    /// The receipts that are not yet settled, in order, ending with `sent`. They can be many, so
-    /// they are not encoded with the channel, but spread over the pages of the books.
-    #[serde(skip)]
+    /// The receipts that are not yet settled, in order, ending with `sent`.
     pub outbox: VecDeque<Escrowed>,
     /// The last receipt applied from the peer.
     pub received: Head,

@@ -8,8 +8,6 @@
 //! nothing for such a wallet, since anybody can name any number of them. Its events join one of a
 //! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
-use serde::{Deserialize, Serialize, Serializer};
-
 use crate::{Cap, Mark, Nonce, Reason, Term, TermStart, Transfer, TransferId, WalletId};
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
@@ -23,7 +21,7 @@ pub(crate) fn shared_chain(wallet: WalletId) -> u16 {
 }
 
 /// One committed fact.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Event {
     /// The shard's time when the fact was proposed, in Unix time. It goes back only when clocks
     /// that were wrong by several seconds are put right.
@@ -33,8 +31,7 @@ pub struct Event {
 }
 
 /// What an event says.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(from = "EncodedFact<Transfer, Step, Vec<TermStart>>")]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fact {
     /// A transfer took a step.
     Transfer {
@@ -54,53 +51,8 @@ pub enum Fact {
     Term(Term, Nonce, Vec<TermStart>),
 }
 
-/// A [`Fact`] as it is stored and sent. A downgrade has a variant of its own, so that it adds no
-/// byte to other events.
-#[derive(Serialize, Deserialize)]
-enum EncodedFact<T, S, C> {
-    Transfer(T, S, u64, u64),
-    /// As backups of formats 6 and 7 have it.
-    BareTerm(Term),
-    Downgraded(T, S, u64, u64, Cap),
-    Term(Term, Nonce, C),
-}
-
-impl Serialize for Fact {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let encoded = match *self {
-            Self::Transfer { ref transfer, ref step, payer_earlier, payee_earlier, downgraded } => {
-                match downgraded {
-                    None => EncodedFact::Transfer(transfer, step, payer_earlier, payee_earlier),
-                    Some(cap) => {
-                        EncodedFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap)
-                    }
-                }
-            }
-            Self::Term(term, 0, ref children) if children.is_empty() => EncodedFact::BareTerm(term),
-            Self::Term(term, nonce, ref children) => EncodedFact::Term(term, nonce, children),
-        };
-        encoded.serialize(serializer)
-    }
-}
-
-impl From<EncodedFact<Transfer, Step, Vec<TermStart>>> for Fact {
-    fn from(encoded: EncodedFact<Transfer, Step, Vec<TermStart>>) -> Self {
-        match encoded {
-            EncodedFact::Transfer(transfer, step, payer_earlier, payee_earlier) => {
-                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None }
-            }
-            EncodedFact::BareTerm(term) => Self::Term(term, 0, Vec::new()),
-            EncodedFact::Term(term, nonce, children) => Self::Term(term, nonce, children),
-            EncodedFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
-                let downgraded = Some(cap);
-                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }
-            }
-        }
-    }
-}
-
 /// A step in a transfer's life.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Debit and credit at once: within one shard, or an issue or a redemption.
     Completed,

@@ -7,8 +7,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::TransferId;
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
@@ -19,23 +17,23 @@ const OUTLIER_LEAD_MS: u64 = 86_400_000;
 const OUTLIERS_MAX: usize = 1_024;
 
 /// How far back a shard's books remember. It is the same on all of its replicas.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Horizon {
-    at_ms: u64,
-    forgotten: u64,
-    youngest_ms: u64,
+    pub(crate) at_ms: u64,
+    pub(crate) forgotten: u64,
+    pub(crate) youngest_ms: u64,
     /// Rising in both fields.
-    milestones: Vec<Milestone>,
+    pub(crate) milestones: Vec<Milestone>,
     /// IDs dated far ahead, which nothing refuses until a retention is set. They are remembered by
     /// name, so that one client's wrong clock does not keep everybody's history for centuries.
-    outliers: BTreeSet<TransferId>,
+    pub(crate) outliers: BTreeSet<TransferId>,
 }
 
 /// The events through this one, and their IDs, are dated no later than this.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Milestone {
-    event: u64,
-    at_ms: u64,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Milestone {
+    pub(crate) event: u64,
+    pub(crate) at_ms: u64,
 }
 
 impl Horizon {

@@ -71,13 +71,13 @@ impl fmt::Display for WalletId {
 ///
 /// A key that is a UUID in its usual spelling is kept as 16 bytes. Every text has exactly one
 /// representation, also when decoded, so equal keys always compare equal.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Key(Spelling);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(pub(crate) Spelling);
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-enum Spelling {
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Spelling {
     Uuid([u8; 16]),
-    Text(#[serde(with = "text")] SmolStr),
+    Text(SmolStr),
 }
 
 impl Key {
@@ -143,26 +143,8 @@ impl fmt::Debug for Key {
     }
 }
 
-/// Decodes only texts that [`Key::from_str`] would have kept as text.
-mod text {
-    use serde::{Deserialize, Deserializer, Serializer, de::Error};
-
-    use super::{BadName, Key, SmolStr, Spelling};
-
-    pub fn serialize<S: Serializer>(text: &SmolStr, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_str(text)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<SmolStr, D::Error> {
-        match SmolStr::deserialize(from)?.parse() {
-            Ok(Key(Spelling::Text(text))) => Ok(text),
-            _ => Err(D::Error::custom(BadName::Key)),
-        }
-    }
-}
-
 /// A transfer's name: `<wallet>:<key>`. That wallet's shard alone decides it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId {
     /// The payer or, for an issue, the wallet that it funds.
     pub wallet: WalletId,
@@ -192,7 +174,7 @@ impl fmt::Debug for TransferId {
 }
 
 /// One try at a transfer, within its payer's shard. To the books it is only a label on a receipt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Attempt {
     /// The term of the leader that made it.
     pub term: Term,

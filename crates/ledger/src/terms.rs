@@ -7,12 +7,10 @@
 //! A [search](TermSearch) reads one event for each level, and only events after the one that it
 //! asks about. So it never needs an event that is forgotten before that one.
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Event, Fact, Nonce, Term};
 
 /// Where a term began, and who led it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TermStart {
     /// The number of the event that began it.
     pub event: u64,
@@ -22,12 +20,12 @@ pub struct TermStart {
     pub nonce: Nonce,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Terms {
     /// Oldest first, so the last is the present term.
-    roots: Vec<TermStart>,
+    pub roots: Vec<TermStart>,
     /// How many terms the tree has.
-    count: u64,
+    pub count: u64,
 }
 
 impl Terms {

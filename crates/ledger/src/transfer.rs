@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Amount, BadName, Posting, TransferId, WalletId};
 
 /// One movement of money. Two with the same ID are the same transfer only if they are equal.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Transfer {
     /// Its name.
     pub id: TransferId,
@@ -18,7 +18,7 @@ pub struct Transfer {
 }
 
 /// Where a transfer's money goes, seen from the wallet in its ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     /// To this other wallet.
     Payment(WalletId),
@@ -187,7 +187,7 @@ impl fmt::Display for Status {
 }
 
 /// Why a transfer was rejected, refunded or reverted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reason {
     /// The payer has too little.
     InsufficientFunds,

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Term, Transfer, TransferId};
+use tollgate_ledger::{Term, Transfer, TransferId, with_encoding};
 
 /// Proof that a leader acknowledged a transfer as tentative.
 ///
@@ -37,10 +37,8 @@ impl Seal {
         transfer: &Transfer,
         funder: Option<&TransferId>,
     ) -> Self {
-        let mut buffer = [0; 256];
-        let bytes =
-            postcard::to_slice(&(term, transfer, funder), &mut buffer).expect("keys are short");
-        let hash = blake3::keyed_hash(secret, bytes);
+        let hash =
+            with_encoding(&(term, transfer, funder), |bytes| blake3::keyed_hash(secret, bytes));
         let tag = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Self { term, funder: funder.cloned().map(Box::new), tag }
     }

@@ -8,6 +8,18 @@ pub fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
     postcard::serialize_with_flavor(value, Append(buffer)).expect("a vector takes anything");
 }
 
+/// Lends the postcard encoding of `value` to `take`, such as a hash. A short one is never allocated.
+#[inline]
+pub fn with_encoding<T>(value: &impl Serialize, take: impl FnOnce(&[u8]) -> T) -> T {
+    // This holds a ticket with the longest keys.
+    if let Ok(bytes) = postcard::to_slice(value, &mut [0; 192]) {
+        return take(bytes);
+    }
+    let mut bytes = Vec::new();
+    encode(value, &mut bytes);
+    take(&bytes)
+}
+
 /// postcard's own flavours call `memcpy` for each integer, which costs more than its few bytes.
 struct Append<'a>(&'a mut Vec<u8>);
 
@@ -35,5 +47,18 @@ impl Flavor for Append<'_> {
 
     fn finalize(self) -> postcard::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_value_of_any_length_is_lent_whole() {
+        for value in (0..300).map(|length| vec![7_u8; length]) {
+            assert_eq!(
+                super::with_encoding(&value, <[u8]>::to_vec),
+                postcard::to_stdvec(&value).unwrap()
+            );
+        }
     }
 }

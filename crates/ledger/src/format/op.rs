@@ -1,0 +1,85 @@
+//! A log entry. An op of a released variant must lead to the same events for good, or replaying an
+//! old log would cut the archive back.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Acceptance, Attempt, Batch, Cap, Grant, Op, Reason, Receipt, Report, Scope, Stretch, Transfer,
+    TransferId, WalletId,
+};
+
+stored_as! {
+    Batch => StoredBatch,
+    Op => StoredOp,
+    Acceptance => StoredAcceptance,
+    Stretch => StoredStretch,
+    Grant => StoredGrant,
+    Scope => StoredScope,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Batch")]
+struct StoredBatch {
+    at_ms: u64,
+    ops: Vec<Op>,
+}
+
+/// The next variant, number 19, is kept for an op that names the token of its request: the first
+/// eight bytes of the token's hash, and then any other op. So the token stays out of a transfer's bytes.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Op")]
+enum StoredOp {
+    Post(Transfer, Acceptance),
+    Reject(Transfer, Reason, Option<Cap>),
+    Revert(Transfer, Reason, Option<Box<TransferId>>),
+    Credit { source: u16, term: u64, receipt: Receipt },
+    Settle(u16, Report),
+    Open(Vec<WalletId>),
+    Close(WalletId),
+    Cut(u64),
+    Begin(u64, [u8; 32], u32),
+    Grant(Box<Grant>),
+    Set(Vec<(String, Option<u64>)>),
+    Forget(u64),
+    Witness(u16, u64, u64),
+    Move(Box<[u8]>),
+    Supersede(Transfer),
+    SealKey(u16, [u8; 32]),
+    TrimGrants(u32, [u8; 32]),
+    Lineage(u16, Vec<Stretch>),
+    Succeed(Stretch),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Acceptance")]
+enum StoredAcceptance {
+    Durable,
+    Instant(Attempt),
+    Downgraded(Cap),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Stretch")]
+struct StoredStretch {
+    term: u64,
+    nonce: u32,
+    end: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Grant")]
+struct StoredGrant {
+    token: [u8; 32],
+    name: String,
+    scopes: Vec<Scope>,
+}
+
+/// The names are those of `tollgate token --json`.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Scope", rename_all = "snake_case")]
+enum StoredScope {
+    Read,
+    Transfer,
+    Issue,
+    Admin,
+}
