@@ -29,7 +29,7 @@ pub use export::Exported;
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{Binder, Books, Cut, Event, ShardId, Totals};
+use tollgate_ledger::{BadPage, Binder, Books, Cut, Event, ShardId, Totals};
 use tollgate_wire::Cursor;
 
 use crate::file::{Part, Reader};
@@ -71,25 +71,29 @@ impl Backup {
     fn read_back(&self, ends: &[Cursor]) -> Result<(Checkpoint, Option<ShardId>)> {
         let (mut cuts, mut misfit) = (Vec::new(), None);
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
-            let books = self.books(shard)?;
-            let cut = books.cut();
-            ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
+            let (books, digest) = self.bind(shard, Binder::finish_with_digest)?;
+            ensure!(digest.hash == listed.digest, "shard {shard}'s books are not those it cut");
             let differs = |end: &Cursor| (end.term, end.nonce) != books.last_leader();
             if !self.events_lead_to(&books)? || ends.get(usize::from(shard)).is_some_and(differs) {
                 misfit.get_or_insert(shard);
             }
-            cuts.push(cut);
+            cuts.push(books.cut());
         }
         Ok((Checkpoint { number: self.manifest.checkpoint, cuts, backing: None }, misfit))
     }
 
     fn books(&self, shard: ShardId) -> Result<Books> {
+        self.bind(shard, Binder::finish)
+    }
+
+    fn bind<T>(&self, shard: ShardId, finish: fn(Binder) -> Result<T, BadPage>) -> Result<T> {
+        let unreadable = || format!("cannot read shard {shard}'s books");
         let hash = &self.manifest.shards[usize::from(shard)].books_hash;
         let mut binder = Binder::default();
         for page in Reader::<bytes::Bytes>::open(Part::Books.path(&self.dir, shard), hash)? {
-            binder.add(&page?)?;
+            binder.add(&page?).with_context(unreadable)?;
         }
-        binder.finish().with_context(|| format!("cannot read shard {shard}'s books"))
+        finish(binder).with_context(unreadable)
     }
 
     fn events(&self, shard: ShardId) -> Result<Reader<Event>> {

@@ -16,8 +16,8 @@ use crate::file::{PRIVATE, unwritable};
 const NAME: &str = "manifest.json";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 8;
-/// The earlier formats differ only in that they say less of where terms began.
+const FORMAT: u32 = 9;
+/// The earlier formats differ only in the pages of their books, which tell their own version.
 const OLDEST_FORMAT: u32 = 6;
 
 /// What a backup holds.
@@ -39,7 +39,7 @@ pub struct Manifest {
 /// One shard's part of a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardManifest {
-    /// The digest that the shard itself gave for its cut.
+    /// The digest that the shard itself gave for its cut, in the version of its pages.
     pub digest: u64,
     /// How many events it has.
     pub events: u64,

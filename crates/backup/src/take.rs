@@ -83,7 +83,8 @@ async fn fetch(
         });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
-            let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);
+            let (digest, events, term) =
+                (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
             ShardManifest { digest, events, term, books_hash, events_hash }
         };
         let shards =

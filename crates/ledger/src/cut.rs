@@ -4,9 +4,8 @@
 //! so the equation can fail.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Amount, Books, ShardId, Term, wallets::BUCKETS};
+use crate::{Amount, Books, Digest, ShardId, Term};
 
 /// The most receipts in a [part](Cut::part) of several channels.
 const PART_RECEIPTS_MAX: usize = 100_000;
@@ -30,8 +29,8 @@ pub struct Cut {
     pub term: Term,
     /// By peer.
     pub channels: Vec<ChannelCut>,
-    /// A hash of the whole books, equal on all replicas unless one has diverged.
-    pub digest: u64,
+    /// It is equal on all replicas of one release unless one has diverged.
+    pub digest: Digest,
 }
 
 /// One channel at a cut.
@@ -76,17 +75,8 @@ impl ChannelCut {
 impl Books {
     /// Adds up books that have just been cut. It reads every wallet.
     pub fn cut(&self) -> Cut {
-        let (mut balances, mut digest, mut receipts) = (0, 0u64, Vec::new());
-        for bucket in 0..BUCKETS {
-            self.wallets.bucket(bucket).iter().for_each(|(id, wallet)| {
-                let words = [id.get(), wallet.balance.0, wallet.last_event, wallet.closed.into()];
-                digest = digest.wrapping_add(xxh3_64(words.map(u64::to_le_bytes).as_flattened()));
-                balances += u128::from(wallet.balance.0);
-            });
-            receipts.clear();
-            self.encode_receipts(bucket, &mut receipts);
-            digest = xxh3_64_with_seed(&receipts, digest);
-        }
+        let mut balances = 0;
+        let digest = self.digest(|wallet| balances += u128::from(wallet.balance.0));
         let front = &self.front;
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),
@@ -104,7 +94,7 @@ impl Books {
             forgotten: front.horizon.forgotten(),
             term: front.term,
             channels: channels.collect(),
-            digest: digest ^ xxh3_64(&self.page(0)),
+            digest,
         }
     }
 }

@@ -37,7 +37,7 @@ pub use cap::Cap;
 pub use channel::{Channel, Escrowed, Head, Receipt, Report, Return};
 pub use cut::{ChannelCut, Cut, Torn, Totals};
 pub use event::{Event, Fact, Step};
-pub use format::{BadPage, Binder, PAGES, encode, with_encoding};
+pub use format::{BadPage, Binder, Digest, PAGES, encode, with_encoding};
 pub use horizon::Horizon;
 pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};

@@ -12,7 +12,7 @@ use std::{
 };
 
 use tollgate_consensus::{MAX_SEATS, Position};
-use tollgate_ledger::{Books, Cut};
+use tollgate_ledger::{Books, Cut, Digest};
 use tollgate_shard::Sums;
 use tollgate_wire::{Node, Reply, Seat};
 
@@ -50,7 +50,7 @@ pub(crate) struct Checkpoints {
     /// The highest checkpoint that a client has asked for.
     asked: u64,
     /// By seat: the last checkpoint that it told of, the entry that made it, and its digest.
-    digests: [Option<((u64, Position), u64)>; MAX_SEATS],
+    digests: [Option<((u64, Position), Digest)>; MAX_SEATS],
 }
 
 impl Checkpoints {
@@ -99,7 +99,7 @@ impl Checkpoints {
         Some(Reply::Pages(pages_from(books, from as usize, PIECE_BYTES)))
     }
 
-    pub fn handle_digest(&mut self, from: Seat, checkpoint: (u64, Position), digest: u64) {
+    pub fn handle_digest(&mut self, from: Seat, checkpoint: (u64, Position), digest: Digest) {
         self.digests[usize::from(from)] = Some((checkpoint, digest));
     }
 
@@ -111,7 +111,9 @@ impl Checkpoints {
         let Some(ours) = self.cuts.back() else { return 0 };
         let heard = || self.digests.iter().flatten();
         heard()
-            .filter(|(cut, digest)| *cut == (ours.of.number, ours.at) && *digest != ours.of.digest)
+            .filter(|(cut, digest)| {
+                *cut == (ours.of.number, ours.at) && digest.contradicts(ours.of.digest)
+            })
             .map(|theirs| heard().filter(|other| *other == theirs).count())
             .max()
             .unwrap_or(0)

@@ -25,7 +25,7 @@ pub(crate) enum Body {
     /// Within a shard: catching up on more than the log still holds.
     CatchUp(CatchUp),
     /// Within a shard: what the sender's books hashed to at a checkpoint, which it cut in the entry `at`.
-    Digest { checkpoint: u64, at: Position, digest: u64 },
+    Digest { checkpoint: u64, at: Position, digest: tollgate_ledger::Digest },
     /// Within a shard: the leader is fleeing a slow machine. With the count of recent flights.
     Rebalancing(u32),
     /// Between the leaders of two shards.

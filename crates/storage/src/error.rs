@@ -2,6 +2,8 @@
 
 use std::io;
 
+use crate::identity::OLDEST_FORMAT;
+
 /// Why a folder cannot be used. The caller knows which folder, and should say so.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -17,8 +19,8 @@ pub enum Error {
     #[error("replica {0} is still open in this process")]
     StillOpen(String),
     #[error(
-        "the data folder has format {found} and this program reads format {wanted}; \
-         run the version that wrote it"
+        "the data folder has format {found} and this program reads formats {OLDEST_FORMAT} to \
+         {wanted}; run the version that wrote it"
     )]
     Format { found: String, wanted: u32 },
     #[error("the data folder already holds a replica; a new cluster needs an empty one")]
@@ -35,6 +37,12 @@ pub enum Error {
         "the data folder is damaged: {0}; unless the shard has other replicas, restore a backup"
     )]
     Damaged(String),
+    /// Every replica may have the same bytes, so rebuilding each from its peers would discard them all.
+    #[error(
+        "{0}, although its checksum is right; nothing was discarded, so run the version that wrote \
+         it, or if only this machine says so, give it an empty folder to be filled by its peers"
+    )]
+    Undecodable(String),
     /// Never evidence of damage: a full disk, say, or too many open files.
     #[error("the disk failed: {0}")]
     Io(#[from] io::Error),

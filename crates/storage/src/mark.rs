@@ -95,6 +95,12 @@ impl Mark {
         self.note.vouched_for.remove(&id);
     }
 
+    /// This process has changed the file that the mark knows its log by.
+    pub fn follow(&mut self, log: Stamp) -> io::Result<()> {
+        self.note.log = log;
+        self.save()
+    }
+
     pub fn note_synced(&mut self, frame: FrameId) -> io::Result<()> {
         self.note.frame = Some(frame);
         self.save()

@@ -11,8 +11,9 @@ use tollgate_wire::Cluster;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ArchiveHandle,
+    ArchiveHandle, Error,
     background::Pace,
+    error::{Result, damaged},
     files::Files,
     log::{GroupId, SharedLog},
     whole::{Draft, verified},
@@ -102,18 +103,21 @@ pub(crate) fn write(
     draft.publish()
 }
 
-pub(crate) fn decode(file: &[u8]) -> Option<(Header, Books, Option<Seam>)> {
-    decode_body(verified(file)?)
+pub(crate) fn decode(file: &[u8]) -> Result<(Header, Books, Option<Seam>)> {
+    let Some(body) = verified(file) else { return damaged("the snapshot fails its checksum") };
+    decode_body(body)
+        .map_err(|why| Error::Undecodable(format!("the snapshot cannot be decoded ({why})")))
 }
 
-fn decode_body(body: &[u8]) -> Option<(Header, Books, Option<Seam>)> {
-    let (header, mut rest) = postcard::take_from_bytes(body).ok()?;
+fn decode_body(body: &[u8]) -> Result<(Header, Books, Option<Seam>), Box<dyn std::error::Error>> {
+    let (header, mut rest) = postcard::take_from_bytes(body)?;
     let mut binder = Binder::default();
     for _ in 0..PAGES {
         let page: &[u8];
-        (page, rest) = postcard::take_from_bytes(rest).ok()?;
-        binder.add(page).ok()?;
+        (page, rest) = postcard::take_from_bytes(rest)?;
+        binder.add(page)?;
     }
-    let seam = if rest.is_empty() { None } else { Some(rest.try_into().ok()?) };
-    Some((header, binder.finish().ok()?, seam))
+    let seam =
+        (!rest.is_empty()).then(|| rest.try_into().or(Err("unknown bytes follow its pages")));
+    Ok((header, binder.finish()?, seam.transpose()?))
 }

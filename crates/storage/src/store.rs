@@ -80,6 +80,10 @@ impl<A: Archive> Store<A> {
             contents => (contents?, None),
         };
         let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
+        // Only now, since the log has recorded whatever the mark held against the folder.
+        if identity.raise_format(&*files)? {
+            log.mark().follow(files.stamp(SERVER)?)?;
+        }
         retire_deleted(&*files, server, &log, moved_groups(&log, cluster))?;
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Call, Node, Response, ServerInfo, spare::Purpose};
 
 /// Changes whenever any message does.
-pub const VERSION: u32 = 16;
+pub const VERSION: u32 = 17;
 
 /// The largest frame that a replica takes from a client.
 pub const CALL_BYTES_MAX: usize = 256 << 10;

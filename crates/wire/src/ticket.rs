@@ -10,6 +10,8 @@ use tollgate_ledger::{Term, Transfer, TransferId, with_encoding};
 ///
 /// Shown one for an ID that the books have never seen, a later leader commits `reverted`. That
 /// uses the ID up, so a ticket is sealed with the shard's secret and cannot be made up.
+///
+/// Clients keep its text across upgrades, so neither it nor its [`Seal`] can gain a field.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
     /// What was acknowledged.
@@ -75,5 +77,23 @@ impl FromStr for Ticket {
             Ok((ticket, [])) => Ok(ticket),
             _ => Err(BadTicket),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_released_ticket_keeps_its_text_and_its_seal() {
+        const TEXT: &str =
+            "yAEBCG9yZGVyLTE3AKwCkAP0AwFkAAGJCl2slndLvM6zAgmagFfQsVWmc2CGEnsmmmWhHaIm";
+        let kind = tollgate_ledger::Kind::Payment("300".parse().unwrap());
+        let amount = tollgate_ledger::Amount(400);
+        let transfer = Transfer { id: "200:order-17".parse().unwrap(), kind, amount };
+        let funder = "100:01890a5d-ac96-774b-bcce-b302099a8057".parse().unwrap();
+        let ticket = Ticket { seal: Seal::new(&[7; 32], 500, &transfer, Some(&funder)), transfer };
+        assert_eq!(ticket.to_string(), TEXT);
+        assert_eq!(TEXT.parse(), Ok(ticket));
     }
 }

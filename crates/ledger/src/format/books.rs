@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, Channel, Escrowed, Head, Horizon, Receipt, TermStart, TransferId, Wallet,
-    horizon::Milestone, terms::Terms, wallets::Bucket,
+    horizon::Milestone, terms::Terms,
 };
 
 stored_as! {
@@ -24,13 +24,6 @@ struct StoredWallet {
     balance: Amount,
     last_event: u64,
     closed: bool,
-}
-
-/// In the order of numbers, since that of the table differs from one process to the next.
-impl Serialize for Bucket {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map(self.sorted())
-    }
 }
 
 #[derive(Serialize, Deserialize)]

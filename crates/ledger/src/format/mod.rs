@@ -29,12 +29,16 @@ macro_rules! stored_as {
 }
 
 mod books;
+mod digest;
 mod encode;
 mod event;
 mod op;
 mod pages;
 mod receipt;
+mod released;
+mod sections;
 mod transfer;
 
+pub use digest::Digest;
 pub use encode::{encode, with_encoding};
 pub use pages::{BadPage, Binder, PAGES};

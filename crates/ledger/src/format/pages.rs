@@ -3,72 +3,181 @@
 //! Paging lets each of those do a little at a time. Checksums are the carrier's business.
 //!
 //! A page travels in one frame, so whatever clients can make large is spread evenly. The first page
-//! has what is small. Each of the others has one bucket of wallets, followed by an equal share of
-//! every channel's receipts.
+//! has the version of them all, and what is small. Each of the others has one bucket of wallets, and an
+//! equal share of every channel's receipts. All are made of [sections](super::sections).
 
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Digest, released,
+    sections::{Reader, Writer},
+};
 use crate::{
     Books, Escrowed, ShardId, Wallet, WalletId,
     books::Front,
-    terms::Terms,
     wallets::{BUCKETS, Wallets},
 };
 
 /// How many pages any books have.
 pub const PAGES: usize = BUCKETS + 1;
-/// No shared chain has this number. On the first page, the starts of terms and the lineages follow it.
-const END_OF_CHAINS: u16 = u16::MAX;
 
-/// Pages that are not those of any books.
+/// The version of the pages and of the [`Digest`]. A new section does not change it.
+pub(super) const VERSION: u8 = 2;
+/// Comes before the version. Version 1 has neither, and would mean by these bytes a cluster of no shards.
+const VERSIONED: [u8; 2] = [0, 0];
+
+mod tag {
+    use crate::format::sections::Tag;
+
+    // On the first page.
+    pub const COUNTERS: Tag = 1;
+    pub const CHANNELS: Tag = 2;
+    pub const HORIZON: Tag = 3;
+    pub const SECRET: Tag = 4;
+    pub const GRANTS: Tag = 5;
+    pub const OVERRIDES: Tag = 6;
+    pub const SHARED_CHAINS: Tag = 7;
+    pub const TERM_STARTS: Tag = 8;
+    pub const LINEAGES: Tag = 9;
+    pub const TERMS: Tag = 10;
+
+    // On the others.
+    pub const WALLETS: Tag = 64;
+    pub const RECEIPTS: Tag = 65;
+}
+
+/// Why pages are not those of any books that this program knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a page of the books cannot be read")]
-pub struct BadPage;
+pub enum BadPage {
+    #[error("a page of the books is malformed")]
+    Malformed,
+    #[error("the books have version {0}, and this program reads versions up to {VERSION}")]
+    UnknownVersion(u8),
+    #[error("the books have a section {0}, which this program does not know")]
+    UnknownSection(u16),
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct StoredCounters {
+    shard: u16,
+    issued: i128,
+    last_event: u64,
+    clock_ms: u64,
+    checkpoint: u64,
+    term: u64,
+}
+
+/// What one of the later pages holds.
+pub(super) struct Share {
+    pub wallets: Vec<(WalletId, Wallet)>,
+    /// Each with its peer.
+    pub receipts: Vec<(ShardId, Escrowed)>,
+}
 
 impl Books {
     /// The page with this number, which is below [`PAGES`].
     pub fn page(&self, number: usize) -> Vec<u8> {
-        let mut page = Vec::new();
-        match number.checked_sub(1) {
-            None => {
-                crate::encode(&self.front, &mut page);
-                self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
-                // Books from a backup of format 6 have none, and must keep the digest that it lists.
-                let Front { term_starts, lineages, terms, .. } = &self.front;
-                if !term_starts.is_empty() || !lineages.is_empty() {
-                    crate::encode(&(END_OF_CHAINS, term_starts, lineages), &mut page);
-                }
-                // Likewise, those of format 7 have no tree of terms.
-                if *terms != Terms::default() {
-                    crate::encode(terms, &mut page);
-                }
-            }
-            Some(bucket) => {
-                crate::encode(self.wallets.bucket(bucket), &mut page);
-                self.encode_receipts(bucket, &mut page);
-            }
-        }
+        let Some(bucket) = number.checked_sub(1) else { return write_front(&self.front) };
+        let mut page = self.beside_wallets(bucket);
+        // The order of the table differs from one process to the next.
+        page.put(tag::WALLETS, &self.wallets.bucket(bucket).sorted());
+        page.finish(&[])
+    }
+
+    /// All sections of a bucket's page but its wallets. The digest covers whatever is added here.
+    pub(super) fn beside_wallets(&self, bucket: usize) -> Writer {
+        let mut page = Writer::default();
+        page.put_each(tag::RECEIPTS, self.receipts_beside(bucket));
         page
     }
 
-    /// Appends the receipts that share a page with this bucket, each behind the number of its peer.
-    pub(crate) fn encode_receipts(&self, bucket: usize, page: &mut Vec<u8>) {
-        for (peer, channel) in (0..self.shards()).zip(&self.front.channels) {
+    /// The receipts that share a page with this bucket, each with its peer.
+    pub(super) fn receipts_beside(
+        &self,
+        bucket: usize,
+    ) -> impl Iterator<Item = (ShardId, &Escrowed)> {
+        (0..self.shards()).zip(&self.front.channels).flat_map(move |(peer, channel)| {
             let [start, end] = [bucket, bucket + 1].map(|it| channel.outbox.len() * it / BUCKETS);
-            channel.outbox.range(start..end).for_each(|it| crate::encode(&(peer, it), page));
-        }
-    }
-
-    /// Every wallet, in no order.
-    pub fn wallets(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
-        self.wallets.iter()
+            channel.outbox.range(start..end).map(move |it| (peer, it))
+        })
     }
 }
 
-/// Puts books together from their pages, taken in order.
+/// It takes the front apart, so that a new field cannot be left out of snapshots unnoticed.
+fn write_front(front: &Front) -> Vec<u8> {
+    let &Front {
+        shard,
+        issued,
+        last_event,
+        clock_ms,
+        checkpoint,
+        term,
+        ref channels,
+        ref horizon,
+        ref secret,
+        ref grants,
+        ref overrides,
+        ref shared_chains,
+        ref term_starts,
+        ref lineages,
+        ref terms,
+    } = front;
+    let mut page = Writer::default();
+    page.put(
+        tag::COUNTERS,
+        &StoredCounters { shard, issued, last_event, clock_ms, checkpoint, term },
+    );
+    page.put(tag::CHANNELS, channels);
+    page.put(tag::HORIZON, horizon);
+    page.put(tag::SECRET, secret);
+    page.put(tag::GRANTS, grants);
+    page.put(tag::OVERRIDES, overrides);
+    page.put(tag::SHARED_CHAINS, shared_chains);
+    page.put(tag::TERM_STARTS, term_starts);
+    page.put(tag::LINEAGES, lineages);
+    page.put(tag::TERMS, terms);
+    page.finish(&[&VERSIONED[..], &[VERSION]].concat())
+}
+
+fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
+    let mut page = Reader::new(sections)?;
+    let StoredCounters { shard, issued, last_event, clock_ms, checkpoint, term } =
+        page.take(tag::COUNTERS)?;
+    let front = Front {
+        shard,
+        issued,
+        last_event,
+        clock_ms,
+        checkpoint,
+        term,
+        channels: page.take(tag::CHANNELS)?,
+        horizon: page.take(tag::HORIZON)?,
+        secret: page.take(tag::SECRET)?,
+        grants: page.take(tag::GRANTS)?,
+        overrides: page.take(tag::OVERRIDES)?,
+        shared_chains: page.take(tag::SHARED_CHAINS)?,
+        term_starts: page.take(tag::TERM_STARTS)?,
+        lineages: page.take(tag::LINEAGES)?,
+        terms: page.take(tag::TERMS)?,
+    };
+    page.finish().map(|()| front)
+}
+
+fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
+    let mut page = Reader::new(sections)?;
+    let share =
+        Share { wallets: page.take(tag::WALLETS)?, receipts: page.take_each(tag::RECEIPTS)? };
+    page.finish().map(|()| share)
+}
+
+/// Puts books together from their pages, taken in order. They may be of this release or an earlier one.
 #[derive(Debug, Default)]
 pub struct Binder {
     front: Front,
     wallets: Wallets,
     pages: usize,
+    /// Set if the pages are of version 1.
+    released: Option<released::Version1>,
 }
 
 impl Binder {
@@ -79,54 +188,49 @@ impl Binder {
 
     /// Takes the next page.
     pub fn add(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        if self.pages == 0 { self.add_front(page) } else { self.add_bucket(page) }?;
+        if self.pages == 0 { self.add_front(page) } else { self.add_share(page) }?;
         self.pages += 1;
         Ok(())
     }
 
     fn add_front(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        let mut rest;
-        (self.front, rest) = postcard::take_from_bytes(page).map_err(|_| BadPage)?;
-        while !rest.is_empty() {
-            let (chain, newest);
-            (chain, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
-            if chain == END_OF_CHAINS {
-                ((self.front.term_starts, self.front.lineages), rest) =
-                    postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
-                if !rest.is_empty() {
-                    self.front.terms = postcard::from_bytes(rest).map_err(|_| BadPage)?;
-                }
-                break;
-            }
-            (newest, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
-            self.front.shared_chains.insert(chain, newest);
-        }
+        (self.front, self.released) = match page.strip_prefix(&VERSIONED) {
+            Some([VERSION, sections @ ..]) => (read_front(sections)?, None),
+            Some([version, ..]) => return Err(BadPage::UnknownVersion(*version)),
+            Some([]) => return Err(BadPage::Malformed),
+            None => (released::read_front(page)?, Some(released::Version1::new(page))),
+        };
         if let Some(secret) = &self.front.secret {
             self.wallets = self.wallets.keyed_by(secret);
         }
         Ok(())
     }
 
-    fn add_bucket(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        let (bucket, mut rest): (Vec<(WalletId, Wallet)>, _) =
-            postcard::take_from_bytes(page).map_err(|_| BadPage)?;
-        self.wallets.add_bucket(self.pages - 1, bucket);
-        while !rest.is_empty() {
-            let (peer, escrowed): (ShardId, Escrowed);
-            ((peer, escrowed), rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
-            let channel = self.front.channels.get_mut(usize::from(peer)).ok_or(BadPage)?;
-            channel.outbox.push_back(escrowed);
+    fn add_share(&mut self, page: &[u8]) -> Result<(), BadPage> {
+        let read = if self.released.is_some() { released::read_share } else { read_share };
+        let Share { wallets, receipts } = read(page)?;
+        self.wallets.add_bucket(self.pages - 1, wallets);
+        for (peer, escrowed) in receipts {
+            let channel = self.front.channels.get_mut(usize::from(peer));
+            channel.ok_or(BadPage::Malformed)?.outbox.push_back(escrowed);
         }
         Ok(())
     }
 
     /// The books, if the pages were all there.
     pub fn finish(self) -> Result<Books, BadPage> {
-        let Self { front, wallets, pages } = self;
+        let Self { front, wallets, pages, released: _ } = self;
         let sound = pages == PAGES
             && usize::from(front.shard) < front.channels.len()
             && front.channels.len() <= usize::from(u16::MAX)
             && front.channels.iter().all(|each| each.outbox.len() as u64 <= each.sent.sequence);
-        if sound { Ok(Books { wallets, front }) } else { Err(BadPage) }
+        if sound { Ok(Books { wallets, front }) } else { Err(BadPage::Malformed) }
+    }
+
+    /// The same, with the digest that the release which wrote the pages gives to those books.
+    pub fn finish_with_digest(mut self) -> Result<(Books, Digest), BadPage> {
+        let (released, books) = (self.released.take(), self.finish()?);
+        let digest = released.map_or_else(|| books.digest(|_| {}), |it| it.digest(&books));
+        Ok((books, digest))
     }
 }

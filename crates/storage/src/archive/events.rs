@@ -31,7 +31,10 @@ use super::{
     store::{BLOCK_EVENTS, Floor},
     write_chunks::{Pacing, Rests},
 };
-use crate::error::{Result, damaged};
+use crate::{
+    Error,
+    error::{Result, damaged},
+};
 
 /// A table has about 3 MB.
 const TABLE_BLOCKS: u64 = if cfg!(test) { 16 } else { 1 << 10 };
@@ -132,7 +135,8 @@ impl Events {
             ((wanted.start - 1) / BLOCK_EVENTS, (wanted.start - 1) % BLOCK_EVENTS);
         let (block, before) = (self.block(&self.head.get(), number)?, events.len());
         for event in Encoded(&block).skip(skipped as usize).take(wanted.count()) {
-            events.push(postcard::from_bytes(event).map_err(unreadable)?);
+            let undecodable = |_| Error::Undecodable("an event cannot be decoded".into());
+            events.push(postcard::from_bytes(event).map_err(undecodable)?);
         }
         if events.len() > before { Ok(()) } else { damaged("a block of events is short") }
     }

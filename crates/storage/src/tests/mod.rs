@@ -11,6 +11,7 @@ mod marks;
 mod mutations;
 mod shared;
 mod shared_crashes;
+mod upgrades;
 
 use std::path::Path;
 

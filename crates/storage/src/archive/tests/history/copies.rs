@@ -226,3 +226,19 @@ fn a_merge_before_the_first_write_of_a_life_leaves_a_sound_archive() {
     while history.tidy() {}
     History::open(root.path(), rising).expect("a sound archive was refused").assert_has_one_in(7);
 }
+
+#[test]
+fn an_event_of_a_later_release_is_not_taken_for_damage() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    history.write(3);
+    let mut bytes = postcard::to_stdvec(&history.store.events.head()).unwrap();
+    let fact = postcard::to_stdvec(&dated_event(1, rising).fact).unwrap();
+    let variant = bytes.windows(fact.len()).position(|it| it == fact).unwrap();
+    bytes[variant] = 99;
+    bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
+    fs::write(root.path().join("events/current"), bytes).unwrap();
+    let read =
+        History::open(root.path(), rising).and_then(|it| it.store.events.read(1..2, &mut vec![]));
+    assert!(matches!(read, Err(Error::Undecodable(_))), "{read:?}");
+}

@@ -1,0 +1,104 @@
+//! A log of shard 0 of two, with every variant of every type that d3b4137 stored. Only add to its end.
+
+use tollgate_ledger::{
+    Acceptance, Amount, Attempt, Batch, Cap, Grant, Head, Kind, Op, Reason, Receipt, Report,
+    Return, Scope, Stretch, Transfer, WalletId,
+};
+
+const START_MS: u64 = 1_800_000_000_000;
+const DAY_MS: u64 = 86_400_000;
+const TERM: u64 = (1 << 32) + 5;
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).unwrap()
+}
+
+fn transfer(id: &str, kind: Kind, amount: u64) -> Transfer {
+    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+}
+
+fn pay(id: &str, to: u64, amount: u64) -> Transfer {
+    transfer(id, Kind::Payment(wallet(to)), amount)
+}
+
+fn dated(at_ms: u64) -> String {
+    format!("2:{:08x}-{:04x}-7abc-8def-0123456789ab", at_ms >> 16, at_ms & 0xffff)
+}
+
+fn post(transfer: Transfer) -> Op {
+    Op::Post(transfer, Acceptance::Durable)
+}
+
+fn rejections() -> Vec<Op> {
+    use Reason::*;
+    let reasons = [
+        InsufficientFunds,
+        UnknownPayer,
+        PayerClosed,
+        UnknownPayee,
+        PayeeClosed,
+        SupplyLimit,
+        Cancelled,
+    ];
+    let reject = |reason: Reason| {
+        let cap = (reason == PayerClosed).then_some(Cap::Age);
+        Op::Reject(pay(&format!("8:{}", reason.name()), 2, 300), reason, cap)
+    };
+    reasons.map(reject).into()
+}
+
+fn downgrades() -> Vec<Op> {
+    use Cap::*;
+    let post =
+        |cap: Cap| Op::Post(pay(&format!("2:{}", cap.name()), 4, 200), Acceptance::Downgraded(cap));
+    [Amount, Total, Count, Age, Depth, Allowance, Handover].map(post).into()
+}
+
+fn grant(token: u8, scopes: &[Scope]) -> Op {
+    let (name, scopes) = (format!("token {token}"), scopes.into());
+    Op::Grant(Grant { token: [token; 32], name, scopes }.into())
+}
+
+pub fn log() -> Vec<Batch> {
+    let attempt = Attempt { term: TERM, number: 400 };
+    let (paid, unpayable) = (pay("2:paid", 1, 500), pay("2:unpayable", 3, 600));
+    let through = Head::default().then(&paid, None).then(&unpayable, None);
+    let mut head = Head::default();
+    let mut credit = |transfer: Transfer, attempt, returned| {
+        head = head.then(&transfer, returned);
+        Op::Credit { source: 1, term: 700, receipt: Receipt { head, transfer, attempt, returned } }
+    };
+    let stretch = |term, end| Stretch { term, nonce: 800, end };
+    let entries = [
+        vec![],
+        vec![Op::Begin(1, [1; 32], 0)],
+        vec![Op::Succeed(stretch(1, Some(900))), Op::Begin(TERM, [2; 32], 1_000)],
+        vec![Op::Open([2, 4, 6, u64::MAX - 1].map(wallet).into()), Op::Close(wallet(6))],
+        vec![post(transfer(&format!("2:{}", "k".repeat(64)), Kind::Issue, 1 << 62))],
+        vec![post(transfer(&dated(START_MS), Kind::Redemption, 1_100))],
+        vec![post(pay(&dated(START_MS + 9 * DAY_MS), 4, 1_200))],
+        downgrades(),
+        rejections(),
+        vec![Op::Revert(pay("2:lost", 10, 1_300), Reason::LeaderLost, None)],
+        vec![Op::Revert(
+            pay("4:next", 2, 1_400),
+            Reason::FundsWithdrawn,
+            Some(paid.id.clone().into()),
+        )],
+        vec![Op::Supersede(pay("2:lost", 4, 1_500)), Op::Open(vec![wallet(8)])],
+        vec![Op::Post(paid, Acceptance::Instant(attempt)), post(unpayable.clone())],
+        vec![credit(pay("1:in", 2, 1_600), Some(attempt), None)],
+        vec![credit(pay("1:closed", 6, 1_700), None, None)],
+        vec![credit(unpayable, None, Some(Return { of: 2, reason: Reason::UnknownPayee }))],
+        vec![Op::Settle(1, Report { through, last_return: 3 })],
+        vec![Op::Cut(1_800), Op::Witness(1, 1_900, 2_000), Op::SealKey(1, [3; 32])],
+        vec![Op::Lineage(1, vec![stretch(1_900, None), stretch(700, Some(2_100))])],
+        vec![grant(4, &[Scope::Read, Scope::Transfer, Scope::Issue, Scope::Admin])],
+        vec![grant(5, &[]), grant(6, &[]), Op::TrimGrants(2, [5; 32])],
+        vec![Op::Set(vec![("caps.amount".into(), Some(2_200)), ("window".into(), None)])],
+        vec![Op::Move([7, 8, 9].into()), Op::Forget(1)],
+        vec![post(pay(&dated(START_MS + DAY_MS), 1, 2_300)), Op::Forget(START_MS + DAY_MS / 2)],
+        vec![Op::Begin(TERM + 1, [2; 32], 2_400)],
+    ];
+    (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
+}
