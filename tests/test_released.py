@@ -4,17 +4,25 @@ import json
 
 import pytest
 from conftest import BINARY
-from released.cluster import Cluster, build
+from released.cluster import Cluster, build, wait_until
 from released.record import assert_same, check
 from released.save import BACKUPS, FOLDERS, unpack
 from released.write import INIT, rows
 
 
-def start(cluster, is_copy=False):
+def launch(cluster):
     if cluster.file["dev"]:
         cluster.dev()
     else:
         cluster.up()
+
+
+def stored_bytes(folder):
+    return {path: path.read_bytes() for pattern in ["**/snapshot", "**/log-*"] for path in folder.glob(pattern)}
+
+
+def start(cluster, is_copy=False):
+    launch(cluster)
     if is_copy:
         cluster.trust_disks()
     cluster.wait_until_healthy()
@@ -48,8 +56,20 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
     commit, write = FOLDERS[name]
     with Cluster(build(commit), tmp_path) as cluster:
         record = write(cluster)
+        files = {path: path.read_text() for path in tmp_path.glob("**/cluster.toml")}
         cluster.binary = BINARY
         check_in_three_lives(cluster, record)
+
+        # The old release would take the new snapshots for damage, so it must refuse the folders.
+        for path, text in files.items():
+            if path.exists():
+                path.write_text(text)
+        before, cluster.binary = stored_bytes(tmp_path), build(commit)
+        launch(cluster)
+        logs = list(tmp_path.glob("**/logs/*.log"))
+        refusal = "and this program reads format 13"
+        wait_until("it has refused", lambda: sum(refusal in log.read_text() for log in logs) >= len(cluster.machines))
+        assert stored_bytes(tmp_path) == before
 
 
 @pytest.mark.parametrize("name", BACKUPS)

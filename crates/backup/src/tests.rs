@@ -53,7 +53,7 @@ async fn backup() -> TempDir {
         events.append(&archive.read(1, usize::MAX)).await.unwrap();
         manifest.shards.push(ShardManifest {
             events: books.last_event(),
-            digest: books.cut().digest,
+            digest: books.cut().digest.hash,
             term: TERM,
             books_hash: pages.finish().await.unwrap(),
             events_hash: events.finish().await.unwrap(),

@@ -329,7 +329,7 @@ impl Books {
                     balances: self.balances,
                     last_event: 0,
                     channels: vec![ChannelCut::default()],
-                    digest: 0,
+                    digest: Default::default(),
                 }),
                 self.has_cut.then(|| self.pending().into()),
             ),

@@ -131,25 +131,3 @@ fn so_do_the_lineages_and_an_older_one_replaces_none() {
     assert_eq!(after.lineage(), [stretch(2, None), stretch(1, Some(9))]);
     assert_eq!(after.lineage_of(1), theirs);
 }
-
-#[test]
-fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
-    let before = books(1, []);
-    // The end of the chains takes three bytes, a list of one term four, no lineages one and the tree five.
-    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 13 } else { 0 }].into();
-    let after = bind(|number| cut(number, before.page(number)));
-    assert_eq!((after.last_event(), after.last_leader()), (1, (0, 0)));
-}
-
-/// A backup lists the digest that the earlier release gave, and that covers the first page.
-#[test]
-fn such_books_keep_their_pages_and_so_their_digest() {
-    let before = books(1, []);
-    // Format 6 has nothing after the chains, and format 7 lacks only the tree of terms.
-    for lacking in [13, 5] {
-        let mut front = before.page(0);
-        front.truncate(front.len() - lacking);
-        let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
-        assert_eq!(after.page(0), front);
-    }
-}

@@ -78,7 +78,7 @@ proptest! {
         let mut body = verified(&file).unwrap().to_vec();
         apply(&edits, &mut body, if front { 64 } else { usize::MAX });
         body.extend(xxh3_64(&body).to_le_bytes());
-        snapshot::decode(&body);
+        prop_assert!(!matches!(snapshot::decode(&body), Err(crate::Error::Damaged(_))));
     }
 
     #[test]
