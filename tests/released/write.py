@@ -172,7 +172,8 @@ def write_forgetful_folder(cluster: Cluster) -> Record:
 
     def has_forgotten(shard: int) -> bool:
         writer.pay(PAYER + shard, PAYER + shard + SHARDS, 1)
-        return bool(next(read_events(writer.gateway, shard, "start"))[1]["number"] > 20)
+        history = writer.call("GET", f"/v1/wallets/{PAYER + shard}/history?limit=1000")
+        return history["next"] is None and all(event["number"] > 20 for event in history["events"])
 
     wait_until("every shard has forgotten", lambda: sum(map(has_forgotten, range(SHARDS))) == SHARDS)
     writer.stop()
@@ -180,6 +181,7 @@ def write_forgetful_folder(cluster: Cluster) -> Record:
     writer.work(200, has_dated_keys=True)
     writer.observe()
     assert writer.record.requests[0]["answer"]["code"] == "expired"
+    assert all(stream["events"][0]["number"] > 1 for stream in writer.record.streams)
     writer.stop()
     return writer.record
 
