@@ -413,5 +413,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [312](bugs/bug-312-suspended-leader-keeps-its-lease.md) | A leader whose machine was suspended kept its lease |
 | [320](bugs/bug-320-http-load-never-recovered.md) | After a burst, `bench --via http` held 20,000 connections and never recovered |
 | [315](bugs/bug-315-healthy-without-gateways.md) | `status --check` passed with every gateway dead |
+| [317](bugs/bug-317-chown-stopped-every-shard.md) | A `chown` of stopped machines stopped every shard |
 | [316](bugs/bug-316-conflict-invites-paying-twice.md) | A conflict advised a new key without showing what the old one had paid |
 | [316](bugs/bug-316-advice-named-vouch-first.md) | The advice after a power cut named a remedy that can create money |

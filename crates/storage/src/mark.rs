@@ -13,6 +13,9 @@
 //! One frame more is what a process leaves that is killed between a sync and its mark. Any more were
 //! written by a process that did not see this mark, and that one may have gone further still.
 //!
+//! A `chown` or `chmod` changes the files' times as a copy in place does. If the log still ends with the
+//! marked frame, nothing has gone back, so those times are not held against it.
+//!
 //! A replica is listed only once its disk is known to hold all that it has promised. Otherwise a
 //! second restart would vouch for a rollback that came before the first.
 
@@ -55,26 +58,38 @@ pub(crate) struct Mark {
     place: Option<MarkFile>,
 }
 
+/// What a mark proves of the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Proof {
+    Current,
+    Old,
+    Nothing,
+}
+
 impl Mark {
     /// Holds the mark that was found against the log with this stamp, which ends with these two frames.
     /// A log that `is_copy` is in other files than the mark's, whatever its stamp.
-    /// Also says whether the log is old. It writes nothing, so the evidence stands until the next frame.
+    /// It writes nothing, so the evidence stands until the next frame.
     pub fn resume(
         place: Option<MarkFile>,
         (log, is_copy): (Stamp, bool),
         [previous, last]: [Option<FrameId>; 2],
-    ) -> (Self, bool) {
+    ) -> (Self, Proof) {
         let found = place.as_ref().and_then(|place| decode(&place.found));
-        let Note { frame, mut vouched_for, .. } =
-            found.filter(|note| is_same_file(note.log, log) && !is_copy).unwrap_or_default();
+        let Note { log: marked, frame, mut vouched_for } =
+            found.filter(|note| note.log.has_inode_of(log) && !is_copy).unwrap_or_default();
         let is_held = frame.is_some()
             && ([previous, last].contains(&frame) || planted::bug("mark-vouches-for-rollback"));
-        let is_old =
-            !is_held && frame.is_some() && last.map(|it| it.start) <= frame.map(|it| it.start);
+        let is_behind = frame.is_some() && last.map(|it| it.start) <= frame.map(|it| it.start);
+        let proof = match is_held {
+            true => Proof::Current,
+            false if is_behind && is_same_file(marked, log) => Proof::Old,
+            false => Proof::Nothing,
+        };
         if !is_held {
             vouched_for.clear();
         }
-        (Self { note: Note { log, frame: last, vouched_for }, place }, is_old)
+        (Self { note: Note { log, frame: last, vouched_for }, place }, proof)
     }
 
     pub fn is_kept(&self) -> bool {

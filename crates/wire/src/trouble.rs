@@ -161,9 +161,10 @@ impl Trouble {
                  `tollgate trust-disk` for it instead. If that is wrong, money can be spent twice."
             }
             Self::DoubtedMajority => {
-                "If you have moved their folders while they were stopped, run `tollgate trust-disk` \
-                 on each of their machines. Otherwise restore the cluster from a backup, since that \
-                 command loses any commit that was only on those disks, so money can be spent twice."
+                "If their folders were only moved, or given another owner or mode, while they were \
+                 stopped, run `tollgate trust-disk` on each of their machines. Otherwise restore the \
+                 cluster from a backup, since that command loses any commit that was only on those \
+                 disks, so money can be spent twice."
             }
             Self::NeverFounded { .. } => {
                 "If this cluster is new, restart its machine once with `tollgate up --found`. If \
@@ -232,7 +233,7 @@ impl fmt::Display for Trouble {
             ),
             Self::DoubtedDisk { evidence, silent } => {
                 f.write_str(match evidence {
-                    DiskEvidence::Copied => "Its data folder is a copy, and may be an old one. ",
+                    DiskEvidence::Copied => "Its data folder is a copy, or has had a `chown` or `chmod`, and may be old. ",
                     DiskEvidence::Lost => "Its data folder was found empty, damaged or old. ",
                     DiskEvidence::Old => {
                         "A peer knows that it had got further than its disk shows. "
@@ -246,7 +247,9 @@ impl fmt::Display for Trouble {
                 &[],
             ),
             Self::DoubtedMajority => (
-                "Most of its shard's disks are empty, copied or old, so commits may have been lost.",
+                "Most of its shard's disks are empty, copied or old, so commits may have been lost. \
+                 Without a mark, a folder also counts as copied after a `chown` or `chmod`, such as \
+                 Kubernetes makes for `fsGroup`.",
                 &[],
             ),
             Self::NeverFounded { silent } => {

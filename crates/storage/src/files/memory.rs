@@ -70,6 +70,14 @@ impl MemoryDisk {
         inode.expect("it has a name").stamp.backdated = true;
     }
 
+    /// Leaves every file as `chown -R` does.
+    #[cfg(test)]
+    pub(crate) fn change_owner(&self) {
+        for Inode { stamp, .. } in self.state().inodes.values_mut() {
+            *stamp = Stamp { changed_ns: stamp.changed_ns + 1, backdated: true, ..*stamp };
+        }
+    }
+
     /// Counts the syncs of files and of names.
     pub fn syncs(&self) -> u64 {
         self.state().syncs

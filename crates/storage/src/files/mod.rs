@@ -85,3 +85,10 @@ pub(crate) struct Stamp {
     /// It changed after the time at which it claims to have been last written.
     pub backdated: bool,
 }
+
+impl Stamp {
+    /// Whether they differ at most in the times that a write, a `chown` or a `chmod` changes.
+    pub fn has_inode_of(self, other: Self) -> bool {
+        (self.inode, self.born_ns) == (other.inode, other.born_ns)
+    }
+}

@@ -126,8 +126,13 @@ impl Contents {
         let Some(Active { number, head, .. }) = &self.active else { return Ok(false) };
         // A segment's change time moves with each write, and a power cut may keep either without
         // the other. So it is not compared.
-        let own = files.stamp(&segment_name(*number))?;
-        Ok(own.backdated || (own.inode, own.born_ns) != (head.own.inode, head.own.born_ns))
+        Ok(!files.stamp(&segment_name(*number))?.has_inode_of(head.own))
+    }
+
+    /// Whether it has changed since its last write, as by a `chown` or by a copy that keeps the times.
+    pub(super) fn is_backdated(&self, files: &dyn Files) -> io::Result<bool> {
+        let Some(Active { number, .. }) = &self.active else { return Ok(false) };
+        Ok(files.stamp(&segment_name(*number))?.backdated)
     }
 
     fn add_segment(&mut self, number: u64, file: &[u8]) -> Result<(), String> {

@@ -169,3 +169,28 @@ fn files_that_return_after_the_server_has_run_on_others_have_no_mark() {
     machine.disk = first;
     assert_eq!(machine.start().found, [UNMARKED; 2]);
 }
+
+/// Bug 317.
+#[test]
+fn a_change_of_owner_is_not_held_against_a_disk_that_its_mark_proves_current() {
+    let mut machine = Machine::in_use();
+    for _ in 0..2 {
+        machine.disk.change_owner();
+        assert_eq!(machine.start().found, [VOUCHED_FOR; 2]);
+    }
+    (0..SHARDS).for_each(|shard| machine.start().write(shard, 2));
+    machine.reboot();
+    assert_eq!(machine.start().found, [UNMARKED; 2]);
+    machine.disk.change_owner();
+    assert_eq!(machine.start().found, [(Disk::Copied, false); 2]);
+}
+
+#[test]
+fn nor_does_it_hide_a_rollback() {
+    let mut machine = Machine::in_use();
+    let before = machine.disk.image();
+    machine.start().write(0, 2);
+    machine.disk = before;
+    machine.disk.change_owner();
+    assert_eq!(machine.start().found, [(Disk::Copied, false); 2]);
+}
