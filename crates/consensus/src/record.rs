@@ -146,9 +146,25 @@ pub struct Holder {
 }
 
 impl Holder {
+    /// The tiebreak that no disk has.
+    const VACANT: u32 = u32::MAX;
+
     /// Whether the process with this incarnation made the claim, and did not find it on its disk.
     pub(crate) fn is_claim_of(self, incarnation: u64) -> bool {
-        self.disk_epoch > 0 && self.tiebreak == incarnation as u32
+        self.disk_epoch > 0 && self.tiebreak == Self::tiebreak_of(incarnation)
+    }
+
+    pub(crate) fn tiebreak_of(incarnation: u64) -> u32 {
+        (incarnation as u32).min(Self::VACANT - 1)
+    }
+
+    /// Makes it a holder that is no disk. That fences this one out, and any later claim outranks it.
+    pub(crate) fn vacate(&mut self) {
+        self.tiebreak = Self::VACANT;
+    }
+
+    pub(crate) fn is_vacancy(self) -> bool {
+        self.tiebreak == Self::VACANT
     }
 
     /// The first of a generation.

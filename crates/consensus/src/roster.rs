@@ -19,7 +19,8 @@
 //!    acknowledgment strikes the earlier holder out. What it helped to commit before then is below
 //!    the floor.
 //!
-//! An operator's `trust-disk` waives step 3, and with it this argument.
+//! An operator's `trust-disk` waives step 3, and with it this argument. A vacant seat gives no report, so
+//! its lost disk counts as an earlier holder, and those must not make a majority by themselves.
 //!
 //! A clone of a whole volume shows no sign of being one, but it has no mark. So under `strict` every
 //! start that nothing vouches for makes a claim too. Otherwise a clone is taken for a restart, and only
@@ -97,12 +98,41 @@ impl Roster {
         };
         let known = &mut self.known[self.own].holder;
         known.disk_epoch = known.disk_epoch.saturating_add(1).max(least);
-        known.tiebreak = self.met[self.own] as u32;
+        known.tiebreak = Holder::tiebreak_of(self.met[self.own]);
         (self.holder, self.has_claimed) = (*known, true);
     }
 
     pub fn met(&self) -> &BySeat<Incarnation> {
         &self.met
+    }
+
+    /// Whether a peer's seat has been [vacated](crate::Consensus::declare_lost), and not claimed since.
+    pub fn is_vacant(&self, seat: Seat) -> bool {
+        usize::from(seat) != self.own && self.holder_of(seat).is_vacancy()
+    }
+
+    /// The same for our own seat.
+    pub fn is_lost(&self) -> bool {
+        self.known[self.own].holder.is_vacancy()
+    }
+
+    pub fn vacancy_count(&self, config: &Config) -> usize {
+        config.peers().filter(|&seat| self.is_vacant(seat)).count()
+    }
+
+    /// The peers whose seats are not vacant.
+    pub fn seated_peers(&self, config: &Config) -> impl Iterator<Item = Seat> {
+        config.peers().filter(|&seat| !self.is_vacant(seat))
+    }
+
+    /// The processes that we have met. A vacant seat has a name for its vacancy instead, on which all agree.
+    pub fn seated(&self) -> BySeat<Incarnation> {
+        std::array::from_fn(|seat| match self.known[seat].holder {
+            it if self.is_vacant(seat as Seat) => {
+                !it.disk_epoch ^ u64::from(it.generation).reverse_bits()
+            }
+            _ => self.met[seat],
+        })
     }
 
     pub fn known(&self) -> &BySeat<Known> {

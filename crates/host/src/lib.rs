@@ -70,6 +70,8 @@ pub struct Output {
     pub snapshots: Vec<SnapshotOrder>,
     /// To [add up](Books::cut) on another thread, and report with [`Host::handle_summed`].
     pub books_to_sum: Vec<(Node, Books)>,
+    /// To keep in those replicas' folders, before the batch is written.
+    pub tails: Vec<(Node, tollgate_replica::SavedTail)>,
     /// These replicas have been dropped. Close their sessions and their ports.
     pub stopped: Vec<(Node, Stop)>,
 }

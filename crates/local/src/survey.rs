@@ -14,7 +14,7 @@ use tollgate_client::Client;
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
 
 /// With a process for each replica, some of a machine's may be down while others run.
-const SAMPLE_PER_MACHINE: usize = 3;
+pub(crate) const SAMPLE_PER_MACHINE: usize = 3;
 
 /// The statuses of those of `nodes` that answer.
 pub(crate) async fn statuses(

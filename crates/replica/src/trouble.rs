@@ -32,9 +32,9 @@ pub(crate) fn diagnose(
     }
     let peers = consensus.peer_summary();
     let silent = nodes(&peers.silent);
-    let hears_majority = silent.len() <= usize::from(cluster.seat_count() / 2);
     Some(match recovering {
-        Recovering::Greeting | Recovering::Suspect if !hears_majority => {
+        Recovering::Suspect if consensus.is_declared_lost() => Trouble::DeclaredLost,
+        Recovering::Greeting | Recovering::Suspect if !peers.hears_majority => {
             Trouble::NoMajority { silent }
         }
         Recovering::Suspect if peers.all_blank => Trouble::NeverFounded { silent },

@@ -21,6 +21,7 @@ mod cgroup;
 mod events;
 mod lifecycle;
 mod log_writer;
+mod lost;
 mod memory;
 mod net;
 mod orders;

@@ -259,6 +259,13 @@ impl Lifecycle {
         self.summer.run(move || Event::Summed(node, Box::new(books.cut())));
     }
 
+    /// Keeps the end of a replica's log in its folder, and waits for the disk. One that has stopped
+    /// meanwhile hands it out again at its next start.
+    pub fn save_tail(&mut self, node: Node, tail: &tollgate_replica::SavedTail) -> Result<()> {
+        let State::Running { folder, .. } = &self.seat(node).state else { return Ok(()) };
+        folder.save_tail(tail.end, &tail.text).context("cannot save the end of a replica's log")
+    }
+
     fn seat(&mut self, node: Node) -> &mut Seat {
         self.seats.get_mut(&node).expect("a seat is kept until its replica is down")
     }

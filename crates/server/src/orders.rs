@@ -40,6 +40,8 @@ pub enum Order {
     Vouch,
     /// These replicas are to go by it, whatever speaks against it. With none named, all that wait are.
     Override(Vec<Node>),
+    /// These other machines will not come back, so their seats are to count as empty disks.
+    Lost(Vec<String>),
 }
 
 impl Order {
@@ -47,6 +49,7 @@ impl Order {
         match text.split_once(' ').unwrap_or((text, "")) {
             ("vouch", "") => Some(Self::Vouch),
             ("override", names) => parse_nodes(names).map(Self::Override),
+            ("lost", names) => Some(Self::Lost(names.split(' ').map(String::from).collect())),
             _ => None,
         }
     }
@@ -57,6 +60,7 @@ impl fmt::Display for Order {
         match self {
             Self::Vouch => write!(f, "vouch"),
             Self::Override(nodes) => write!(f, "override {}", names(nodes)),
+            Self::Lost(machines) => write!(f, "lost {}", machines.join(" ")),
         }
     }
 }
@@ -66,13 +70,25 @@ impl fmt::Display for Order {
 pub enum Answer {
     /// It has been carried out, and has reached these replicas.
     Reached(Vec<Node>),
-    /// Nothing has been done, because a replica that it is meant for is still loading.
+    /// It must be repeated, because a replica that it is meant for is still loading.
     Loading,
+    /// A replica objects for this reason, which may pass within so many milliseconds.
+    NotYet(u64, String),
+    /// A replica objects for this reason, which will not pass by itself.
+    Refused(String),
 }
 
 impl Answer {
     fn parse(text: &str) -> Option<Self> {
-        if text == "loading" { Some(Self::Loading) } else { parse_nodes(text).map(Self::Reached) }
+        match text.split_once(' ').unwrap_or((text, "")) {
+            ("loading", "") => Some(Self::Loading),
+            ("not-yet", rest) => {
+                let (ms, reason) = rest.split_once(' ')?;
+                Some(Self::NotYet(ms.parse().ok()?, reason.into()))
+            }
+            ("refused", reason) => Some(Self::Refused(reason.into())),
+            _ => parse_nodes(text).map(Self::Reached),
+        }
     }
 }
 
@@ -81,6 +97,8 @@ impl fmt::Display for Answer {
         match self {
             Self::Reached(nodes) => write!(f, "{}", names(nodes)),
             Self::Loading => write!(f, "loading"),
+            Self::NotYet(ms, reason) => write!(f, "not-yet {ms} {reason}"),
+            Self::Refused(reason) => write!(f, "refused {reason}"),
         }
     }
 }

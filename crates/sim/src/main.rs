@@ -33,6 +33,9 @@ struct Args {
     /// Have the clients follow the feeds of some wallets.
     #[arg(long)]
     streams: bool,
+    /// Run only clusters that lose machines.
+    #[arg(long, conflicts_with = "fuzz")]
+    lost: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -49,9 +52,9 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, cancels, streams, layout, paths, hunt, oracle_only } =
+    let Args { seed, count, trace, fuzz, cancels, streams, lost, layout, paths, hunt, oracle_only } =
         Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, layout });
+    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, lost, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -83,6 +83,22 @@ pub enum Fault {
     DamageLog,
 }
 
+impl Fault {
+    /// Whether it can leave a seat with a disk that lacks some of what the seat has promised.
+    pub fn spoils_disks(self) -> bool {
+        use Fault::*;
+        self.changes_addresses()
+            || matches!(self, Wipe | FlipBit | RestoreCopy | RollBack | Trap | FallBehind)
+            || matches!(self, Twin | DamageFolder | DamageLog)
+    }
+
+    /// Whether it can give a seat to another machine, or mislead a replica about where one is.
+    fn changes_addresses(self) -> bool {
+        use Fault::*;
+        matches!(self, MoveSeat | CopySeat | CopyShard | RivalMoves | MissMoves | OldFile | OldCopy)
+    }
+}
+
 enum Step {
     /// The next fault is due. Clients get busy first, so that it has something to break.
     Announce,
@@ -557,7 +573,7 @@ fn move_carelessly(world: &mut World, id: HolderId) -> bool {
 }
 
 /// Whether every shard on this holder's disk could do without that disk.
-fn may_spoil_disk(world: &World, id: HolderId) -> bool {
+pub fn may_spoil_disk(world: &World, id: HolderId) -> bool {
     may_spoil(world, &world.housemates(id))
 }
 

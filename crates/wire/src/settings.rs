@@ -20,6 +20,10 @@ pub struct Settings {
     pub strict: bool,
     /// How long a restarted replica waits for absent peers before it weighs trusting its disk.
     pub rejoin_grace_ms: u64,
+    /// After a reboot, four sound replicas of five take the fifth for lost once it has been silent this
+    /// long. They then serve with no operator. It is off because two silent rollbacks and a machine that is
+    /// merely late would lose a commit. Set it wherever nobody restores volumes. See `journal/lost-machines.md`.
+    pub lost_after_ms: Option<u64>,
     /// How long a lot is shown without its receipt.
     pub pending_timeout_ms: u64,
     /// How long a transfer waits for pending value to become final, or for room in a window.
@@ -71,6 +75,7 @@ impl Default for Settings {
             election_timeout_ms: 300,
             strict: true,
             rejoin_grace_ms: 2_000,
+            lost_after_ms: None,
             pending_timeout_ms: 5_000,
             funds_wait_ms: 250,
             window: None,
@@ -182,6 +187,7 @@ impl Settings {
             self.heartbeat_ms,
             self.election_timeout_ms,
             self.rejoin_grace_ms,
+            self.lost_after_ms.unwrap_or(0),
             self.pending_timeout_ms,
             self.funds_wait_ms,
             self.checkpoint_interval_ms,
@@ -199,6 +205,10 @@ impl Settings {
             (
                 self.election_timeout_ms / 3 >= self.heartbeat_ms,
                 "election_timeout_ms must be at least three times heartbeat_ms",
+            ),
+            (
+                self.lost_after_ms.is_none_or(|ms| ms / 4 >= self.election_timeout_ms),
+                "lost_after_ms must be at least four times election_timeout_ms; leave it out to turn it off",
             ),
             (self.pending_timeout_ms > 0, "pending_timeout_ms must be at least 1"),
             (matches!(self.window, None | Some(1..=100_000)), "window must be from 1 to 100000"),

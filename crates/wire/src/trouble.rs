@@ -69,6 +69,8 @@ pub enum Trouble {
     AwaitsShards { shards: Vec<ShardId> },
     /// Most of its shard's replicas have no mark, and these other shards disagree with it on their receipts.
     BooksDisagree { shards: Vec<ShardId> },
+    /// Its machine was declared lost, and no leader has yet let it claim its seat back.
+    DeclaredLost,
 }
 
 /// Why a disk is doubted.
@@ -114,6 +116,7 @@ impl Trouble {
             Self::Unheard { .. } => "unheard",
             Self::AwaitsShards { .. } => "awaits_shards",
             Self::BooksDisagree { .. } => "books_disagree",
+            Self::DeclaredLost => "declared_lost",
         }
     }
 
@@ -133,10 +136,10 @@ impl Trouble {
                 "Wait, and keep the shard's other replicas up. It cannot lead until it has finished."
             }
             Self::Strict { .. } => {
-                "Bring the silent replicas back. If their machine is gone for good, run `tollgate up` \
-                 under its name and address on an empty folder, without `--found`. The last resort \
-                 is `tollgate vouch`, which turns reconciliation off: if a volume was restored, \
-                 cloned or rolled back, money can be spent twice."
+                "Bring the silent replicas back. If their machine is gone for good, run `tollgate \
+                 lost MACHINE --dir DIR` on this one. The last resort is `tollgate vouch`, which \
+                 turns reconciliation off: if a volume was restored, cloned or rolled back, money \
+                 can be spent twice."
             }
             Self::AwaitsShards { .. } => {
                 "Bring those shards back within reach, so that each can elect a leader. Their own \
@@ -193,6 +196,10 @@ impl Trouble {
             Self::Unheard { .. } => {
                 "Repair the network between them before you stop any machine, since the shard may \
                  need both to elect its next leader."
+            }
+            Self::DeclaredLost => {
+                "Wait, and keep the shard's other replicas up. Only if they say `missing_commit`, \
+                 run `tollgate trust-disk` for this replica, so that they can copy its log."
             }
             Self::Replaced => "Stop it. The replica that has its seat now does its work.",
             Self::MissedMove { .. } => "Restart its machine with the latest cluster file.",
@@ -307,6 +314,9 @@ impl fmt::Display for Trouble {
                      and its books disagree with those of {} on the payments between them.",
                     shard_names(shards)
                 );
+            }
+            Self::DeclaredLost => {
+                ("Its machine was declared lost, so it rejoins once its shard has a leader.", &[])
             }
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::MissedMove { newcomer } => {

@@ -108,6 +108,7 @@ pub fn run(args: Args) -> Result<Exit> {
             "\nThe backup's tokens will be revoked. Make new ones with `tollgate token create`."
         );
     }
+    explain_lost_machines(&cluster);
     warn_of_single_points(&cluster);
     Ok(Exit::Done)
 }
@@ -139,6 +140,26 @@ fn explain(cluster: &Cluster, out: &Folder) {
     println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());
     println!("  export TOLLGATE_TOKEN=$(cat {})", token.display());
     println!("  tollgate status");
+}
+
+fn explain_lost_machines(cluster: &Cluster) {
+    let (seats, settings) = (cluster.seat_count(), &cluster.settings);
+    if seats == 1 || !settings.strict {
+        return;
+    }
+    let until = match settings.lost_after_ms.filter(|_| seats == 5) {
+        Some(ms) => format!("for {ms} ms"),
+        None => "until you run `tollgate lost`".into(),
+    };
+    println!("\nIf a machine does not return from a power cut, the others wait {until}.");
+    match (seats, settings.lost_after_ms) {
+        (5, None) => println!(
+            "With --set lost_after_ms=3000 they go on by themselves. Choose that unless volumes may\n\
+             be restored or rolled back: two such disks and a late machine could then lose a commit."
+        ),
+        (5, Some(_)) | (_, None) => {}
+        (_, Some(_)) => warn("lost_after_ms has no effect, since it needs five replicas"),
+    }
 }
 
 /// Says so if one machine, or one zone, holds the majority of some shard.

@@ -11,6 +11,7 @@ mod found;
 mod gateway;
 mod init;
 mod lookup;
+mod lost;
 mod ready;
 mod relocate;
 mod restore;
@@ -84,6 +85,11 @@ pub enum Command {
     Replace(relocate::ReplaceArgs),
     /// Make new certificates for machines whose hosts have changed
     Certify(certify::Args),
+    /// Say that another machine is gone for good, so that its shards go on without it
+    ///
+    /// Run it on a machine whose replicas wait for that one. Its seats then count as empty disks, and
+    /// the shards still compare their books before they serve.
+    Lost(lost::Args),
     /// Say that this machine has only rebooted. A last resort, which turns reconciliation off
     ///
     /// Its replicas then wait neither for absent peers nor for other shards. If its volume was
@@ -144,6 +150,7 @@ impl Command {
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
             Self::Certify(args) => certify::run(args),
+            Self::Lost(args) => lost::run(args),
             Self::Vouch(args) => trust_disk::vouch(args),
             Self::TrustDisk(args) => trust_disk::run(args),
             Self::Fault(args) => light(fault::run(args)),

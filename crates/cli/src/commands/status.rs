@@ -12,8 +12,8 @@ use anstyle::Style;
 use anyhow::Result;
 use tokio::time::sleep;
 use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
-use tollgate_local::Remote;
-use tollgate_wire::Role;
+use tollgate_local::{Outage, Presence, Remote};
+use tollgate_wire::{Node, Role};
 
 pub use self::gateways::gateway_url;
 use self::gateways::{Exemptions, Gateway};
@@ -73,7 +73,12 @@ pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
     };
     let Health { status, gateways } = &health;
     let table = table(status, client.cluster().machines.len() > 1);
-    let troubles = troubles(status) + &gateways::troubles(gateways);
+    let outage = Outage::find(&client.cluster(), None, |node| presence(status, node));
+    let advice = match &outage {
+        Some(outage) => format!("{BOLD}{}{BOLD:#}\n\n", outage.advice("DIR".as_ref())),
+        None => gateways::troubles(gateways),
+    };
+    let troubles = troubles(status, outage.as_ref()) + &advice;
     format.report(&health, format_args!("{table}\n{troubles}{}", summary(status, gateways)));
     Ok(Exit::unless(status.healthy || !check))
 }
@@ -138,13 +143,28 @@ fn seat(shard: &Shard, replica: &Replica, named: bool) -> Cell {
     }
 }
 
+fn presence(status: &ClusterStatus, node: Node) -> Presence {
+    let shard = &status.shards[usize::from(node.shard)];
+    let replica = &shard.replicas[usize::from(node.seat)];
+    match replica.trouble.as_ref().map(|trouble| &*trouble.code) {
+        _ if !replica.up => Presence::Down,
+        _ if shard.leader.is_some() => Presence::Led,
+        Some("strict") => Presence::Waiting,
+        _ => Presence::Leaderless,
+    }
+}
+
 /// One paragraph for each reason why replicas are not serving, with the replicas that it applies to,
-/// and one for each warning.
-fn troubles(status: &ClusterStatus) -> String {
+/// and one for each warning. What the `outage` explains is left out.
+fn troubles(status: &ClusterStatus, outage: Option<&Outage>) -> String {
     let mut groups = BTreeMap::<_, Vec<String>>::new();
     for shard in &status.shards {
         for replica in &shard.replicas {
-            let Some(Trouble { remedy, reason, .. }) = &replica.trouble else { continue };
+            let Some(Trouble { remedy, reason, code }) = &replica.trouble else { continue };
+            let is_waiting = matches!(&**code, "strict" | "awaits_shards" | "no_leader");
+            if outage.is_some_and(|it| is_waiting || it.missing.contains(&replica.machine)) {
+                continue;
+            }
             let names = groups.entry((reason, remedy)).or_default();
             names.push(format!("{}.{}", shard.shard, replica.seat));
         }

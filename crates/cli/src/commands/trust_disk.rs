@@ -77,18 +77,31 @@ pub fn run(Args { mut replicas, yes, machine }: Args) -> Result<Exit> {
 
 impl Machine {
     /// Gives `order` to every server that runs in the folder, and returns the replicas that it reached.
-    fn give(&self, order: &Order) -> Result<Vec<Node>> {
+    pub fn give(&self, order: &Order) -> Result<Vec<Node>> {
         let shown = self.dir.display();
         let servers = Folder::new(&self.dir).server_folders();
         let mut pending = servers.with_context(|| format!("cannot read {shown}; check --dir"))?;
         let (start, mut answers, mut stopped) = (Instant::now(), Vec::new(), Vec::new());
-        let mut has_noted = false;
+        let (mut has_noted, mut objected_at, mut refusal) = (false, None, None);
         loop {
+            let mut is_starting = false;
             for (dir, answer) in give_once(mem::take(&mut pending), order)? {
                 match answer {
                     Some(Answer::Reached(nodes)) => answers.push(nodes),
                     None if !Folder::is_in_use(&dir) => stopped.push(dir),
-                    Some(Answer::Loading) | None => pending.push(dir),
+                    Some(Answer::NotYet(ms, _))
+                        if objected_at.get_or_insert_with(Instant::now).elapsed()
+                            < Duration::from_millis(ms) =>
+                    {
+                        pending.push(dir);
+                    }
+                    Some(Answer::NotYet(_, reason) | Answer::Refused(reason)) => {
+                        refusal = Some(reason)
+                    }
+                    Some(Answer::Loading) | None => {
+                        is_starting = true;
+                        pending.insert(0, dir);
+                    }
                 }
             }
             let Some(dir) = pending.first().map(|dir| dir.display()) else { break };
@@ -99,9 +112,12 @@ impl Machine {
                  that cannot be loaded, name the others",
                 answers.len()
             );
-            if !mem::replace(&mut has_noted, true) {
+            if is_starting && !mem::replace(&mut has_noted, true) {
                 note(format_args!("Waiting for the server in {dir}, which is still starting."));
             }
+        }
+        if let Some(reason) = refusal {
+            bail!(reason);
         }
         ensure!(!answers.is_empty(), "no server is running in {shown}; start it, or check --dir");
         for dir in &stopped {

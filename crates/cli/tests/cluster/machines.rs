@@ -6,6 +6,7 @@
 mod boots;
 mod gateways;
 mod growth;
+mod lost;
 mod removal;
 mod reunion;
 
@@ -42,10 +43,13 @@ impl Site {
         Self::init_with(shared, 3).await
     }
 
-    async fn init_with(shared: Shared, shards: u16) -> Self {
+    async fn new(shared: Shared) -> Self {
         let network = [rand::random_range(1..255), rand::random()];
-        let site =
-            Self { machines: BTreeMap::new(), shared, network, scratch: Scratch::new().await };
+        Self { machines: BTreeMap::new(), shared, network, scratch: Scratch::new().await }
+    }
+
+    async fn init_with(shared: Shared, shards: u16) -> Self {
+        let site = Self::new(shared).await;
         let machines = MACHINES.map(|name| site.spec(name)).join(" ");
         let init =
             format!("init {machines} --shards {shards} --replicas 3 --base-port 12401 {SETTINGS}");

@@ -40,7 +40,8 @@ impl Consensus {
     /// Whether to confirm no claim of `seat` yet. That could give it a floor which the leader that we
     /// follow knows nothing of. It keeps greeting us, so this needs no timer.
     pub(super) fn withholds_claim(&self, seat: Seat) -> bool {
-        let may_be_twin = |seat: Seat| self.may_be_twin[usize::from(seat)];
+        let may_be_twin =
+            |seat: Seat| self.may_be_twin[usize::from(seat)] || self.roster.is_vacant(seat);
         may_be_twin(seat)
             && self.roster.holder_of(seat).is_claim_of(self.roster.met()[usize::from(seat)])
             && self.election.grants_lease(self.now)

@@ -1,0 +1,43 @@
+# Going on without a lost machine
+
+## The problem
+
+After a power cut, one machine of ten that did not return stopped every shard. Its own shards need a report from every seat, and the others need an answer from those.
+The only command that ended the wait was `vouch`, which [turns reconciliation off](bugs/bug-316-advice-named-vouch-first.md). An empty replica in the dead one's place ended it safely, but needs a spare machine with the same address and certificate.
+
+## The options
+
+| option | why it lost, or won |
+|---|---|
+| A survivor runs a real empty replica for the lost seat | It needs the lost machine's address and certificate, and puts two seats of a shard on one disk. Not built |
+| Move the seat first | A move is an entry, and the shard has no leader |
+| A leader vacates any seat that has long been silent | Safe, and it would spare the operator after a later power cut. But every long outage would end in a superseded disk, which then cannot complete a bare majority. Not built |
+| **The seat is vacant, and counts as an empty disk** | Chosen. Each rule that counts seats already has a case for an empty disk |
+
+## The design
+
+A vacancy is a holder: the last known one, with the highest tiebreak. No disk gets that tiebreak. So it needs no new message and no new stored record. It spreads, is synced and fences like any claim.
+It is the *least* holder above the lost one. A higher claim was considered, but a vacancy that only one survivor had heard of could then outrank the machine's own later claim.
+
+A report names the vacancy in place of the seat's process, and only once the sender has synced it. The old rule, that all reports must name the same processes, then proves that every survivor has fenced the lost disk out.
+The same names make the inquiry's, and other shards compare them in the same way.
+
+The order is acted on at once or refused, and is never kept. So no old word can strike a later disk.
+
+## Flaws in the first design
+
+The design said only to count the seat as an empty disk. These came from going through each rule that an empty disk's messages trigger.
+
+1. **A late machine could stop its shard for good.** If it had led, its log is the longest, and it is now superseded. That is [bug 277](bugs/bug-277-restored-copy-has-the-longest-log.md), and `lost_after_ms` would have made it common.
+   So the survivors leave out the reports of a vacant seat, and that disk returns only through a leader or the override.
+2. **An empty disk greets the leader, and a vacancy does not.** The greeting is what makes a leader step down when a majority may have forgotten its successor ([bug 288](bugs/bug-288-replaced-leader-reconciled-its-followers.md)), and what makes restarted peers outwait a lease. Both rules now count vacancies.
+3. **Two lost seats and one reboot are a majority without marks.** The shard must ask the others and reconcile, although two survivors never stopped.
+4. **The order could destroy the remedy.** If another shard has already told of a commit that no survivor has, fencing out the one disk that holds it helps nobody. That is refused.
+5. **One survivor's silence is not the shard's.** Reports now say how long each seat has been silent, and all survivors must agree. That also starts `lost_after_ms` at the last survivor's start.
+6. **A shard that has never had a leader** waits for every founder, and the lost one could then never return. That is refused too.
+
+One mistake showed only in a story. With `lost_after_ms`, a replica vacated the same seat again at every poll, and greeted its peers each time. The simulator never finished.
+
+**The worst showed only in random seeds**, 2 of the first 1,500. `lost_after_ms` first asked only that every survivor had long not heard the seat. When a cut ends, that is true of *every* seat, so each replica vacated whichever spoke last.
+Three seats of one shard ended vacant, and it needed the override although no disk was bad. This race had been seen in the design, and was wrongly judged to cost only one catch-up.
+Now time counts only while a replica runs and hears all three other survivors.
