@@ -4,9 +4,7 @@
 //! what is free of the other half, but only while it holds less than that. This is the dynamic
 //! threshold of network switches: one replica gets much, many get equal parts, and some stays free.
 //!
-//! Nothing here is shared with a replica. The accounts change only between waves of turns, so a run
-//! repeats. All of one wave count on the same free bytes, so a pool can be exceeded by what one wave
-//! takes in, which the server bounds.
+//! Nothing here is shared with a replica. The accounts change only between turns, so a run repeats.
 
 use std::cmp::Reverse;
 

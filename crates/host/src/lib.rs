@@ -6,8 +6,8 @@
 //! both drive it, and a process that runs a single replica is a host with a set of one.
 //!
 //! Its driver makes any number of `handle_*` calls, which only queue their input, and then one
-//! [`Host::poll`]. That hands out a [`Turn`] for each replica with something to do, and the driver
-//! may take those on several threads. The replicas do not know that they have neighbours.
+//! [`Host::poll`]. That gives a turn to each replica that has input or a timer due, and looks at no
+//! other. The replicas do not know that they have neighbours.
 
 mod budget;
 mod file_check;
@@ -15,8 +15,8 @@ mod gossip;
 mod group_commit;
 mod host;
 mod member;
+mod members;
 mod tick;
-mod turn;
 
 use std::time::{Duration, Instant};
 
@@ -29,7 +29,6 @@ pub use self::{
     budget::{FROZEN_MAX, Pools},
     gossip::GossipFilter,
     host::Host,
-    turn::Turn,
 };
 
 /// The time, which a host reads anew for each replica. With one reading for a whole turn, a leader

@@ -60,11 +60,6 @@ impl PeerMessage {
         matches!(self.0, Body::CatchUp(CatchUp::Piece(_)))
     }
 
-    /// Whether its receiver may begin to send a snapshot.
-    pub fn asks_for_snapshot(&self) -> bool {
-        matches!(self.0, Body::CatchUp(_)) && !self.is_snapshot_piece()
-    }
-
     /// Whether it is part of a search for a route, which every replica of two shards passes on.
     pub fn is_flood(&self) -> bool {
         matches!(self.0, Body::Routing(RoutingMessage::Discovery(_)))

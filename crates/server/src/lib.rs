@@ -8,7 +8,6 @@
 //! | thread     | does                                                                      |
 //! |------------|---------------------------------------------------------------------------|
 //! | main       | sockets and TLS (`net`), and the replicas' turns (`server`)               |
-//! | `worker`   | some of the replicas' turns, when there are many or they are long         |
 //! | `log`      | the log's syncs, so that a slow disk never delays an instant answer       |
 //! | `loader`   | reading a replica's folder, and saving a snapshot that a replica awaits   |
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
@@ -29,7 +28,6 @@ mod overload;
 mod pool;
 mod saved_cluster;
 mod server;
-mod workers;
 
 use std::path::PathBuf;
 

@@ -59,6 +59,8 @@ pub struct Lifecycle {
     dir: PathBuf,
     store: Store,
     seats: BTreeMap<Node, Seat>,
+    /// Whether they all ran at the last poll, and none has stopped or been added since.
+    is_settled: bool,
     loaders: Pool,
     savers: Pool,
     readers: Pool,
@@ -102,6 +104,7 @@ impl Lifecycle {
             dir,
             store,
             seats: BTreeMap::new(),
+            is_settled: false,
             loaders: Pool::new("loader", threads, || {}, &notifier)?,
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
             readers: Pool::new("log reader", 1, || {}, &notifier)?,
@@ -115,6 +118,7 @@ impl Lifecycle {
     /// Takes on the seats and joiners that the cluster file has newly given to this server.
     pub fn reconfigure(&mut self, now: Instant, cluster: &Cluster) {
         self.view = Arc::new(cluster.seen_from(&self.machine));
+        self.is_settled = false;
         for node in self.server.nodes(&self.view) {
             let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
             self.seats.entry(node).or_insert(new);
@@ -123,6 +127,9 @@ impl Lifecycle {
 
     /// Begins to load the replicas that are due, and lets go of those whose seats have moved away.
     pub fn poll(&mut self, now: Instant, cluster: &Arc<Cluster>, can_start: impl Fn(Node) -> bool) {
+        if self.is_settled {
+            return;
+        }
         let mut due = Vec::new();
         self.seats.retain(|&node, seat| {
             if !matches!(seat.state, State::Down(until) if until <= now && can_start(node)) {
@@ -136,6 +143,7 @@ impl Lifecycle {
             }
             is_ours
         });
+        self.is_settled = self.loading().count() == 0;
         // A shard's first seat is to lead it, and must keep up for a while before it may. The rest go
         // by shard, so that machines which start together give each shard all its replicas together.
         due.sort_by_key(|node| (node.seat != 0, node.shard));
@@ -170,6 +178,7 @@ impl Lifecycle {
 
     /// Takes note that the host has dropped a replica. Fails if that is the end of the server.
     pub fn note_stopped(&mut self, now: Instant, node: Node, stop: Stop) -> Result<()> {
+        self.is_settled = false;
         let view = self.view.clone();
         let seat = self.seat(node);
         let State::Running { since, archive, folder, .. } =
