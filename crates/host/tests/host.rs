@@ -103,9 +103,7 @@ impl Server {
 
     fn poll(&mut self) -> Output {
         let mut out = Output::default();
-        self.host.poll(&self.clock, &mut out, |turns| {
-            turns.iter_mut().for_each(|turn| _ = turn.take(&self.clock));
-        });
+        self.host.poll(&self.clock, &mut out, |_, _| {});
         out
     }
 
@@ -274,11 +272,9 @@ fn a_long_turn_leaves_the_other_replicas_for_the_next_poll() {
     let mut server = Server::new(2, 1);
     [A, B].into_iter().for_each(|node| server.open_wallet(node));
     let mut turns = Vec::new();
-    server.host.poll(&server.clock, &mut Output::default(), |wave| {
-        for (replica, _) in wave.iter_mut().filter_map(|turn| turn.take(&server.clock)) {
-            turns.push(replica.node());
-            server.clock.advance(10 * MS);
-        }
+    server.host.poll(&server.clock, &mut Output::default(), |replica, _| {
+        turns.push(replica.node());
+        server.clock.advance(10 * MS);
     });
     assert_eq!((turns, server.host.waiting_calls()), (vec![A], 1));
     assert!(server.host.next_wake() <= Some(server.clock.now()));
@@ -298,7 +294,7 @@ fn a_moved_seat_stops_its_replica_and_the_others_share_the_new_file() {
 }
 
 #[test]
-fn replicas_that_each_hear_of_another_move_in_one_wave_lose_neither() {
+fn replicas_that_each_hear_of_another_move_in_one_poll_lose_neither() {
     let mut server = Server::new(4, 1);
     let moved = [2, 3].map(|shard| Node { shard, seat: 0 });
     for (hearer, node) in [A, B].into_iter().zip(moved) {
@@ -311,7 +307,7 @@ fn replicas_that_each_hear_of_another_move_in_one_wave_lose_neither() {
 }
 
 #[test]
-fn a_replica_that_fails_in_a_wave_takes_nobody_else_s_output_with_it() {
+fn a_replica_that_fails_in_a_poll_takes_nobody_else_s_output_with_it() {
     let mut server = Server::new(2, 1);
     server.host.handle_call(B, 3, Call::Request(0, Request::Ping));
     let out = server.break_invariant();

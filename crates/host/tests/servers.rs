@@ -135,9 +135,7 @@ impl Servers {
             host.note_read(self.now);
             let mut out = Output::default();
             let clock = Now(self.now);
-            host.poll(&clock, &mut out, |turns| {
-                turns.iter_mut().for_each(|it| _ = it.take(&clock))
-            });
+            host.poll(&clock, &mut out, |_, _| {});
             assert_eq!(out.stopped, []);
             if !out.batch.is_empty() {
                 host.handle_synced(self.now);
@@ -544,7 +542,7 @@ fn a_replica_whose_seat_was_claimed_by_a_dead_process_is_stopped_so_that_it_can_
         .run_until(|it| it.hosts[2].replica(node).unwrap().trouble() == Some(Trouble::Superseded));
 
     let (mut out, clock) = (Output::default(), Now(servers.now + Duration::from_secs(2)));
-    servers.hosts[2].poll(&clock, &mut out, |turns| _ = turns[0].take(&clock));
+    servers.hosts[2].poll(&clock, &mut out, |_, _| {});
     assert_eq!(out.stopped, [(node, Stop::Superseded)]);
 }
 
