@@ -5,13 +5,13 @@
 
 use foldhash::HashMap;
 use tollgate_replica::FairQueue;
-use tollgate_wire::{Buffer, Node};
+use tollgate_wire::Node;
 
 /// What one replica may send in its turn.
 const TURN_BYTES: usize = 16 << 10;
 
 pub struct Backlog {
-    frames: FairQueue<Node, (), (Node, Buffer)>,
+    frames: FairQueue<Node, (), (Node, Vec<u8>)>,
     bytes_by_sender: HashMap<Node, usize>,
     bytes: usize,
 }
@@ -31,13 +31,13 @@ impl Backlog {
         if self.bytes == 0 { 0 } else { self.bytes_by_sender.get(&sender).copied().unwrap_or(0) }
     }
 
-    pub fn push(&mut self, sender: Node, frame: Buffer) {
+    pub fn push(&mut self, sender: Node, frame: Vec<u8>) {
         *self.bytes_by_sender.entry(sender).or_default() += frame.len();
         self.bytes += frame.len();
         self.frames.push_back(sender, (), (sender, frame));
     }
 
-    pub fn pop(&mut self) -> Option<Buffer> {
+    pub fn pop(&mut self) -> Option<Vec<u8>> {
         if self.bytes == 0 {
             return None;
         }

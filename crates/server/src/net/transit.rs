@@ -1,0 +1,39 @@
+//! On a dev cluster: the frames that are crossing an imagined network.
+
+use std::{collections::VecDeque, time::Instant};
+
+use serde::Serialize;
+use tollgate_wire::{Buffer, Node};
+
+#[derive(Default)]
+pub struct Transit {
+    bytes: Buffer,
+    /// When each frame arrives, the replica that has sent it to a peer, and its length.
+    frames: VecDeque<(Instant, Option<Node>, usize)>,
+}
+
+impl Transit {
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn next_arrival(&self) -> Option<Instant> {
+        self.frames.front().map(|(arrival, ..)| *arrival)
+    }
+
+    pub fn push(&mut self, arrival: Instant, sender: Option<Node>, message: &impl Serialize) {
+        let before = self.bytes.len();
+        self.bytes.push_frame(message);
+        self.frames.push_back((arrival, sender, self.bytes.len() - before));
+    }
+
+    /// Hands over each frame that has arrived by `now`.
+    pub fn release(&mut self, now: Instant, mut take: impl FnMut(Option<Node>, &[u8])) {
+        let mut released = 0;
+        while let Some((_, sender, length)) = self.frames.pop_front_if(|it| it.0 <= now) {
+            take(sender, &self.bytes.bytes()[released..][..length]);
+            released += length;
+        }
+        self.bytes.consume(released);
+    }
+}
