@@ -1,4 +1,4 @@
-//! One connection to one server: a stream to each replica there that is in use, and a
+//! One connection to an event loop of a server: a stream to each replica there that is in use, and a
 //! [spare](tollgate_wire::spare) beside it once it has been busy.
 //!
 //! Calls leave in the order in which they were queued, until the socket falls behind. Then they wait
@@ -13,7 +13,7 @@ use std::{
 };
 
 use tollgate_wire::{
-    Buffer, Call, Node, Response,
+    Buffer, Call, LoopId, Node, Response,
     frame::{
         self, Accepted, BadFrame, ClientFrame, FRAME_BYTES_MAX, STREAM_MAX, ServerFrame, StreamId,
         Welcome,
@@ -104,9 +104,13 @@ impl Connection {
         self.dialled
     }
 
-    /// Whether the server runs all the replicas of its machine, once its welcome has said so.
-    pub fn is_shared(&self) -> Option<bool> {
-        self.accepted.map(|accepted| accepted.is_shared)
+    pub fn is_welcomed(&self) -> bool {
+        self.accepted.is_some()
+    }
+
+    /// The event loop that it reaches, once a shared server has welcomed it.
+    pub fn shared_loop(&self) -> Option<LoopId> {
+        self.accepted?.shared
     }
 
     pub fn heard_at(&self) -> Instant {

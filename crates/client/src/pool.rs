@@ -3,9 +3,9 @@
 //! A machine runs either one shared server or one for each replica. Only a welcome says which, and a
 //! restart may change it, so the pool goes by the connections that it has to that machine now:
 //!
-//! - If one is to a shared server, a new stream opens on it.
-//! - If one is to a server of a single replica, or there is none, the stream's own port is dialled.
-//! - Otherwise a dial is under way, and the stream waits for what it finds.
+//! - If one is to the event loop of a shared server that serves its shard, a new stream opens on it.
+//! - If a dial is under way that may reach that loop, the stream waits for what it finds.
+//! - Otherwise the stream's own port is dialled.
 //!
 //! That dial may have reached a paused process, which must not hold up its neighbours. So streams
 //! that wait send *probes*: dials to their own ports, which carry no calls and so can be dropped if
@@ -22,7 +22,7 @@ use std::{
 use futures::task::AtomicWaker;
 use rand::seq::IteratorRandom;
 use slab::Slab;
-use tollgate_wire::{Call, Cluster, Node, frame::StreamId};
+use tollgate_wire::{Call, Cluster, LoopId, Node, frame::StreamId};
 
 use crate::{
     agenda::Agenda,
@@ -129,7 +129,7 @@ impl Pool {
     /// Whether `node` has a stream on a connection that has been welcomed.
     pub fn is_welcomed(&self, node: Node) -> bool {
         let Stream::Open(key, _) = self.stream(node) else { return false };
-        self.connections[*key].connection.is_shared().is_some()
+        self.connections[*key].connection.is_welcomed()
     }
 
     /// The cluster file whose address was used for the stream to `node`, if there is one.
@@ -258,7 +258,7 @@ impl Pool {
             return;
         };
         let (mut cx, mut closed) = (Context::from_waker(waker), Vec::new());
-        let was_welcomed = connection.is_shared().is_some();
+        let was_welcomed = connection.is_welcomed();
         let reads = (0..READS_PER_TURN_MAX)
             .map(|_| connection.poll_read(&mut cx, now, &mut closed, &mut take));
         let end = { reads }.find(|read| *read != Poll::Ready(Ok(())));
@@ -283,16 +283,24 @@ impl Pool {
 
     /// Applies the rules at the top of this file to the streams that wait for `machine`.
     fn dispatch(&mut self, now: Instant, machine: usize) {
-        while let Some(&node) = self.machines[machine].waiting.first() {
+        let (shards, mut place) = ((self.streams.len() / self.seats) as u16, 0);
+        while let Some(&node) = self.machines[machine].waiting.get(place) {
             let keys = self.machines[machine].connections.iter();
             let all = keys.map(|&key| (key, &self.connections[key].connection));
-            let shared = all.clone().filter(|(_, it)| it.is_shared() == Some(true));
+            let serves = |id: LoopId| id.serves(node.shard, shards);
+            let shared = all.clone().filter(|(_, it)| it.shared_loop().is_some_and(serves));
             let shared = shared.max_by_key(|(_, it)| it.nodes().len()).map(|(key, _)| key);
-            let is_known = all.clone().any(|(_, it)| it.is_shared().is_some());
-            if !is_known && all.clone().any(|(_, it)| it.nodes().len() > 0) {
-                return self.probe(now, machine);
+            let welcomed = all.clone().find(|(_, it)| it.is_welcomed());
+            let may_reach = |dial: &Connection| {
+                let its_loop = |id: LoopId| id.for_shard(dial.dialled().shard, shards);
+                welcomed.is_none_or(|(_, it)| it.shared_loop().map(its_loop).is_some_and(serves))
+            };
+            let mut dials = all.filter(|(_, it)| !it.is_welcomed() && it.nodes().len() > 0);
+            if shared.is_none() && dials.any(|(_, it)| may_reach(it)) {
+                place += 1;
+                continue;
             }
-            self.machines[machine].waiting.remove(0);
+            self.machines[machine].waiting.remove(place);
             let Stream::Waiting(waiting) = mem::take(self.stream_mut(node)) else {
                 unreachable!("only streams that wait are listed");
             };
@@ -306,6 +314,7 @@ impl Pool {
             self.to_write.mark_ready(key);
             calls.into_iter().for_each(|call| self.send(now, node, call));
         }
+        self.probe(now, machine);
     }
 
     /// Sends a probe if one is due. It is for a stream drawn at random, so that no run of paused

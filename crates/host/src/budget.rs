@@ -1,12 +1,19 @@
-//! How the replicas of a host share its memory, and take turns at snapshots.
+//! How the replicas of a server share its memory, and take turns at snapshots.
 //!
 //! Half of each pool is divided evenly, and a replica can always have its share. It may also take
 //! what is free of the other half, but only while it holds less than that. This is the dynamic
 //! threshold of network switches: one replica gets much, many get equal parts, and some stays free.
 //!
-//! Nothing here is shared with a replica. The accounts change only between turns, so a run repeats.
+//! The accounts change only between turns. Turns on several event loops at once count on the same
+//! free room, so a limit can be exceeded by what one turn of each other loop takes.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use tollgate_replica::{Allowance, FetchTurn, Urgency, Usage};
 use tollgate_wire::Node;
@@ -14,7 +21,7 @@ use tollgate_wire::Node;
 /// How many replicas may have their books frozen for a snapshot.
 pub const FROZEN_MAX: usize = 8;
 
-/// The sizes of a host's pools.
+/// The sizes of a server's pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pools {
     /// For log entries in memory.
@@ -42,83 +49,103 @@ pub(crate) struct Charge {
 
 #[derive(Default)]
 pub(crate) struct Budget {
-    pub pools: Pools,
+    pools: Pools,
+    replicas: Sum,
     /// The sums of all charges.
-    borrowed_log_bytes: usize,
-    request_bytes: usize,
-    frozen: usize,
-    snapshot_transfers: usize,
-    needed_snapshot_transfers: usize,
-    stalled_snapshot_transfers: usize,
+    borrowed_log_bytes: Sum,
+    request_bytes: Sum,
+    frozen: Sum,
+    snapshot_transfers: Sum,
+    needed_snapshot_transfers: Sum,
+    stalled_snapshot_transfers: Sum,
     /// The replicas that want a snapshot. Only the first few may fetch.
-    fetchers: Queue,
+    fetchers: Mutex<Queue>,
+}
+
+#[derive(Default)]
+struct Sum(AtomicUsize);
+
+impl Sum {
+    fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+
+    /// Most turns change nothing, and then leave the sum in the other cores' caches.
+    fn replace(&self, old: usize, new: usize) {
+        if old != new {
+            self.0.fetch_add(new.wrapping_sub(old), Relaxed);
+        }
+    }
 }
 
 impl Budget {
-    /// The allowance of one of so many `replicas`, which is charged with `own`.
-    pub fn allowance(&self, node: Node, own: &Charge, replicas: usize) -> Allowance {
+    pub fn new(pools: Pools) -> Self {
+        Self { pools, ..Self::default() }
+    }
+
+    pub fn add_replica(&self) {
+        self.replicas.replace(0, 1);
+    }
+
+    /// Takes back a replica's charge, and gives what [`Self::charge`] does.
+    pub fn remove_replica(&self, node: Node, charge: &mut Charge) -> Vec<Node> {
+        self.replicas.replace(1, 0);
+        self.charge(node, charge, Usage::default())
+    }
+
+    /// The allowance of a replica that is charged with `own`.
+    pub fn allowance(&self, node: Node, own: &Charge) -> Allowance {
+        let replicas = self.replicas.get();
         if replicas == 1 {
             return Allowance::UNLIMITED;
         }
         let Pools { log_bytes, request_bytes, copies } = self.pools;
-        let has_turn = self.fetchers.first(copies).any(|it| it == node);
+        let has_turn =
+            own.usage.fetch.is_some() && self.fetchers().first(copies).any(|it| it == node);
         let limit = |pool: usize, taken| share(pool, replicas) + (pool / 2).saturating_sub(taken);
         Allowance {
             log_share_bytes: share(log_bytes, replicas),
-            log_bytes: limit(log_bytes, self.borrowed_log_bytes),
-            request_bytes: limit(request_bytes, self.request_bytes),
+            log_bytes: limit(log_bytes, self.borrowed_log_bytes.get()),
+            request_bytes: limit(request_bytes, self.request_bytes.get()),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             snapshot_transfers: copies
-                .saturating_sub(self.snapshot_transfers - own.usage.snapshot_transfers),
+                .saturating_sub(self.snapshot_transfers.get() - own.usage.snapshot_transfers),
             needed_snapshot_transfers: copies.saturating_sub(
-                self.needed_snapshot_transfers - own.usage.needed_snapshot_transfers,
+                self.needed_snapshot_transfers.get() - own.usage.needed_snapshot_transfers,
             ),
             stalled_snapshot_transfers: copies.saturating_sub(
-                self.stalled_snapshot_transfers - own.usage.stalled_snapshot_transfers,
+                self.stalled_snapshot_transfers.get() - own.usage.stalled_snapshot_transfers,
             ),
         }
     }
 
     pub fn is_frozen_at_limit(&self) -> bool {
-        self.frozen >= FROZEN_MAX
+        self.frozen.get() >= FROZEN_MAX
     }
 
     /// Replaces a replica's charge. Gives the replicas that may now fetch and could not before,
     /// or the other way round.
-    pub fn charge(
-        &mut self,
-        node: Node,
-        charge: &mut Charge,
-        usage: Usage,
-        replicas: usize,
-    ) -> Vec<Node> {
+    pub fn charge(&self, node: Node, charge: &mut Charge, usage: Usage) -> Vec<Node> {
         let borrowed_log_bytes =
-            usage.log_bytes.saturating_sub(share(self.pools.log_bytes, replicas));
+            usage.log_bytes.saturating_sub(share(self.pools.log_bytes, self.replicas.get()));
         let old = std::mem::replace(charge, Charge { usage, borrowed_log_bytes });
-        let update = |sum: &mut usize, old: usize, new: usize| *sum = *sum - old + new;
-        update(&mut self.borrowed_log_bytes, old.borrowed_log_bytes, borrowed_log_bytes);
-        update(&mut self.request_bytes, old.usage.request_bytes, usage.request_bytes);
-        update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
-        update(
-            &mut self.snapshot_transfers,
-            old.usage.snapshot_transfers,
-            usage.snapshot_transfers,
-        );
-        update(
-            &mut self.needed_snapshot_transfers,
-            old.usage.needed_snapshot_transfers,
-            usage.needed_snapshot_transfers,
-        );
-        update(
-            &mut self.stalled_snapshot_transfers,
-            old.usage.stalled_snapshot_transfers,
-            usage.stalled_snapshot_transfers,
-        );
+        self.borrowed_log_bytes.replace(old.borrowed_log_bytes, borrowed_log_bytes);
+        self.request_bytes.replace(old.usage.request_bytes, usage.request_bytes);
+        self.frozen.replace(old.usage.is_frozen.into(), usage.is_frozen.into());
+        self.snapshot_transfers.replace(old.usage.snapshot_transfers, usage.snapshot_transfers);
+        self.needed_snapshot_transfers
+            .replace(old.usage.needed_snapshot_transfers, usage.needed_snapshot_transfers);
+        self.stalled_snapshot_transfers
+            .replace(old.usage.stalled_snapshot_transfers, usage.stalled_snapshot_transfers);
         if usage.fetch == old.usage.fetch {
             return Vec::new();
         }
-        self.fetchers.update(node, usage.fetch, self.pools.copies)
+        self.fetchers().update(node, usage.fetch, self.pools.copies)
+    }
+
+    fn fetchers(&self) -> MutexGuard<'_, Queue> {
+        self.fetchers.lock().expect("no holder panics")
     }
 }
 

@@ -1,9 +1,10 @@
-//! A set of replicas that share a process and a log, as one state machine without I/O.
+//! A set of replicas that share a thread and a log, as one state machine without I/O.
 //!
 //! A [`Host`] does for its replicas all that needs no socket, file or clock of its own. It routes
-//! messages among them, keeps their timers, gathers their writes into one batch, holds the one copy
-//! of the cluster file, divides memory among them, and contains the failure of any one. The server and the simulator
-//! both drive it, and a process that runs a single replica is a host with a set of one.
+//! messages among them, keeps their timers, gathers their writes into one batch, holds their copy
+//! of the cluster file, divides memory among them, and contains the failure of any one. The server and
+//! the simulator both drive it. A server has a host for each of its event loops, and those have a few
+//! things [in common](Shared). A process that runs a single replica is one host with a set of one.
 //!
 //! Its driver makes any number of `handle_*` calls, which only queue their input, and then one
 //! [`Host::poll`]. That gives a turn to each replica that has input or a timer due, and looks at no
@@ -16,6 +17,7 @@ mod group_commit;
 mod host;
 mod member;
 mod members;
+mod shared;
 mod tick;
 
 use std::time::{Duration, Instant};
@@ -23,12 +25,13 @@ use std::time::{Duration, Instant};
 use tollgate_consensus::{Read, Write};
 use tollgate_ledger::Books;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
-use tollgate_wire::{Cluster, Node, Response};
+use tollgate_wire::{Cluster, LoopId, Node, Response};
 
 pub use self::{
     budget::{FROZEN_MAX, Pools},
     gossip::GossipFilter,
     host::Host,
+    shared::{Note, Shared},
 };
 
 /// The time, which a host reads anew for each replica. With one reading for a whole turn, a leader
@@ -51,6 +54,8 @@ pub struct Output {
     pub moves: Vec<Cluster>,
     /// From now on the mark is to vouch for these replicas.
     pub vouched_for: Vec<Node>,
+    /// For the hosts of these other loops of the same server.
+    pub notes: Vec<(LoopId, Note)>,
     /// For replicas on other servers. Any may be lost, repeated or overtaken.
     pub peers: Vec<Envelope>,
     /// For clients, in order within each session unless their [`Haste`] says otherwise.
@@ -61,7 +66,8 @@ pub struct Output {
     pub revoked: Vec<TokenId>,
     /// A fault of dev clusters: from now on, each sync is to take this much longer.
     pub disk_slowness: Option<Duration>,
-    /// To append with one sync, and report with [`Host::handle_synced`]. There is one batch at a time.
+    /// To append with one sync, and report with [`Shared::end_sync`]. A server has one batch at a time,
+    /// with the writes of all its hosts.
     pub batch: Vec<(Node, Write)>,
     /// To read from the log, and report with [`Host::handle_read`]. A replica has one at a time.
     pub reads: Vec<(Node, Read)>,

@@ -93,14 +93,16 @@ impl<A: Archive> Members<A> {
         self.by_shard.iter().flatten().map(|slot| slot.node).collect()
     }
 
-    /// Queues input for `to`, if that is a member.
+    /// Queues input for `to`, if that is a member. The start of a sync is not worth a turn of its own.
     pub fn deliver(&mut self, to: Node, input: Input) {
         let Some(slot) = find_slot(&mut self.by_shard, to) else { return };
         let calls = usize::from(matches!(input, Input::Call(..)));
         slot.member.calls += calls;
         self.waiting_calls += calls;
+        if !matches!(input, Input::SyncBegan(..)) {
+            slot.wake(&mut self.ready);
+        }
         slot.member.inbox.push(input);
-        slot.wake(&mut self.ready);
     }
 
     /// Gives `node` a turn, if it is a member.

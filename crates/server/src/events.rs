@@ -1,4 +1,4 @@
-//! How the other threads tell the main one that they have finished something.
+//! How the other threads tell an event loop that they have something for it.
 
 use std::{
     io,
@@ -10,14 +10,17 @@ use std::{
 
 use mio::Waker;
 use tollgate_consensus::{Entry, Position};
+use tollgate_host::Note;
 use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Introduction, Node};
 
 use crate::{Answer, Order, lifecycle::Loaded};
 
 pub enum Event {
-    /// The log has synced its batch.
+    /// The log has synced a batch, or has failed to.
     Synced(io::Result<()>),
+    /// Another loop has put these out in one turn.
+    Notes(Vec<Note>),
     Loaded(Node, anyhow::Result<Box<Loaded>>),
     /// Some of a replica's entries have been read back from the log.
     Read(Node, Result<Vec<Entry>, tollgate_storage::Error>),
@@ -35,6 +38,8 @@ pub enum Event {
     ClusterSaved(anyhow::Result<()>),
     /// An operator has spoken of the disk, and waits to hear which replicas that has reached.
     Order(Order, Sender<Answer>),
+    /// Before that, it is asked which replicas are not running yet.
+    WhoIsLoading(Sender<Vec<Node>>),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

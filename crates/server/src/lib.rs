@@ -1,13 +1,14 @@
 //! The sockets, disks and threads around a set of replicas. It decides nothing about money or consensus.
 //!
 //! A server runs either all the replicas of its machine or one of them, and the code is the same. It
-//! has one log, one connection to each other server, and one to each client. The cost of a transfer
-//! is mostly in packets, wake-ups and syncs, so one thread usually does all that lies between a packet
-//! and its answer. The others take only what could keep it waiting:
+//! has one log, and a few event loops. Each loop owns some of the replicas, and has its own connections
+//! with other servers and with clients. The cost of a transfer is mostly in packets, wake-ups and syncs,
+//! so one loop does all that lies between a packet and its answer. A server with a single loop runs it on
+//! the main thread. The other threads take only what could keep a loop waiting:
 //!
 //! | thread     | does                                                                      |
 //! |------------|---------------------------------------------------------------------------|
-//! | main       | sockets and TLS (`net`), and the replicas' turns (`server`)               |
+//! | `loop-N`   | sockets and TLS (`net`), and the replicas' turns (`event_loop`)           |
 //! | `log`      | the log's syncs, so that a slow disk never delays an instant answer       |
 //! | `loader`   | reading a replica's folder, and saving a snapshot that a replica awaits   |
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
@@ -17,9 +18,11 @@
 
 mod boot;
 mod cgroup;
+mod event_loop;
 mod events;
 mod lifecycle;
 mod log_writer;
+mod loops;
 mod lost;
 mod memory;
 mod net;
@@ -27,7 +30,6 @@ mod orders;
 mod overload;
 mod pool;
 mod saved_cluster;
-mod server;
 
 use std::path::PathBuf;
 
@@ -59,6 +61,8 @@ pub struct Options {
     pub insecure: bool,
     /// What its replicas may use together. A server of one replica has fixed limits within that.
     pub memory_bytes: u64,
+    /// How many event loops a shared server runs, if not as many as suit its machine.
+    pub loops: Option<u8>,
 }
 
 /// Why a server stopped, if it was not for an error.
@@ -71,10 +75,10 @@ pub enum Exit {
     Moved,
 }
 
-/// Runs a server on this thread until it stops. The process should end when this returns.
+/// Runs a server until it stops. The process should end when this returns.
 pub fn run(options: Options) -> anyhow::Result<Exit> {
     match boot::boot(&options)? {
-        Some(server) => server.run(),
+        Some(loops) => loops::run(loops).inspect(|exit| tracing::info!(?exit, "stopped")),
         None => Ok(Exit::Moved),
     }
 }

@@ -1,4 +1,4 @@
-//! Which replicas a server runs, and all that it does with their folders.
+//! Which replicas an event loop runs, and all that it does with their folders.
 //!
 //! A replica is loaded, and replays its log, on another thread, so the rest serve meanwhile. In a
 //! shared server, one that stops or cannot be loaded is tried again after a pause, as a supervisor
@@ -21,7 +21,7 @@ use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Books;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
-use tollgate_wire::{Cluster, Node, ServerId, clock};
+use tollgate_wire::{Cluster, LoopId, Node, ServerId, clock};
 use tracing::{debug, error, info, warn};
 
 use crate::{
@@ -53,6 +53,7 @@ pub struct Loaded {
 
 pub struct Lifecycle {
     server: ServerId,
+    event_loop: LoopId,
     machine: String,
     /// The cluster file as [seen from](Cluster::seen_from) this machine, which names the folders.
     view: Arc<Cluster>,
@@ -61,12 +62,35 @@ pub struct Lifecycle {
     seats: BTreeMap<Node, Seat>,
     /// Whether they all ran at the last poll, and none has stopped or been added since.
     is_settled: bool,
+    threads: Threads,
+    notifier: Notifier,
+}
+
+/// The threads that work on replicas' folders and books, for all of a server's loops.
+pub struct Threads {
     loaders: Pool,
     savers: Pool,
     readers: Pool,
     /// One thread, since all shards cut at the same moment and would otherwise take every core.
     summer: Pool,
-    notifier: Notifier,
+}
+
+impl Threads {
+    pub fn new(server: &ServerId, notifier: &Notifier) -> io::Result<Self> {
+        let threads = if server.is_shared() { THREADS } else { 1 };
+        Ok(Self {
+            loaders: Pool::new("loader", threads, || {}, notifier)?,
+            savers: Pool::new("snapshot", threads, tollgate_storage::give_way, notifier)?,
+            readers: Pool::new("log reader", 1, || {}, notifier)?,
+            summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, notifier)?,
+        })
+    }
+
+    fn share(&self, notifier: &Notifier) -> Self {
+        let pools = [&self.loaders, &self.savers, &self.readers, &self.summer];
+        let [loaders, savers, readers, summer] = pools.map(|pool| pool.share(notifier));
+        Self { loaders, savers, readers, summer }
+    }
 }
 
 struct Seat {
@@ -91,35 +115,34 @@ enum State {
 impl Lifecycle {
     pub fn new(
         now: Instant,
-        (server, machine, dir): (ServerId, String, PathBuf),
+        (server, event_loop, machine, dir): (ServerId, LoopId, String, PathBuf),
         cluster: &Cluster,
         store: Store,
+        threads: &Threads,
         notifier: Notifier,
-    ) -> io::Result<Self> {
-        let threads = if server.is_shared() { THREADS } else { 1 };
+    ) -> Self {
         let mut lifecycle = Self {
             server,
+            event_loop,
             view: Arc::new(cluster.seen_from(&machine)),
             machine,
             dir,
             store,
             seats: BTreeMap::new(),
             is_settled: false,
-            loaders: Pool::new("loader", threads, || {}, &notifier)?,
-            savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
-            readers: Pool::new("log reader", 1, || {}, &notifier)?,
-            summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, &notifier)?,
+            threads: threads.share(&notifier),
             notifier,
         };
         lifecycle.reconfigure(now, cluster);
-        Ok(lifecycle)
+        lifecycle
     }
 
-    /// Takes on the seats and joiners that the cluster file has newly given to this server.
+    /// Takes on the seats and joiners that the cluster file has newly given to this loop.
     pub fn reconfigure(&mut self, now: Instant, cluster: &Cluster) {
         self.view = Arc::new(cluster.seen_from(&self.machine));
         self.is_settled = false;
-        for node in self.server.nodes(&self.view) {
+        let is_served = |it: &Node| self.event_loop.serves(it.shard, cluster.shard_count());
+        for node in self.server.nodes(&self.view).into_iter().filter(is_served) {
             let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
             self.seats.entry(node).or_insert(new);
         }
@@ -150,7 +173,7 @@ impl Lifecycle {
         for node in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
-            self.loaders.run(move || {
+            self.threads.loaders.run(move || {
                 let loaded = load(&store, cluster, (&view, &machine), node);
                 let context = || format!("cannot run replica {node} in {}", dir.display());
                 Event::Loaded(node, loaded.with_context(context))
@@ -248,7 +271,7 @@ impl Lifecycle {
             unreachable!("only a replica that runs has snapshots");
         };
         let snapshots = Arc::downgrade(snapshots);
-        let pool = if is_awaited { &self.loaders } else { &self.savers };
+        let pool = if is_awaited { &self.threads.loaders } else { &self.threads.savers };
         pool.run(move || {
             let _span = tracing::error_span!("replica", %node).entered();
             let is_urgent =
@@ -260,12 +283,12 @@ impl Lifecycle {
     /// Reads back entries that a replica has evicted, on another thread.
     pub fn read(&self, node: Node, read: Read) {
         let store = self.store.clone();
-        self.readers.run(move || Event::Read(node, store.read_log(node, read)));
+        self.threads.readers.run(move || Event::Read(node, store.read_log(node, read)));
     }
 
     /// Adds up a replica's books at a checkpoint, on another thread.
     pub fn sum(&self, node: Node, books: Books) {
-        self.summer.run(move || Event::Summed(node, Box::new(books.cut())));
+        self.threads.summer.run(move || Event::Summed(node, Box::new(books.cut())));
     }
 
     /// Keeps the end of a replica's log in its folder, and waits for the disk. One that has stopped

@@ -1,21 +1,21 @@
 //! Appends a batch to the log and syncs it, on whichever thread suits the server's replicas.
 //!
-//! A server with only followers has nothing better to do than wait for its disk, and doing so on the
-//! main thread saves two wake-ups a round. A leader must keep answering, so while there is one, a
-//! second thread syncs. The host gives one batch at a time, so order holds across the switch.
+//! An event loop with only followers has nothing better to do than wait for its disk, and doing so
+//! itself saves two wake-ups a round. A leader must keep answering, so while there is one, the log's
+//! thread syncs. A server's hosts give one batch at a time, so order holds across the switch.
 //!
-//! A follower that waits for a slow disk looks dead to its peers. So the main thread writes only
-//! while the disk is known to be quick.
+//! A follower that waits for a slow disk looks dead to its peers. So a loop writes only while the
+//! disk is known to be quick.
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
 };
 
 use tollgate_consensus::Write;
-use tollgate_wire::{Node, clock};
+use tollgate_wire::{LoopId, Node, clock};
 
 use crate::{
     events::{Event, Notifier},
@@ -26,7 +26,7 @@ use crate::{
 const SLOW_SPELL: Duration = Duration::from_secs(60);
 /// Every shard on the server waits for a sync, so one that takes this long may explain a stall.
 const SYNC_WORTH_LOGGING: Duration = Duration::from_millis(25);
-/// A follower waits for its first slow sync on the main thread, and must get round to hearing `Heal`.
+/// A follower waits for its first slow sync on its own loop, and must get round to hearing `Heal`.
 const SLOWNESS_MAX: Duration = Duration::from_secs(10);
 
 /// A log that is on disk when `append` returns.
@@ -40,63 +40,93 @@ impl Log for tollgate_storage::Log {
     }
 }
 
+/// One event loop's way to the log.
 pub struct LogWriter {
-    log: Arc<Mutex<dyn Log>>,
+    disk: Arc<Disk>,
     thread: Pool,
-    /// When the thread was given the batch that it has.
-    busy_since: Option<Instant>,
-    /// A fault of dev clusters.
-    slowness: Duration,
+    event_loop: LoopId,
+}
+
+struct Disk {
+    log: Mutex<Box<dyn Log>>,
+    /// Tells the hosts of a sync, and gives the loops that are waiting for it.
+    end_sync: Box<dyn Fn(Instant) -> Vec<LoopId> + Send + Sync>,
+    loops: Vec<Notifier>,
     /// A sync that takes this long is slow.
     slow_sync: Duration,
+    speed: Mutex<Speed>,
+}
+
+#[derive(Default)]
+struct Speed {
+    /// A fault of dev clusters.
+    slowness: Duration,
     /// From when the disk counts as quick. Nothing is known before its first sync.
     quick_from: Option<Instant>,
 }
 
 impl LogWriter {
-    pub fn new(log: impl Log, slow_sync: Duration, notifier: Notifier) -> io::Result<Self> {
-        Ok(Self {
-            log: Arc::new(Mutex::new(log)),
-            thread: Pool::new("log", 1, || {}, &notifier)?,
-            busy_since: None,
-            slowness: Duration::ZERO,
+    /// Gives one for each of the `loops`.
+    pub fn for_loops(
+        log: impl Log,
+        slow_sync: Duration,
+        end_sync: impl Fn(Instant) -> Vec<LoopId> + Send + Sync + 'static,
+        loops: &[Notifier],
+    ) -> io::Result<Vec<Self>> {
+        let thread = Pool::new("log", 1, || {}, &loops[0])?;
+        let (log, speed) = (Mutex::new(Box::new(log) as _), Mutex::default());
+        let disk = Arc::new(Disk {
+            log,
+            end_sync: Box::new(end_sync),
+            loops: loops.to_vec(),
             slow_sync,
-            quick_from: None,
-        })
+            speed,
+        });
+        let writer = |(event_loop, notifier)| Self {
+            disk: disk.clone(),
+            thread: thread.share(notifier),
+            event_loop,
+        };
+        Ok(LoopId::all(loops.len() as u8).zip(loops).map(writer).collect())
     }
 
     /// Takes a batch. If the caller `can_wait` it may be synced here and now, and this says so.
-    /// Otherwise an [`Event::Synced`] follows, which is to be passed to [`Self::note_synced`].
-    pub fn write(&mut self, batch: Vec<(Node, Write)>, can_wait: bool) -> io::Result<bool> {
-        let (now, log, slowness) = (clock::now(), self.log.clone(), self.slowness);
-        assert!(self.busy_since.replace(now).is_none(), "there is one batch at a time");
-        let append = move || {
-            thread::sleep(slowness);
-            log.lock().expect("a panic ends the server").append(&batch)
-        };
-        if can_wait && self.quick_from.is_some_and(|from| from <= now) {
-            return self.note_synced(append()).map(|()| true);
+    /// Otherwise an [`Event::Synced`] follows.
+    pub fn write(&self, batch: Vec<(Node, Write)>, can_wait: bool) -> io::Result<bool> {
+        if can_wait && self.disk.speed().quick_from.is_some_and(|from| from <= clock::now()) {
+            return self.disk.sync(&batch, Some(self.event_loop)).map(|()| true);
         }
-        self.thread.run(move || Event::Synced(append()));
+        let disk = self.disk.clone();
+        self.thread.run_quietly(move || disk.sync(&batch, None).err().map(Err).map(Event::Synced));
         Ok(false)
     }
 
-    pub fn note_synced(&mut self, result: io::Result<()>) -> io::Result<()> {
-        let (start, end) = (self.busy_since.take().expect("there was a batch"), clock::now());
+    pub fn set_slowness(&self, slowness: Duration) {
+        self.disk.speed().slowness = slowness.min(SLOWNESS_MAX);
+    }
+}
+
+impl Disk {
+    /// Tells the loops that are waiting for it, except the one that it runs `on`.
+    fn sync(&self, batch: &[(Node, Write)], on: Option<LoopId>) -> io::Result<()> {
+        let (start, slowness) = (clock::now(), self.speed().slowness);
+        thread::sleep(slowness);
+        self.log.lock().expect("a panic ends the server").append(batch)?;
+        let end = clock::now();
         if end - start > SYNC_WORTH_LOGGING {
             tracing::info!(took_ms = (end - start).as_millis(), "a slow sync");
         }
         let spell_end = if end - start < self.slow_sync { start } else { end + SLOW_SPELL };
-        self.quick_from = self.quick_from.max(Some(spell_end));
-        result
+        let quick_from = self.speed().quick_from.max(Some(spell_end));
+        self.speed().quick_from = quick_from;
+        for waiter in (self.end_sync)(end).into_iter().filter(|it| Some(*it) != on) {
+            self.loops[waiter.index()].send(Event::Synced(Ok(())));
+        }
+        Ok(())
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.busy_since.is_some()
-    }
-
-    pub fn set_slowness(&mut self, slowness: Duration) {
-        self.slowness = slowness.min(SLOWNESS_MAX);
+    fn speed(&self) -> MutexGuard<'_, Speed> {
+        self.speed.lock().expect("no holder panics")
     }
 }
 
@@ -122,7 +152,9 @@ mod tests {
     fn writer(slow_sync: Duration) -> (LogWriter, Receiver<Event>, Poll) {
         let poll = Poll::new().unwrap();
         let (notifier, events) = events::channel(Waker::new(poll.registry(), Token(0)).unwrap());
-        (LogWriter::new(Failing(0), slow_sync, notifier).unwrap(), events, poll)
+        let writers =
+            LogWriter::for_loops(Failing(0), slow_sync, |_| vec![LoopId::ONLY], &[notifier]);
+        (writers.unwrap().remove(0), events, poll)
     }
 
     /// Whether the batch was synced on the calling thread.
@@ -130,7 +162,7 @@ mod tests {
         let is_inline = writer.write(Vec::new(), can_wait)?;
         if !is_inline {
             let Ok(Event::Synced(result)) = events.recv() else { panic!("it was not reported") };
-            writer.note_synced(result)?;
+            result?;
         }
         Ok(is_inline)
     }

@@ -23,10 +23,8 @@ pub fn declare(host: &mut Host<DiskArchive>, machines: &[String], is_loading: bo
             Err(objection) => objections.extend(explain(host.cluster(), node, objection)),
         }
     }
-    // The order is repeated until every shard that can take it has.
     objections.extend(is_loading.then_some(Answer::Loading));
-    let first = objections.into_iter().min_by_key(|it| matches!(it, Answer::Refused(_)));
-    first.unwrap_or(Answer::Reached(reached))
+    objections.into_iter().fold(Answer::Reached(reached), Answer::and)
 }
 
 fn explain(cluster: &Cluster, Node { shard, .. }: Node, objection: Objection) -> Option<Answer> {

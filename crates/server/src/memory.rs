@@ -6,6 +6,10 @@
 
 use std::{
     path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
@@ -40,14 +44,19 @@ fn default_under(root: &Path) -> u64 {
     room.clamp(MEMORY_BYTES_MIN, MEMORY_BYTES_DEFAULT)
 }
 
+/// Each event loop has a clone.
+#[derive(Clone)]
 pub struct MemoryBudget {
     bytes: u64,
+    /// The wallets of all loops, and of this one, as of their last checks.
+    wallets: Arc<AtomicU64>,
+    own_wallets: u64,
     check_at: Instant,
 }
 
 impl MemoryBudget {
     pub fn new(now: Instant, bytes: u64) -> Self {
-        Self { bytes, check_at: now }
+        Self { bytes, wallets: Arc::default(), own_wallets: 0, check_at: now }
     }
 
     pub fn archive_bytes(&self) -> u64 {
@@ -71,10 +80,12 @@ impl MemoryBudget {
     }
 
     /// Warns, now and then, while the books have outgrown their part.
-    pub fn check_books(&mut self, now: Instant, wallets: impl FnOnce() -> u64) {
+    pub fn check_books(&mut self, now: Instant, own_wallets: impl FnOnce() -> u64) {
         if now >= self.check_at {
             self.check_at = now + CHECK_PAUSE;
-            let (wallets, room) = (wallets(), self.books_bytes() / WALLET_BYTES);
+            let before = std::mem::replace(&mut self.own_wallets, own_wallets());
+            self.wallets.fetch_add(self.own_wallets.wrapping_sub(before), Relaxed);
+            let (wallets, room) = (self.wallets.load(Relaxed), self.books_bytes() / WALLET_BYTES);
             if wallets > room {
                 warn!(
                     wallets,

@@ -13,7 +13,7 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::mpsc,
+    sync::mpsc::{self, Sender},
     thread,
     time::Duration,
 };
@@ -79,6 +79,17 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// The answer for two sets of replicas together. An order is repeated until every replica that
+    /// can take it has, so a refusal counts only after that.
+    pub(crate) fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Reached(some), Self::Reached(more)) => Self::Reached([some, more].concat()),
+            (Self::Reached(_), other)
+            | (Self::Refused(_), other @ (Self::Loading | Self::NotYet(..))) => other,
+            (first, _) => first,
+        }
+    }
+
     fn parse(text: &str) -> Option<Self> {
         match text.split_once(' ').unwrap_or((text, "")) {
             ("loading", "") => Some(Self::Loading),
@@ -138,7 +149,7 @@ impl Drop for GivenOrder {
 }
 
 /// Reports each later order in `dir` from a thread of its own, and writes the server's answer.
-pub fn watch(dir: &Path, notifier: Notifier) -> io::Result<()> {
+pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
     let (order, answer) = (dir.join(ORDER), dir.join(ANSWER));
     let files = [order.clone(), answer.clone()];
     let clear_both = move || files.iter().try_for_each(|path| clear(path));
@@ -149,9 +160,7 @@ pub fn watch(dir: &Path, notifier: Notifier) -> io::Result<()> {
     let mut take = move || {
         let (number, text) = read(&order).filter(|it| Some(&it.0) != last.as_ref())?;
         let number = last.insert(number);
-        let (sender, reply) = mpsc::channel();
-        notifier.send(Event::Order(Order::parse(&text)?, sender));
-        write(&answer, number, &reply.recv().ok()?.to_string()).ok()
+        write(&answer, number, &carry_out(&Order::parse(&text)?, &loops)?.to_string()).ok()
     };
     let watch = move || {
         loop {
@@ -161,6 +170,30 @@ pub fn watch(dir: &Path, notifier: Notifier) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("orders".into()).spawn(watch).map(drop)
+}
+
+/// Gives an order to every loop. A replica that is loading finds a vouch in the mark, but would miss an
+/// override. There is no answer if the server is stopping.
+fn carry_out(order: &Order, loops: &[Notifier]) -> Option<Answer> {
+    if let Order::Override(named) = order
+        && ask_all(loops, Event::WhoIsLoading)?
+            .iter()
+            .flatten()
+            .any(|it| named.is_empty() || named.contains(it))
+    {
+        return Some(Answer::Loading);
+    }
+    warn!(%order, "an operator has given an order about this disk");
+    ask_all(loops, |answer| Event::Order(order.clone(), answer))?.into_iter().reduce(Answer::and)
+}
+
+fn ask_all<T>(loops: &[Notifier], question: impl Fn(Sender<T>) -> Event) -> Option<Vec<T>> {
+    let ask = |notifier: &Notifier| {
+        let (sender, answer) = mpsc::channel();
+        notifier.send(question(sender));
+        answer.recv().ok()
+    };
+    loops.iter().map(ask).collect()
 }
 
 /// Makes the file if need be, and fills it with zeros.

@@ -11,9 +11,12 @@ use std::{
 
 use crate::events::{Event, Notifier};
 
-type Job = Box<dyn FnOnce() -> Event + Send>;
+type Job = Box<dyn FnOnce() + Send>;
 
-pub struct Pool(Sender<Job>);
+pub struct Pool {
+    jobs: Sender<Job>,
+    notifier: Notifier,
+}
 
 impl Pool {
     /// Each thread calls `prepare` first. They end when the pool is dropped.
@@ -23,16 +26,30 @@ impl Pool {
         for _ in 0..threads {
             let (queue, notifier) = (queue.clone(), notifier.clone());
             thread::Builder::new().name(name.into()).spawn(move || {
+                let _reports_a_panic = notifier;
                 prepare();
                 let next = || queue.lock().expect("no holder panics").recv().ok();
-                while next().is_some_and(|job| notifier.send(job())) {}
+                while let Some(job) = next() {
+                    job();
+                }
             })?;
         }
-        Ok(Self(jobs))
+        Ok(Self { jobs, notifier: notifier.clone() })
+    }
+
+    /// The same threads, for the jobs of another event loop.
+    pub fn share(&self, notifier: &Notifier) -> Self {
+        Self { jobs: self.jobs.clone(), notifier: notifier.clone() }
     }
 
     pub fn run(&self, job: impl FnOnce() -> Event + Send + 'static) {
+        self.run_quietly(|| Some(job()));
+    }
+
+    /// Runs a job that may have nothing to report.
+    pub fn run_quietly(&self, job: impl FnOnce() -> Option<Event> + Send + 'static) {
+        let notifier = self.notifier.clone();
         // If the threads have died, an event has said so.
-        self.0.send(Box::new(job)).ok();
+        self.jobs.send(Box::new(move || _ = job().map(|event| notifier.send(event)))).ok();
     }
 }

@@ -66,6 +66,12 @@ impl SavedCluster {
         *self.latest.lock().expect("no holder panics") = Some(cluster.clone());
     }
 
+    /// The same, but keeps what other event loops have added, which `cluster` may still lack.
+    fn add(&self, cluster: &Arc<Cluster>) {
+        let mut latest = self.latest.lock().expect("no holder panics");
+        *latest = Some(latest.as_ref().map_or(cluster.clone(), |it| cluster.merged(it).into()));
+    }
+
     /// Returns once all that was set before the call is on disk.
     pub fn flush(&self) -> Result<()> {
         let mut on_disk = self.on_disk.lock().expect("no holder panics");
@@ -116,7 +122,7 @@ impl ClusterWriter {
     /// Saves `cluster` together with the moves that are still waiting.
     pub fn save(&mut self, cluster: &Arc<Cluster>) {
         let moves = self.current.iter().chain(&self.next).flat_map(|waiting| &waiting.moves);
-        self.file.set(&moves.fold(cluster.clone(), |all, file| all.merged(file).into()));
+        self.file.add(&moves.fold(cluster.clone(), |all, file| all.merged(file).into()));
         self.next.get_or_insert_default();
     }
 
@@ -148,7 +154,7 @@ impl ClusterWriter {
 
 /// Reports the cluster file at `path`, each later revision of it, and each newcomer that `up` leaves
 /// beside it from now on. It does so from a thread of its own.
-pub fn watch(path: PathBuf, notifier: Notifier) -> io::Result<()> {
+pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
     let newcomer_path = Introduction::path_beside(&path);
     let (mut cluster_seen, mut newcomer_seen) = (None, modified(&newcomer_path));
     let mut look = move || {
@@ -159,11 +165,14 @@ pub fn watch(path: PathBuf, notifier: Notifier) -> io::Result<()> {
         // One that is read while it is being written is written again, for as long as it is news.
         let newcomer = read_if_changed(&newcomer_path, &mut newcomer_seen)
             .and_then(|text| text.parse::<Introduction>().ok());
-        let cluster = cluster.map(|it| Event::Cluster(it.into()));
-        cluster.into_iter().chain(newcomer.map(|it| Event::Newcomer(it.into())))
+        loops.iter().all(|notifier| {
+            let cluster = cluster.clone().map(|it| Event::Cluster(it.into()));
+            let newcomer = newcomer.clone().map(|it| Event::Newcomer(it.into()));
+            cluster.into_iter().chain(newcomer).all(|event| notifier.send(event))
+        })
     };
     let watch = move || {
-        while look().all(|event| notifier.send(event)) {
+        while look() {
             thread::sleep(WATCH_INTERVAL);
         }
     };

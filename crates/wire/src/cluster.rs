@@ -2,6 +2,7 @@
 
 mod bounds;
 mod joining;
+mod loop_id;
 mod merge;
 mod seats;
 mod server_id;
@@ -21,6 +22,7 @@ use toml::de::{DeTable, DeValue};
 
 pub use self::{
     joining::{ASIDE, Joining, LOST_EVENTS, LogEnd, REPLACED_MARK},
+    loop_id::LoopId,
     seats::{Introduction, Recognition},
     server_id::{ProcessId, ServerId, ServerInfo},
 };

@@ -4,13 +4,13 @@
 //! answers with a [`Welcome`]. After that a client sends [`ClientFrame`]s and gets [`ServerFrame`]s,
 //! and two servers exchange their own frames both ways.
 //!
-//! A client needs one connection for each server. On it, the client opens a *stream* to each replica
-//! that it talks to. A stream behaves like a connection of its own: it is ordered, it has its own
-//! token, and either end may close it.
+//! A client needs one connection for each of a server's event loops. On it, the client opens a
+//! *stream* to each replica that it talks to. A stream behaves like a connection of its own: it is
+//! ordered, it has its own token, and either end may close it.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Call, Node, Response, ServerInfo, spare::Purpose};
+use crate::{Call, LoopId, Node, Response, ServerInfo, spare::Purpose};
 
 /// Changes whenever any message does.
 pub const VERSION: u32 = 17;
@@ -50,8 +50,8 @@ pub type Welcome = Result<Accepted, String>;
 pub struct Accepted {
     /// The epoch of the server's cluster file.
     pub epoch: u64,
-    /// Whether it runs all the replicas of its machine, so that this connection reaches each of them.
-    pub is_shared: bool,
+    /// If it runs all the replicas of its machine: the event loop whose replicas this connection reaches.
+    pub shared: Option<LoopId>,
 }
 
 /// Names a stream within one connection. Each must be higher than the one opened before it, and at

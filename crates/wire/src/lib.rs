@@ -22,7 +22,7 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    ASIDE, BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, LogEnd, Machine, Node,
+    ASIDE, BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, LogEnd, LoopId, Machine, Node,
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;

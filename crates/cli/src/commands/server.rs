@@ -6,7 +6,7 @@ use anyhow::Result;
 use tollgate_ledger::ShardId;
 use tollgate_local::read_cluster;
 use tollgate_server::{MEMORY_BYTES_DEFAULT, Options, default_memory_bytes};
-use tollgate_wire::{Node, Seat, ServerId};
+use tollgate_wire::{LoopId, Node, Seat, ServerId};
 
 use crate::{exit::Exit, logging::Logging, memory::Memory};
 
@@ -17,6 +17,10 @@ pub struct ServerArgs {
     machine: String,
     #[command(flatten)]
     memory: Memory,
+    /// How many event loops share its replicas [default: one for every two cores, up to 4]
+    #[arg(long, env = "TOLLGATE_LOOPS", value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(LoopId::COUNT_MAX)))]
+    loops: Option<u8>,
     #[command(flatten)]
     common: Common,
 }
@@ -54,18 +58,19 @@ struct Common {
     logging: Logging,
 }
 
-pub fn run_server(ServerArgs { machine, memory, common }: ServerArgs) -> Result<Exit> {
-    run(ServerId::Machine(machine), None, memory.memory, common)
+pub fn run_server(ServerArgs { machine, memory, loops, common }: ServerArgs) -> Result<Exit> {
+    run(ServerId::Machine(machine), None, memory.memory, loops, common)
 }
 
 pub fn run_replica(ReplicaArgs { shard, seat, machine, common }: ReplicaArgs) -> Result<Exit> {
-    run(ServerId::Replica(Node { shard, seat }), machine, Some(MEMORY_BYTES_DEFAULT), common)
+    run(ServerId::Replica(Node { shard, seat }), machine, Some(MEMORY_BYTES_DEFAULT), None, common)
 }
 
 fn run(
     server: ServerId,
     machine: Option<String>,
     memory_bytes: Option<u64>,
+    loops: Option<u8>,
     Common { cluster, dir, secrets, insecure, logging }: Common,
 ) -> Result<Exit> {
     logging.start();
@@ -79,6 +84,7 @@ fn run(
         secrets,
         insecure,
         memory_bytes: memory_bytes.unwrap_or_else(default_memory_bytes),
+        loops,
     })?;
     Ok(Exit::Done)
 }

@@ -8,7 +8,7 @@ use tollgate_wire::{Cluster, Introduction, Node};
 
 use super::Host;
 use crate::{
-    Envelope, Output,
+    Envelope, Note, Output,
     file_check::{self, FileCheck, Held},
     member::Input,
 };
@@ -129,6 +129,11 @@ impl<A: Archive> Host<A> {
     }
 
     fn introduce(&mut self, newcomer: &Introduction) {
+        self.introduce_to_members(newcomer);
+        self.tell_siblings(&Note::Newcomer(Box::new(newcomer.clone())));
+    }
+
+    pub(super) fn introduce_to_members(&mut self, newcomer: &Introduction) {
         for node in self.members.nodes() {
             self.members.deliver(node, Input::Newcomer(Box::new(newcomer.clone())));
         }

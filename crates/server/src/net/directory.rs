@@ -1,32 +1,37 @@
-//! Which server runs each replica.
+//! Which event loop of which server runs each replica.
 //!
-//! The cluster file gives the machine, and not whether it runs one server or one for each replica.
-//! Until a machine has answered a dial, we assume that it does as we do. A wrong guess costs that
-//! one dial.
+//! The cluster file gives the machine, and not whether it runs one server or one for each replica,
+//! or how many loops a server has. Until a machine has answered a dial, we assume that it does as we
+//! do. A wrong guess costs that one dial.
 
 use foldhash::HashMap;
-use tollgate_wire::{Cluster, Node, ServerId};
+use tollgate_wire::{Cluster, LoopId, Node, ServerId};
 
-/// A [`ServerId`] that is cheap to copy and to hash.
+/// The other end of a connection: a [`ServerId`] that is cheap to copy and to hash, and its loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum PeerId {
-    Machine(usize),
+    Machine(usize, LoopId),
     Replica(Node),
 }
+
+/// Any one loop of a shared server, or none if each replica has a server of its own.
+type Layout = Option<LoopId>;
 
 pub struct Directory {
     /// The numbers of machines. None is used twice.
     numbers: HashMap<String, usize>,
     /// By machine's number.
-    is_shared: Vec<bool>,
-    is_own_shared: bool,
+    layouts: Vec<Layout>,
+    own_layout: Layout,
+    shards: u16,
     machines: HashMap<Node, usize>,
 }
 
 impl Directory {
-    pub fn new(cluster: &Cluster, own: &ServerId) -> Self {
-        let (numbers, is_shared, machines) = Default::default();
-        let mut directory = Self { numbers, is_shared, is_own_shared: own.is_shared(), machines };
+    pub fn new(cluster: &Cluster, own_layout: Layout) -> Self {
+        let (numbers, layouts, machines) = Default::default();
+        let mut directory =
+            Self { numbers, layouts, own_layout, shards: cluster.shard_count(), machines };
         directory.reconfigure(cluster);
         directory
     }
@@ -42,39 +47,42 @@ impl Directory {
     /// The server that runs `node`, as far as we know.
     pub fn find(&self, node: Node) -> Option<PeerId> {
         let machine = *self.machines.get(&node)?;
-        Some(if self.is_shared[machine] { PeerId::Machine(machine) } else { PeerId::Replica(node) })
+        let shared = |id: LoopId| PeerId::Machine(machine, id.for_shard(node.shard, self.shards));
+        Some(self.layouts[machine].map_or(PeerId::Replica(node), shared))
     }
 
-    /// The replicas and joiners that a server runs by the cluster file, in order.
+    /// The replicas and joiners that a peer runs by the cluster file, in order.
     pub fn nodes(&self, peer: PeerId) -> Vec<Node> {
         let mut nodes: Vec<_> = match peer {
             PeerId::Replica(node) => return vec![node],
-            PeerId::Machine(number) => {
-                self.machines.iter().filter(|(_, at)| **at == number).map(|(it, _)| *it).collect()
+            PeerId::Machine(number, id) => {
+                let on_machine =
+                    self.machines.iter().filter(|(_, at)| **at == number).map(|(it, _)| *it);
+                on_machine.filter(|it| id.serves(it.shard, self.shards)).collect()
             }
         };
         nodes.sort_unstable();
         nodes
     }
 
-    pub fn peer_id(&mut self, server: &ServerId) -> PeerId {
+    pub fn peer_id(&mut self, server: &ServerId, event_loop: LoopId) -> PeerId {
         match server {
-            ServerId::Machine(name) => PeerId::Machine(self.number(name)),
+            ServerId::Machine(name) => PeerId::Machine(self.number(name), event_loop),
             ServerId::Replica(node) => PeerId::Replica(*node),
         }
     }
 
     /// Takes note of the layout of a machine that we have dialled. A caller could be a stale clone.
-    pub fn learn(&mut self, machine: &str, is_shared: bool) {
+    pub fn learn(&mut self, machine: &str, layout: Layout) {
         let number = self.number(machine);
-        self.is_shared[number] = is_shared;
+        self.layouts[number] = layout;
     }
 
-    fn number(&mut self, machine: &str) -> usize {
+    pub fn number(&mut self, machine: &str) -> usize {
         self.numbers.get(machine).copied().unwrap_or_else(|| {
-            self.numbers.insert(machine.into(), self.is_shared.len());
-            self.is_shared.push(self.is_own_shared);
-            self.is_shared.len() - 1
+            self.numbers.insert(machine.into(), self.layouts.len());
+            self.layouts.push(self.own_layout);
+            self.layouts.len() - 1
         })
     }
 }

@@ -81,7 +81,7 @@ impl<M: Message> Network<M> {
         let party =
             self.identify(now, id, hello).map_err(|why| self.turn_away(id, why, is_behind))?;
         let welcome: Welcome =
-            Ok(Accepted { epoch: self.cluster.epoch(), is_shared: self.own.id.is_shared() });
+            Ok(Accepted { epoch: self.cluster.epoch(), shared: self.own.shared_loop() });
         let connection = self.connection(id);
         (connection.party, connection.deadline, connection.has_frames) = (party, None, true);
         connection.output.push_frame(&welcome);
@@ -95,7 +95,7 @@ impl<M: Message> Network<M> {
         match (hello.from, hello.purpose) {
             (Some(caller), _) => {
                 let remote = self.admit_seats(id, *caller)?;
-                let peer = self.directory.peer_id(&remote.id());
+                let peer = self.directory.peer_id(&remote.id(), remote.info.event_loop);
                 self.connection(id).remote = Some(remote);
                 Ok(Party::Unconfirmed(peer))
             }

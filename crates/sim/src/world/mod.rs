@@ -13,6 +13,7 @@ mod guard;
 mod holder;
 mod joiners;
 mod layout;
+mod loops;
 mod lost;
 mod network;
 mod operator;

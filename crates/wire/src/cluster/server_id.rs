@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Introduction, Machine, Node, Placement};
+use super::{Cluster, Introduction, LoopId, Machine, Node, Placement};
 
 /// Names a server. A machine runs either one server for all its replicas, or one for each.
 ///
@@ -57,11 +57,13 @@ pub struct ServerInfo {
     pub id: ServerId,
     /// Which start of that server.
     pub process: ProcessId,
+    /// Which of its event loops is at this end of the connection.
+    pub event_loop: LoopId,
     /// Its machine's entry in its own cluster file.
     pub machine: Machine,
     /// The version of that entry.
     pub machine_version: u32,
-    /// The replicas that it is running, and whose ports it has bound.
+    /// The replicas that this loop is running, and whose ports it has bound.
     pub seats: Vec<(Node, Placement)>,
 }
 
@@ -71,13 +73,19 @@ impl ServerInfo {
         let Introduction { placement, machine, machine_version, .. } =
             cluster.introduction(node)?;
         let (id, seats) = (ServerId::Replica(node), vec![(node, placement)]);
-        Some(Self { id, process, machine, machine_version, seats })
+        Some(Self { id, process, event_loop: LoopId::ONLY, machine, machine_version, seats })
+    }
+
+    /// Its loop, if the server is a shared one.
+    pub fn shared_loop(&self) -> Option<LoopId> {
+        self.id.is_shared().then_some(self.event_loop)
     }
 
     /// Whether a server with this ID could have these seats.
     pub fn is_consistent(&self) -> bool {
         let is_on_machine = self.seats.iter().all(|(_, seat)| seat.machine == self.machine.name);
         is_on_machine
+            && self.event_loop.is_valid()
             && match &self.id {
                 ServerId::Machine(name) => *name == self.machine.name,
                 ServerId::Replica(own) => self.seats.iter().all(|(node, _)| node == own),

@@ -1,4 +1,4 @@
-//! The main loop: read everything that is ready, tell the host, poll it once, write.
+//! An event loop: read everything that is ready, tell the host, poll it once, write.
 //!
 //! Batching falls out of that order. Whatever arrives during one turn is the next turn's batch, so
 //! nothing waits for a batch to fill, and the busier the server is the less each transfer costs.
@@ -22,12 +22,12 @@ use anyhow::{Context, Result, bail};
 use tollgate_host::{Clock, Envelope, GossipFilter, Host, Output, Stop};
 use tollgate_replica::{Haste, PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Store};
-use tollgate_wire::{Machine, Node, clock};
+use tollgate_wire::{LoopId, Machine, Node, clock};
 use tracing::{info, warn};
 
 use crate::{
     Answer, Exit, Order,
-    events::Event,
+    events::{Event, Notifier},
     lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
     lost,
@@ -52,7 +52,10 @@ const LOG_FAILED: &str = "cannot write the log; make room on the disk, or replac
 /// Its replicas would otherwise keep their places, and wait for ever for entries that peers have.
 const READ_FAILED: &str = "cannot read the log back; check the disk";
 
-pub struct Server {
+pub struct EventLoop {
+    pub id: LoopId,
+    /// How to reach each loop of its server, by index.
+    pub loops: Vec<Notifier>,
     /// Its machine, as the cluster file had it at the start.
     pub machine: Machine,
     pub is_shared: bool,
@@ -83,12 +86,11 @@ impl Clock for SystemClock {
     }
 }
 
-impl Server {
+impl EventLoop {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
         self.network.finish(clock::now() + FINISH_MAX)?;
         self.cluster_writer.file.flush()?;
-        info!(?exit, "stopped");
         Ok(exit)
     }
 
@@ -125,7 +127,7 @@ impl Server {
                 let wallets = self.host.replicas().map(|it| it.books().wallet_count());
                 self.memory.check_books(now, || wallets.sum());
             }
-            if now >= check_mark_at {
+            if self.id.index() == 0 && now >= check_mark_at {
                 self.store.renew_mark()?;
                 if self.is_shared {
                     self.store.retire_deleted(self.host.cluster());
@@ -161,15 +163,17 @@ impl Server {
 
     fn take_events(&mut self, is_draining: bool) -> Result<()> {
         loop {
-            let is_stuck = self.host.unwritten_bytes() > self.memory.unwritten_bytes_max()
-                && self.log.is_busy();
+            let is_stuck = self.host.unwritten_bytes() > self.memory.unwritten_bytes_max();
             let event =
                 if is_stuck { self.events.recv().ok() } else { self.events.try_recv().ok() };
             match event {
                 None => return Ok(()),
                 Some(Event::Synced(result)) => {
-                    self.log.note_synced(result).context(LOG_FAILED)?;
-                    self.host.handle_synced(clock::now());
+                    result.context(LOG_FAILED)?;
+                    self.host.handle_log_progress();
+                }
+                Some(Event::Notes(notes)) => {
+                    notes.into_iter().for_each(|it| self.host.handle_note(it))
                 }
                 Some(Event::Loaded(..)) if is_draining => {}
                 Some(Event::Loaded(node, loaded)) => {
@@ -199,6 +203,9 @@ impl Server {
                     }
                 }
                 Some(Event::Order(order, answer)) => _ = answer.send(self.obey(&order)?),
+                Some(Event::WhoIsLoading(answer)) => {
+                    _ = answer.send(self.lifecycle.loading().collect())
+                }
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
         }
@@ -217,15 +224,8 @@ impl Server {
         Ok(())
     }
 
-    /// A replica that is loading finds a vouch in the mark, but would miss an override. One that waits
-    /// to rejoin has a turn at every heartbeat, so none needs waking.
+    /// A replica that waits to rejoin has a turn at every heartbeat, so none needs waking.
     fn obey(&mut self, order: &Order) -> Result<Answer> {
-        if let Order::Override(named) = order
-            && self.lifecycle.loading().any(|node| named.is_empty() || named.contains(&node))
-        {
-            return Ok(Answer::Loading);
-        }
-        warn!(%order, "an operator has given an order about this disk");
         if let Order::Lost(machines) = order {
             let is_loading = self.lifecycle.loading().next().is_some();
             return Ok(lost::declare(&mut self.host, machines, is_loading));
@@ -284,6 +284,10 @@ impl Server {
 
     fn send(&mut self) {
         let (now, output) = (clock::now(), &mut self.output);
+        while let Some(&(to, _)) = output.notes.first() {
+            let notes = output.notes.extract_if(.., |(id, _)| *id == to).map(|(_, note)| note);
+            self.loops[to.index()].send(Event::Notes(notes.collect()));
+        }
         if !self.is_shared && self.overload.sheds_floods(now) {
             output.peers.retain(|envelope| !envelope.message.is_flood());
         }
@@ -341,7 +345,7 @@ impl Server {
         let batch = mem::take(&mut self.output.batch);
         let has_synced = self.log.write(batch, can_wait).context(LOG_FAILED)?;
         if has_synced {
-            self.host.handle_synced(clock::now());
+            self.host.handle_log_progress();
         }
         Ok(has_synced)
     }
@@ -413,8 +417,9 @@ mod tests {
             secrets: None,
             insecure: true,
             memory_bytes: MEMORY_BYTES_MIN,
+            loops: None,
         };
-        let mut server = boot(&options).unwrap().unwrap();
+        let mut server = boot(&options).unwrap().unwrap().remove(0);
         let _opened = server.store.open_replica(&cluster, node).unwrap();
         fs::remove_file(mark).ok();
         for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {

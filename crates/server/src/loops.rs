@@ -1,0 +1,64 @@
+//! How many event loops a server has, and running them side by side.
+
+use std::{
+    num::NonZero,
+    panic::{self, AssertUnwindSafe},
+    sync::mpsc,
+    thread,
+};
+
+use anyhow::{Result, anyhow};
+use tollgate_wire::Cluster;
+
+use crate::{Exit, MEMORY_BYTES_MIN, event_loop::EventLoop};
+
+/// More loops have only meant more packets. See `journal/event-loops.md`.
+const LOOPS_MAX: usize = 4;
+/// A loop's replicas share its packets and wake-ups, so each loop should have several.
+const REPLICAS_PER_LOOP_MIN: usize = 8;
+
+/// How many loops a shared server has, unless it is told.
+pub fn default_count(cluster: &Cluster, memory_bytes: u64) -> u8 {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let machines = cluster.machines.len();
+    // The servers of a dev cluster all share this machine's cores.
+    let cores = if cluster.dev { cores / machines } else { cores };
+    // A new machine has no seats yet, and will get its share while it runs.
+    count_for(cores, cluster.nodes().count() / machines, memory_bytes)
+}
+
+/// Half the cores are left for the kernel, the archives and the gateway. Each loop's connections may
+/// hold as much as the least budget allows for.
+fn count_for(cores: usize, replicas: usize, memory_bytes: u64) -> u8 {
+    let by_memory = (memory_bytes / MEMORY_BYTES_MIN) as usize;
+    (cores / 2).min(replicas / REPLICAS_PER_LOOP_MIN).min(by_memory).clamp(1, LOOPS_MAX) as u8
+}
+
+/// Runs the loops until all have drained, or one has ended for another reason.
+pub fn run(mut loops: Vec<EventLoop>) -> Result<Exit> {
+    if loops.len() == 1 {
+        return loops.remove(0).run();
+    }
+    let (ended, ends) = mpsc::channel();
+    for (index, event_loop) in loops.into_iter().enumerate() {
+        let ended = ended.clone();
+        thread::Builder::new().name(format!("loop-{index}")).spawn(move || {
+            let end = panic::catch_unwind(AssertUnwindSafe(|| event_loop.run()));
+            ended.send(end.unwrap_or_else(|_| Err(anyhow!("an event loop has died")))).ok();
+        })?;
+    }
+    drop(ended);
+    ends.iter().find(|end| !matches!(end, Ok(Exit::Drained))).unwrap_or(Ok(Exit::Drained))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_loop_takes_cores_replicas_and_memory() {
+        let sizes = [(64, 64, 4), (4, 64, 4), (1, 64, 4), (8, 8, 4), (8, 64, 1)];
+        let counts = sizes.map(|(cores, replicas, gib)| count_for(cores, replicas, gib << 30));
+        assert_eq!(counts, [4, 2, 1, 1, 1]);
+    }
+}
