@@ -30,7 +30,7 @@ async fn replica(
     leader: u8,
     script: impl Fn(Request) -> Result<Reply, Refusal> + Send + Sync + 'static,
 ) -> u16 {
-    let welcome = epoch.map(|epoch| Accepted { epoch, is_shared: false });
+    let welcome = epoch.map(|epoch| Accepted { epoch, shared: None });
     let script: Script = Arc::new(move |request| match request {
         Request::Ping => {
             Ok(Reply::Leadership(Leadership { term: 1, leader: Some(leader), leaderless_ms: 0 }))

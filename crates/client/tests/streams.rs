@@ -15,7 +15,8 @@ use tokio::{
 use tollgate_client::{Client, Error, ErrorKind, Options};
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{
-    Call, Cluster, Leadership, Machine, Node, Placement, Reply, Request, Response, Settings, Shard,
+    Call, Cluster, Leadership, LoopId, Machine, Node, Placement, Reply, Request, Response,
+    Settings, Shard,
     frame::{self, Accepted, CALL_BYTES_MAX, ClientFrame, Hello, ServerFrame, Welcome},
 };
 
@@ -116,7 +117,8 @@ async fn serve(
             let (mut rest, mut state) = (&input[..], state.lock().unwrap());
             if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
                 greeted = true;
-                let accepted = Accepted { epoch: 1, is_shared: state.is_shared };
+                let accepted =
+                    Accepted { epoch: 1, shared: state.is_shared.then_some(LoopId::ONLY) };
                 frame::encode(&Welcome::Ok(accepted), &mut output);
             }
             state.reads.push(Vec::new());

@@ -10,12 +10,12 @@ use std::{
 
 use tollgate_consensus::{Disk, Limits, Position, Record, Recovered};
 use tollgate_host::{
-    Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, SnapshotOrder, Stop,
+    Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, Shared, SnapshotOrder, Stop,
 };
 use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, WalletId};
 use tollgate_replica::{Boot, Replica};
 use tollgate_wire::{
-    Call, Cluster, Machine, Node, Placement, Refusal, Request, Settings, Shard, Trouble,
+    Call, Cluster, LoopId, Machine, Node, Placement, Refusal, Request, Settings, Shard, Trouble,
 };
 
 const STEP: Duration = Duration::from_millis(2);
@@ -71,7 +71,7 @@ impl Servers {
     fn evicting(shards: u16, seats: u8, pools: Pools, evicted_entries: u64) -> Self {
         let settings = Settings { snapshot_bytes: 4_096, ..Settings::default() };
         let (cluster, now) = (Arc::new(cluster(shards, seats, settings)), Instant::now());
-        let host = |_| Host::new(cluster.clone(), now).with_pools(pools);
+        let host = |_| Host::of_loop(LoopId::ONLY, Shared::new(pools), cluster.clone(), now);
         let mut hosts: Vec<_> = (0..seats).map(host).collect();
         for (number, node) in (0_u64..).zip(cluster.nodes()) {
             let (books, snapshot) = (Books::new(node.shard, shards), Position::default());

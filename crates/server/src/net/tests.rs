@@ -145,7 +145,8 @@ impl Shardlet {
 fn bind(cluster: Cluster, seat: u8, tls: Option<ReplicaTls>) -> anyhow::Result<Network<String>> {
     let (cluster, node) = (Arc::new(cluster), node(seat));
     let machine = &cluster.placement(node).unwrap().machine;
-    let mut network = Network::new(cluster.clone(), ServerId::Replica(node), machine, tls)?;
+    let mut network =
+        Network::new(cluster.clone(), ServerId::Replica(node), LoopId::ONLY, machine, tls)?;
     network.add_seat(&cluster, node).map(|()| network)
 }
 

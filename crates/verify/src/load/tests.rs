@@ -92,7 +92,7 @@ async fn serve(mut socket: TcpStream, toy: Arc<Mutex<Toy>>) -> std::io::Result<(
         let mut rest = &inbound[..];
         if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
             greeted = true;
-            let welcome: Welcome = Ok(Accepted { epoch: 1, is_shared: false });
+            let welcome: Welcome = Ok(Accepted { epoch: 1, shared: None });
             frame::encode(&welcome, &mut outbound);
         }
         while let Some(frame) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {

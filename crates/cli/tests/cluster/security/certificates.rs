@@ -18,7 +18,7 @@ use super::{https, secrets, secure, tls};
 use crate::harness::{Dev, Raw, until};
 
 const VICTIM: Node = Node { shard: 0, seat: 0 };
-const WELCOME: Welcome = Ok(Accepted { epoch: 1, is_shared: false });
+const WELCOME: Welcome = Ok(Accepted { epoch: 1, shared: None });
 
 /// Trusts the cluster, and shows the certificate in `pem`.
 fn showing(dev: &Dev, pem: &Path) -> Option<Arc<ClientConfig>> {

@@ -53,7 +53,7 @@ fn machine(number: u8) -> ServerId {
 fn serve(file: &Cluster, id: ServerId) -> Network<String> {
     let nodes = id.nodes(file);
     let machine = &file.placement(nodes[0]).unwrap().machine;
-    let mut network = Network::new(file.clone().into(), id, machine, None).unwrap();
+    let mut network = Network::new(file.clone().into(), id, LoopId::ONLY, machine, None).unwrap();
     nodes.into_iter().for_each(|node| network.add_seat(file, node).unwrap());
     network
 }
@@ -245,7 +245,7 @@ fn a_client_reaches_every_replica_on_one_connection_and_hears_when_one_stops() {
     let words = all.last_words(socket);
     let rest = &mut &words[..];
     let welcome: Welcome = frame::decode(rest, usize::MAX).unwrap().unwrap();
-    assert!(welcome.unwrap().is_shared);
+    assert!(welcome.unwrap().shared.is_some());
     let closed = std::iter::from_fn(|| frame::decode::<ServerFrame>(rest, usize::MAX).unwrap());
     assert_eq!(Vec::from_iter(closed), [3, 2].map(ServerFrame::Closed));
 }
