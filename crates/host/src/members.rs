@@ -139,8 +139,9 @@ impl<A: Archive> Members<A> {
         self.timers.first().map(|(timer, _)| *timer)
     }
 
-    pub fn has_ready(&self) -> bool {
-        !self.ready.is_empty()
+    /// How many are ready.
+    pub fn ready(&self) -> usize {
+        self.ready.len()
     }
 
     /// The member whose turn it is. It is to take all its input.
