@@ -112,9 +112,10 @@ impl<A: Archive> Members<A> {
         }
     }
 
-    /// Makes those ready whose timers are due.
+    /// Makes those ready whose timers are due, in the order of their nodes.
     pub fn run_timers(&mut self, now: Instant) {
         self.settle_timers();
+        let had_input = self.ready.len();
         while self.timers.first().is_some_and(|(timer, _)| *timer <= now) {
             let (_, node) = self.timers.pop_first().expect("one is due");
             let slot = find_slot(&mut self.by_shard, node).expect("only members have timers");
@@ -122,6 +123,7 @@ impl<A: Archive> Members<A> {
             slot.wake(&mut self.ready);
             self.settle_timers();
         }
+        self.ready.make_contiguous()[had_input..].sort_unstable();
     }
 
     /// Moves the timers that have been postponed, until the first is exact.
