@@ -26,6 +26,7 @@ const SHARDS: ShardId = 64;
 #[derive(Default)]
 struct State {
     is_shared: bool,
+    more_loops: u8,
     /// The ports of these shards accept connections, as the kernel does, but nothing is read.
     paused: HashSet<ShardId>,
     /// These answer nothing.
@@ -115,10 +116,11 @@ async fn serve(
     while socket.read_buf(&mut input).await? > 0 {
         {
             let (mut rest, mut state) = (&input[..], state.lock().unwrap());
+            let event_loop =
+                LoopId::all(1 + state.more_loops).find(|it| it.serves(dialled, SHARDS)).unwrap();
             if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
                 greeted = true;
-                let accepted =
-                    Accepted { epoch: 1, shared: state.is_shared.then_some(LoopId::ONLY) };
+                let accepted = Accepted { epoch: 1, shared: state.is_shared.then_some(event_loop) };
                 frame::encode(&Welcome::Ok(accepted), &mut output);
             }
             state.reads.push(Vec::new());
@@ -126,6 +128,7 @@ async fn serve(
                 match frame {
                     ClientFrame::Open(stream, Node { shard, .. }) => {
                         assert!(state.is_shared || shard == dialled);
+                        assert!(event_loop.serves(shard, SHARDS));
                         state.used += usize::from(streams.is_empty());
                         streams.insert(stream, shard);
                     }
@@ -183,6 +186,16 @@ async fn connections_follow_the_layout_through_restarts() {
             assert_eq!(servers.with(|state| (state.dials, state.used)), (64, 64));
         }
     }
+}
+
+#[tokio::test]
+async fn each_event_loop_of_a_server_gets_one_connection() {
+    let servers = Servers::start(true).await;
+    servers.with(|state| state.more_loops = 3);
+    let client = servers.client();
+    client.ping(0).await.unwrap();
+    ping_all(&client).await;
+    assert_eq!(servers.with(|state| state.used), 4);
 }
 
 #[tokio::test]

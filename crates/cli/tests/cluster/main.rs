@@ -16,6 +16,7 @@ mod failover;
 mod halted;
 mod harness;
 mod http;
+mod loops;
 mod machines;
 mod marks;
 mod overload;

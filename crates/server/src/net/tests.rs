@@ -16,6 +16,7 @@ use tollgate_wire::{
 
 use super::{limits::*, *};
 
+mod loops;
 mod overload;
 mod shared;
 mod unauthenticated;

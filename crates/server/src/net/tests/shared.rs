@@ -4,19 +4,24 @@ use tollgate_wire::frame::ServerFrame;
 
 use super::*;
 
-const SHARDS: u16 = 4;
+pub const SHARDS: u16 = 4;
 
-fn seat(shard: u16, seat: u8) -> Node {
+pub fn seat(shard: u16, seat: u8) -> Node {
     Node { shard, seat }
 }
 
 impl Shardlet {
     /// Runs these servers, in this order.
     fn of(servers: impl IntoIterator<Item = ServerId>) -> Self {
+        Self::of_loops(servers.into_iter().map(|id| (id, LoopId::ONLY)))
+    }
+
+    pub fn of_loops(loops: impl Iterator<Item = (ServerId, LoopId)>) -> Self {
         let mut file = cluster();
         file.machines[2].host = "127.0.0.1".into();
         file.shards = vec![file.shards[0].clone(); SHARDS.into()];
-        let mut networks: Vec<_> = servers.into_iter().map(|id| serve(&file, id)).collect();
+        let mut networks: Vec<_> =
+            loops.map(|(id, event_loop)| serve_loop(&file, id, event_loop)).collect();
         for (node, listener) in networks.iter().flat_map(|network| &network.listeners) {
             let placement = &mut file.shards[usize::from(node.shard)].seats[usize::from(node.seat)];
             placement.port = listener.local_addr().unwrap().port();
@@ -30,14 +35,14 @@ impl Shardlet {
     }
 
     /// Sends again and again, as a replica does, until it is heard.
-    fn reach(&mut self, (sender, from): (usize, Node), (receiver, to): (usize, Node)) {
+    pub fn reach(&mut self, (sender, from): (usize, Node), (receiver, to): (usize, Node)) {
         self.run_until(|all| {
             all.networks[sender].send(Instant::now(), from, to, &"there?".into());
             all.received[receiver].contains(&message(from, to, "there?"))
         });
     }
 
-    fn gone(&self, server: usize) -> BTreeSet<Node> {
+    pub fn gone(&self, server: usize) -> BTreeSet<Node> {
         let gone = self.received[server].iter().filter_map(|incoming| match incoming {
             Incoming::PeerGone(node, _) => Some(*node),
             _ => None,
@@ -46,14 +51,19 @@ impl Shardlet {
     }
 }
 
-fn machine(number: u8) -> ServerId {
+pub fn machine(number: u8) -> ServerId {
     ServerId::Machine(format!("m{number}"))
 }
 
 fn serve(file: &Cluster, id: ServerId) -> Network<String> {
-    let nodes = id.nodes(file);
+    serve_loop(file, id, LoopId::ONLY)
+}
+
+fn serve_loop(file: &Cluster, id: ServerId, event_loop: LoopId) -> Network<String> {
+    let mut nodes = id.nodes(file);
+    nodes.retain(|node| event_loop.serves(node.shard, file.shard_count()));
     let machine = &file.placement(nodes[0]).unwrap().machine;
-    let mut network = Network::new(file.clone().into(), id, LoopId::ONLY, machine, None).unwrap();
+    let mut network = Network::new(file.clone().into(), id, event_loop, machine, None).unwrap();
     nodes.into_iter().for_each(|node| network.add_seat(file, node).unwrap());
     network
 }

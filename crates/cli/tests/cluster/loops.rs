@@ -1,0 +1,45 @@
+//! Servers that have different numbers of event loops.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use tollgate_wire::Node;
+
+use crate::harness::{BINARY, Dev, Load};
+
+fn loop_threads(pid: u32) -> usize {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let names = threads.filter_map(|it| fs::read_to_string(it.path().join("comm")).ok());
+    names.filter(|name| name.starts_with("loop-")).count()
+}
+
+#[tokio::test]
+async fn each_server_comes_back_with_another_number_of_loops_and_nothing_is_lost() {
+    let tools = TempDir::new().unwrap();
+    let [binary, count] = ["tollgate", "count"].map(|name| tools.path().join(name));
+    let script = format!("#!/bin/sh\nTOLLGATE_LOOPS=$(cat {count:?}) exec {BINARY} \"$@\"\n");
+    fs::write(&binary, script).unwrap();
+    fs::set_permissions(&binary, fs::Permissions::from_mode(0o755)).unwrap();
+    fs::write(&count, "2").unwrap();
+    let dev = Dev::start_with(8, 3, |config| {
+        (config.binary, config.machines, config.secure) = (binary, Some(3), true);
+        config.settings.snapshot_bytes = 16 << 10;
+    })
+    .await;
+    let load = Load::start(&dev.client).await;
+    // A single loop runs on the main thread.
+    for (seat, loops, threads) in [(0, "3", 3), (1, "1", 0), (2, "4", 4)] {
+        let node = Node { shard: 0, seat };
+        load.advance(500).await;
+        dev.kill(node).await;
+        fs::write(&count, loops).unwrap();
+        load.advance(200).await;
+        dev.resume(node).await;
+        let nodes = dev.server_of(node).nodes(dev.cluster());
+        join_all(nodes.into_iter().map(|node| dev.caught_up(node))).await;
+        assert_eq!(loop_threads(dev.pid_of(node).unwrap()), threads);
+    }
+    load.advance(500).await;
+    load.finish().await;
+}
