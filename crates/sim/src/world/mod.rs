@@ -58,6 +58,8 @@ pub struct Shape {
     pub shards: u16,
     pub seats: u8,
     pub layout: Layout,
+    /// The most event loops that a shared server has.
+    pub loops_max: u32,
     pub clients: usize,
     pub settings: Settings,
     pub limits: Limits,
