@@ -9,13 +9,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use slab::Slab;
 use tollgate_wire::Seat;
 
 use super::{
     job::{Flight, Job},
     scout::Awaited,
 };
+use crate::Slots;
 
 pub(super) type Slot = usize;
 
@@ -33,7 +33,7 @@ const RESUME_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Default)]
 pub(super) struct Jobs {
-    all: Slab<Job>,
+    all: Slots<Job>,
     transfers: usize,
     sendings: u64,
     /// How many are in flight to a leader, and how many of those are urgent.
@@ -115,8 +115,8 @@ impl Jobs {
         let slots = self.slots(unwanted);
         let removed: Vec<_> = slots.into_iter().map(|slot| self.remove(slot)).collect();
         if !removed.is_empty() {
-            self.ready.retain(|&slot| self.all.contains(slot));
-            self.paused.retain(|&slot| self.all.contains(slot));
+            self.ready.retain(|&slot| self.all.get(slot).is_some());
+            self.paused.retain(|&slot| self.all.get(slot).is_some());
         }
         removed
     }

@@ -13,8 +13,8 @@ use std::{
 };
 
 use anyhow::Result;
-use slab::Slab;
 use tokio::time::timeout;
+use tollgate_client::Slots;
 use tollgate_ledger::{Tier, TransferId};
 use tollgate_wire::Balance;
 
@@ -85,8 +85,8 @@ pub struct Lane {
     via: Via,
     /// What has arrived in this turn.
     news: Vec<LoadEvent>,
-    flights: Slab<Flight>,
-    readings: Slab<Reading>,
+    flights: Slots<Flight>,
+    readings: Slots<Reading>,
     /// The orders that were kept for a funding which has just been answered.
     released: VecDeque<Order>,
     /// The flights that timed out and wait to be sent again, and how many have been.
@@ -112,8 +112,8 @@ impl Lane {
         Self {
             waiting_since_us: vec![None; context.shards().into()],
             tally: Tally::new(context.shards()),
-            flights: Slab::new(),
-            readings: Slab::new(),
+            flights: Slots::default(),
+            readings: Slots::default(),
             released: VecDeque::new(),
             in_doubt: VecDeque::new(),
             resending: 0,
@@ -208,13 +208,13 @@ impl Lane {
         }
         let at_us = self.context.clock.now_us();
         let abandoned = Failed { at_us, call: 0, code: "timeout".into(), no_effect: false };
-        for flight in std::mem::take(&mut self.flights).drain() {
+        for flight in self.flights.drain() {
             self.tally.unresolved += 1;
             if !flight.written_off {
                 self.score(&flight.order, at_us, &Ending::Failed(&abandoned));
             }
         }
-        for Reading { order, .. } in std::mem::take(&mut self.readings).drain() {
+        for Reading { order, .. } in self.readings.drain() {
             let at_us = at_us.saturating_sub(self.start_us);
             self.tally.score_read(&self.scoring, order, at_us, Some(&abandoned.code));
         }
