@@ -87,7 +87,7 @@ class Traffic:
             at_us = self.shifted(at_us, self.random.choice((0, 1)))
 
     def pay(self, at_us: int, payer: int, payee: int, amount: int = 0, after: str = "") -> str:
-        """Adds a payment and its read, and gives its ID. An amount of 0 is drawn to suit the tier."""
+        """Adds a payment and its read, and gives its ID. With no amount, it draws one."""
         (tier,) = self.random.choices(list(TIERS), list(TIERS.values()))
         amount, key = amount or self.random.randrange(*AMOUNTS[tier]), self.key(at_us)
         self.transfers.append((at_us, f"{key},{payer},{payee},{amount},{tier},{after}"))

@@ -4,7 +4,8 @@
 Every shard sends instant payments near the cap on amounts to one destination. One shard, the
 victim, sends many more, and keeps most of them at home. When its leader is cut from its followers,
 it reaches `caps.total` before `caps.age_ms`. If the other shards' disks are slowed too, they use up
-their allowances at the destination. Run it with `tollgate bench --replay`, in an odd number of parts.
+their allowances at the destination. Run it with `tollgate bench --replay`, in an odd number
+of parts.
 """
 
 from replays import Replay, arguments

@@ -82,9 +82,13 @@ def main() -> None:
     for _ in range(args.runs):
         for case in args.cases:
             for threads in [1] if case in ROOFLINES else args.threads:
-                for build in [args.bare_http] if case in ROOFLINES else [*args.beside, args.tollgate]:
+                for build in (
+                    [args.bare_http] if case in ROOFLINES else [*args.beside, args.tollgate]
+                ):
                     result = measure(args, build, case, threads)
-                    (waits if case in WAITS else rates).add(f"{case}, {threads}, {build.name}", result)
+                    (waits if case in WAITS else rates).add(
+                        f"{case}, {threads}, {build.name}", result
+                    )
     rates.summarize("per_s", "cpu_us", "cores")
     waits.summarize("p50_ms", "p99_ms")
 

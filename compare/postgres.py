@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One shard of Tollgate against a ledger on PostgreSQL, five nodes each, in turns on this machine."""
+"""One shard of Tollgate against a PostgreSQL ledger, five nodes each, in turns on this machine."""
 
 import json
 import os
@@ -67,8 +67,8 @@ def postgres(stage, args):
     with ThreadPoolExecutor(REPLICAS) as pool:
         list(pool.map(start, range(1, REPLICAS)))
     voters = "select count(*) from pg_stat_replication where sync_state = 'quorum'"
-    count = lambda: int(run(args.bin / "psql", database, "-XAtc", voters))
-    stage.until("the standbys", lambda: count() == REPLICAS - 1)
+    count = [args.bin / "psql", database, "-XAtc", voters]
+    stage.until("the standbys", lambda: int(run(*count)) == REPLICAS - 1)
 
     command = [args.driver, "--database", database, "--accounts", args.accounts]
     command += ["--warmup", WARMUP_S, "--seconds", args.seconds]

@@ -2,7 +2,7 @@
 """Remedies for packet loss on thin streams, side by side. Needs root, iproute2 and nftables.
 
 Five machines and a client are network namespaces on a bridge of their own. Each drops a share of
-the packets that reach it. An old kernel is imitated by a filter that refuses the new socket options.
+the packets that reach it. An old kernel is imitated by a filter that refuses new socket options.
 """
 
 import ctypes
@@ -87,7 +87,8 @@ class Network(Stage):
         packets = cpu_ns = 0
         for host in self.hosts:
             packets += int(run(*self.on(host), "cat", "/sys/class/net/eth0/statistics/tx_packets"))
-            for pid in run("ip", "netns", "pids", self.name(host)).split() if host != CLIENT else []:
+            pids = run("ip", "netns", "pids", self.name(host)) if host != CLIENT else ""
+            for pid in pids.split():
                 threads = Path(f"/proc/{pid}/task").glob("*/schedstat")
                 cpu_ns += sum(int(thread.read_text().split()[0]) for thread in threads)
         return packets, cpu_ns / 1e9
@@ -96,7 +97,7 @@ class Network(Stage):
         """Runs the client. Gives its report, and the packets and CPU seconds spent meanwhile."""
         before = self.spent()
         report = json.loads(run(*self.on(CLIENT), *command, **self.options))
-        return report, *(after - before for after, before in zip(self.spent(), before))
+        return report, *(now - then for now, then in zip(self.spent(), before, strict=True))
 
 
 def cluster(network, args):
