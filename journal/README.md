@@ -74,6 +74,7 @@ in the repository.
 | [chosen-numbers](chosen-numbers.md) | No choice of wallet numbers makes a page large, and a shard's wallets have a limit |
 | [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
 | **Checking** | |
+| [load-generator-cost](load-generator-cost.md) | What `bench` costs and how few threads it needs; its report of overload; bursty traffic |
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines; the `wallet` mix, and checking reads as they come |
 | [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
 | [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |

@@ -117,3 +117,5 @@ Neither run had a violation.
 **A peer's pacing.** Our driver used to hand TigerBeetle its transfers every 0.1 ms. In one run on one machine at 50,000/s, gathering them for
 0.1, 10, 40 and 80 ms gave it a p50 of 29, 11, 32 and 61 ms, and a p99 of 217, 120, 92 and 108 ms. No one pacing was best for both,
 so the comparison tries all four and credits the best for each figure.
+
+What it costs now, and how it chooses its threads, is in [load-generator-cost](load-generator-cost.md).

@@ -1,0 +1,65 @@
+# What the load generator costs
+
+## The problem
+
+`bench` took about 6,000 ns for a transfer, where a leader takes 2,500. It also sent 100,000/s of the `wallet` mix from eight threads, each with two clients,
+so that nearly every request and answer was a packet of its own. On one machine both are taken from the servers.
+
+**The roofline** is an estimate: 50 ns to draw a transfer, 50 to encode it and decode two answers, 80 for TLS and the kernel with full writes, and 40 for two prefetched wallets and the histograms. That is about 220 ns.
+
+## Method
+
+Real servers are slower than the generator, so it ran against [a toy server](patches/toy-server.patch), which keeps true balances, answers after 2 ms and commits after 4.
+The toy has no TLS and cannot be audited, so each run reports that one violation. All other checks ran, and passed.
+The machine had a load of about 30, and a miss of the cache cost about 500 ns there. `generator_cpu_ns` gives the figures.
+
+## What each change gained
+
+One thread offered 250,000/s of the `brief` mix to one shard, with 4 million wallets. Each row adds one change, and the builds took turns.
+
+| | ns for a transfer | late by, p50 in ms |
+|---|---|---|
+| before, when the thread was saturated | 3,980, 3,980, 4,026 | 2.7, 1.1, 14 |
+| The lane drives the client's `Pipeline` itself: no callback, lock, channel or task, and one look at the clock for a turn's answers | 3,652, 3,791, 3,855 | 0.31, 0.32, 0.34 |
+| A wallet is found once, its sums share a cache line, and those of the next orders are fetched together | 3,534, 3,571, 3,450 | 0.20, 0.23, 0.16 |
+| They are fetched together for answers too | 3,242, 3,272, 3,163 | 0.14, 0.12, 0.12 |
+| Requests under way take slots in turn, in the router and in the lane | 2,731, 2,856, 2,927 | 0.09, 0.09, 0.10 |
+
+Time that is saved becomes more and smaller turns, so this understates each gain. Offered 700,000/s, one thread of the last build carried 592,000/s at 1,636 ns, in one run.
+
+**Threads mattered more than any of these.** This is 100,000/s of the `wallet` mix on 64 shards and five toy servers, with 100,000 wallets and two cores for the generator.
+Eight threads saturated both cores, so their cost is a lower bound. Packets are counted both ways, and include the set-up.
+
+| | ns for a transfer and its read | packets for a transfer | late by, p99 in ms |
+|---|---|---|---|
+| before, with the eight threads that a large machine got | 19,800, 19,900, 19,700 | 0.92, 1.02, 1.15 | 12.6, 4.8, 3.8 |
+| now, held to eight threads | 19,700, 19,700, 19,700 | 1.15, 1.27, 1.38 | 1.7, 1.5, 1.5 |
+| now, by default one thread | 9,300, 8,900, 9,000 | 0.37, 0.38, 0.38 | 0.42, 0.27, 0.28 |
+
+A thread's cost depends on how many connections share its requests, so the default counts them first. The constants come from a model of 12 µs for a write with its read, and were checked only with one connection and with five.
+With 64 connections a thread still gets 30,000 requests a second.
+
+The number of threads used to decide what a seed draws. The old number now counts streams, which the threads interleave, so the mixes have not changed.
+
+The thread that keeps a history now sleeps for 5 ms when it has nothing to do, so that no sender has to wake it. That was not measured alone.
+
+## Wrong guesses, and what was not done
+
+- We expected the callbacks and channels to be most of the cost. They were under a tenth, and the wallets' sums were a third.
+- We expected a wallet that was fetched for its order to be in the cache still for its answer. It was not, so the first prefetch gained little.
+- Giving each thread the shards of one server would save more packets. But that is a kinder client than most, and `--split-by-shard` already offers something like it.
+- Huge pages should help the table of wallets. The binary's allocator is built without them, so they were not tried.
+
+**What is left.** It is still seven times the roofline. The profile is flat: about 14% is fetching wallets, 10% copying values of 200 bytes between the router and its caller, and 15% serde.
+Each transfer is one request and up to three answers, which are each decoded, routed and reported by themselves. Only a protocol that carries blocks removes that.
+
+## Reporting overload
+
+`refusals` counted a leader's refusal, the client's own shedding and a timeout together, and the timeline had only whole seconds. The tally now keeps tenths of a second, by class.
+A load has recovered at the start of the first whole second in which every class is 99% on time. One tenth alone has too few declines for a share to mean anything, and a share of all requests would hide a small class.
+A burst's goodput counts completions when they happen, since counting them when they were due would credit the burst with the queue that drains after it.
+
+## Bursty traffic
+
+`compare/bursts.py` draws a Poisson process whose rate jumps two to six times for 10 to 50 ms, about three times a second. With seed 1 its mean is 24,984/s, and its busiest 10 ms run at 120,500/s.
+Those shapes are chosen, and not fitted to any real trace. Its spends name their funding in `after`, since that is the only way for a replay to wait for an acknowledgment. The `wallet` mix covers spends that name none.
