@@ -8,12 +8,13 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from math import inf
 
 import pytest
 from conftest import PATIENCE_S
 from python_stubs import ORDER, outcome, reply, run_forked, stub_gateway
 
-from tollgate import AsyncClient, Client, Payment, TollgateError
+from tollgate import AsyncClient, Client, Payment, TollgateError, _combiner
 
 
 @pytest.fixture
@@ -30,6 +31,13 @@ def gateway():
         stub.release = release.set
         yield stub
         release.set()
+
+
+@pytest.fixture
+def combining(monkeypatch):
+    """Has threads' calls combined, however slow the machine is."""
+    for name, value in {"_CALLS_MIN": 1, "_RECENT_S": inf, "_REST_S": 0, "_IDLE_S": 0.01}.items():
+        monkeypatch.setattr(_combiner, name, value)
 
 
 def pay(ledger, key):
@@ -103,6 +111,43 @@ def test_slow_threads_hold_up_no_other(gateway):
         assert pay(ledger, "quick").key == "quick" and time.monotonic() < end
         gateway.release()
     assert [call.result().key for call in slow] == [f"slow{number}" for number in range(150)]
+
+
+@pytest.mark.parametrize("stall_s", [inf, 0])
+def test_combined_calls_get_their_own_answer_or_error(dev, combining, monkeypatch, stall_s):
+    monkeypatch.setattr(_combiner, "_STALL_S", stall_s)
+    ledger, alice, bob, runners = dev.client(), dev.wallet(0, 1_000), dev.wallet(1), set()
+
+    def note_runner():
+        runners.add(threading.current_thread().name)
+        yield from ()
+
+    def call(number):
+        order = {"key": f"k{number}", "payer": alice, "payee": bob, "after": note_runner()}
+        assert ledger.transfer(**order, amount=1).id == f"{alice}:k{number}"
+        with pytest.raises(TollgateError, match="conflict") as refused:
+            ledger.transfer(**order, amount=2)
+        assert refused.value.problem["id"] == f"{alice}:k{number}"
+
+    def call_all(numbers):
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(call, numbers))
+
+    call_all(range(300))
+    run_forked(lambda: call_all(range(300, 400)))
+    assert ledger.wallet(bob).final == 400 and "tollgate-combiner" in runners
+
+
+def test_a_slow_combined_call_holds_up_no_other_and_ends_at_its_deadline(gateway, combining):
+    ledger, hasty = Client(gateway.url), Client(gateway.url, deadline_s=2)
+    pay(ledger, "connect"), pay(hasty, "connect")
+    with ThreadPoolExecutor(8) as pool:
+        slow, late = pool.submit(pay, ledger, "slow"), pool.submit(pay, hasty, "slow")
+        keys = [f"k{number}" for number in range(100)]
+        assert list(pool.map(lambda key: pay(ledger, key).key, keys, timeout=10)) == keys
+        assert late.exception(timeout=10).may_have_happened and not slow.done()
+        gateway.release()
+    assert slow.result().key == "slow"
 
 
 def test_tasks_for_a_dead_shard_hold_up_no_other(dev):

@@ -1,6 +1,6 @@
 """Measures the calls that one process makes, against a dev cluster that it starts.
 
-    python clients/python/bench.py target/release/tollgate --secure
+    python clients/python/bench.py target/release/tollgate --secure --shards=2 --replicas=1
 
 It measures whichever `tollgate` package it can import. Every key is new, the wallets are drawn by
 Zipf's law, and every answer and each wallet's last balance is checked.
@@ -57,6 +57,13 @@ class Load:
         with ThreadPoolExecutor(count) as pool:
             list(pool.map(pay, range(count)))
 
+    def threads_beside_computing(self, count: int, end: float) -> None:
+        with ThreadPoolExecutor(1) as pool:
+            paying = pool.submit(self.threads, count, end)
+            while time.monotonic() < end:
+                sum(range(1_000))
+        paying.result()
+
     def tasks(self, count: int, end: float) -> None:
         ledger = tollgate.AsyncClient(**self.access)
 
@@ -105,7 +112,7 @@ class Load:
 @contextmanager
 def dev_cluster(binary: str, flags: list[str]) -> Iterator[dict[str, Any]]:
     with tempfile.TemporaryDirectory() as dir:
-        command = [binary, "dev", "--port=0", f"--dir={dir}", "--shards=4", "--replicas=3", *flags]
+        command = [binary, "dev", "--port=0", f"--dir={dir}", *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 ready = next(line for line in process.stdout or () if line.startswith("Ready at "))
@@ -129,6 +136,7 @@ def main() -> None:
         load = Load(access, options.tier, options.seconds)
         load.measure(load.threads, 1)
         load.measure(load.threads, 16)
+        load.measure(load.threads_beside_computing, 16)
         if hasattr(tollgate, "AsyncClient"):
             load.measure(load.tasks, 1)
             load.measure(load.tasks, 1_000)

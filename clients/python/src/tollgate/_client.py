@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import os
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
-from functools import wraps
+from functools import cache, wraps
 from typing import Any, Concatenate, ParamSpec
 
 import httpx
 
 from ._calls import Calls, history_page
+from ._combiner import Combiner
 from ._events import Events
 from ._loop import LoopWaiter
 from ._sender import Sender
@@ -20,12 +21,20 @@ from ._waiting import BlockingWaiter, T, finish
 P = ParamSpec("P")
 
 
+@cache
+def _combiner_of(pid: int) -> Combiner:
+    return Combiner()
+
+
 def _blocking(
     call: Callable[Concatenate[Calls, P], Coroutine[Any, Any, T]],
+    *,
+    is_bulk: bool = False,
 ) -> Callable[Concatenate[Client, P], T]:
     @wraps(call)
     def method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return finish(call(self._calls, *args, **kwargs))
+        run = finish if is_bulk else _combiner_of(os.getpid()).finish
+        return run(call(self._calls, *args, **kwargs))
 
     return method
 
@@ -62,15 +71,15 @@ class Client:
         """Closes its connections."""
         finish(self._sender.close())
 
-    open_wallets = _blocking(Calls.open_wallets)
+    open_wallets = _blocking(Calls.open_wallets, is_bulk=True)
     close_wallet = _blocking(Calls.close_wallet)
     wallet = _blocking(Calls.wallet)
-    wallets = _blocking(Calls.wallets)
+    wallets = _blocking(Calls.wallets, is_bulk=True)
     issue = _blocking(Calls.issue)
     redeem = _blocking(Calls.redeem)
     transfer = _blocking(Calls.transfer)
     cancel = _blocking(Calls.cancel)
-    batch = _blocking(Calls.batch)
+    batch = _blocking(Calls.batch, is_bulk=True)
     lookup = _blocking(Calls.lookup)
     settle = _blocking(Calls.settle)
 

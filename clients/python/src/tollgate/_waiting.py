@@ -1,7 +1,7 @@
 """Waiting, which is all that differs between the two clients.
 
 Everything else is written once, as coroutines that wait through a `Waiter`. The blocking waiter
-never suspends a coroutine, so `finish` runs one to its end with no event loop.
+does its own waiting, so `finish` runs a coroutine to its end with no event loop.
 
 Every `end` is a time of `time.monotonic`. A wait that reaches it raises `TimeoutError`.
 """
@@ -14,7 +14,8 @@ import select
 import ssl
 import threading
 import time
-from collections.abc import Callable, Collection, Coroutine, Hashable
+import types
+from collections.abc import Callable, Collection, Coroutine, Generator, Hashable
 from concurrent import futures
 from socket import socket
 from typing import Any, Protocol, TypeVar
@@ -73,21 +74,25 @@ class BlockingWaiter:
         pass
 
     async def sleep(self, seconds: float) -> None:
+        await _about_to_block()
         time.sleep(seconds)
 
     async def ready(self, sockets: Collection[socket], end: float, *, to_write: bool) -> socket:
+        await _about_to_block()
         descriptor = _poll(sockets, select.POLLOUT if to_write else select.POLLIN, end)
         return next(sock for sock in sockets if sock.fileno() == descriptor)
 
     async def receive(self, sock: socket, end: float) -> bytes:
         while True:
-            _poll((sock,), select.POLLIN, end)
+            if not await _about_to_block(sock):
+                _poll((sock,), select.POLLIN, end)
             try:
                 return sock.recv(READ_BYTES)
             except WOULD_BLOCK:
                 pass
 
     async def in_thread(self, work: Callable[[], T], end: float) -> T:
+        await _about_to_block()
         result = start_thread(work)
         if not futures.wait([result], end - time.monotonic()).done:
             raise TimeoutError
@@ -100,11 +105,19 @@ class BlockingWaiter:
 def finish(call: Coroutine[Any, Any, T]) -> T:
     """Runs a coroutine that waits only through a `BlockingWaiter`."""
     try:
-        call.send(None)
+        while True:
+            call.send(None)
     except StopIteration as stop:
         result: T = stop.value
         return result
-    raise AssertionError("a blocking call was suspended")
+
+
+@types.coroutine
+def _about_to_block(
+    to_read: socket | None = None,
+) -> Generator[socket | None, bool | None, bool | None]:
+    """Lets `_combiner` wait for the socket instead. Gives True if it has found that readable."""
+    return (yield to_read)
 
 
 def start_thread(work: Callable[[], T]) -> futures.Future[T]:
