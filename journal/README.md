@@ -64,6 +64,7 @@ in the repository.
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
 | [one-start-command](one-start-command.md) | When an empty disk may be founded without an operator; a pod's readiness and its mark |
+| [python-client](python-client.md) | One logic serves both Python clients, on their own sockets; what threads and tasks can reach |
 | [typescript-client](typescript-client.md) | The TypeScript client's libraries, how it avoids the Python client's bugs, and what it costs |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
@@ -418,3 +419,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [317](bugs/bug-317-chown-stopped-every-shard.md) | A `chown` of stopped machines stopped every shard |
 | [316](bugs/bug-316-conflict-invites-paying-twice.md) | A conflict advised a new key without showing what the old one had paid |
 | [316](bugs/bug-316-advice-named-vouch-first.md) | The advice after a power cut named a remedy that can create money |
+| [319](bugs/bug-319-python-outlives-its-deadline.md) | A Python call outlived its deadline, and a redirect raised `JSONDecodeError` |
