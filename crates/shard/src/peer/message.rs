@@ -15,7 +15,6 @@ use super::record::Record;
 macro_rules! protocols {
     ($($name:ident($items:ty)),*) => {
         #[derive(Clone, Debug, Serialize, Deserialize)]
-        #[serde(from = "Flat", into = "Flat")]
         pub(crate) enum Item {
             $($name($items)),*
         }
@@ -175,57 +174,4 @@ pub(crate) struct FundingQuery {
     pub asked_ns: u64,
     /// Whether a "no" must wait for a read index.
     pub confirm: bool,
-}
-
-/// Keeps the bytes of the items as version 16 of the protocol has them, in one flat enum.
-macro_rules! flat {
-    ($($group:ident($items:ident::$name:ident$(($($field:ident: $type:ty),*))?),)*) => {
-        #[derive(Serialize, Deserialize)]
-        enum Flat {
-            $($name$(($($type),*))?),*
-        }
-
-        impl From<Item> for Flat {
-            fn from(item: Item) -> Self {
-                match item {
-                    $(Item::$group($items::$name$(($($field),*))?) => Self::$name$(($($field),*))?),*
-                }
-            }
-        }
-
-        impl From<Flat> for Item {
-            fn from(flat: Flat) -> Self {
-                match flat {
-                    $(Flat::$name$(($($field),*))? => Self::$group($items::$name$(($($field),*))?)),*
-                }
-            }
-        }
-    };
-}
-
-flat! {
-    Channel(ChannelItem::Receipt(a: Receipt, b: bool)),
-    Offer(OfferItem::Fresh(a: Offer)),
-    Offer(OfferItem::Stale(a: Offer)),
-    Offer(OfferItem::Withdrawal(a: Attempt)),
-    Offer(OfferItem::Live(a: Vec<Attempt>)),
-    Channel(ChannelItem::Report(a: Report)),
-    Control(ControlItem::Allowance(a: u64, b: Amount)),
-    Control(ControlItem::Ask(a: Amount)),
-    Control(ControlItem::Probe),
-    Roll(RollItem::Call(a: RollCall)),
-    Roll(RollItem::Present(a: RollCall)),
-    Roll(RollItem::PollRequest(a: PollRequest)),
-    Roll(RollItem::Poll(a: Arc<Poll>)),
-    Roll(RollItem::PollReply(a: PollReply)),
-    Roll(RollItem::PollResult(a: PollResult)),
-    Funding(FundingItem::Query(a: FundingQuery)),
-    Funding(FundingItem::Reply(a: FundingQuery, b: Option<Amount>)),
-    Seat(SeatItem::Strain(a: Option<Duration>)),
-    Seat(SeatItem::SealKey(a: [u8; 32])),
-    Seat(SeatItem::Generations(a: Vec<u32>)),
-    Channel(ChannelItem::Reported(a: u64)),
-    Witness(WitnessItem::Lineage(a: Vec<Stretch>)),
-    Witness(WitnessItem::Sources(a: Vec<(ShardId,Record)>)),
-    Witness(WitnessItem::RenewBefore(a: Term)),
 }
