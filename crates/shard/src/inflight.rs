@@ -55,6 +55,7 @@ impl Entry {
         self.debited = true;
     }
 
+    #[inline(always)]
     fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) {
         self.watchers.retain(|watcher| watcher.tell(cx, transfer, news) == Wait::Keep);
     }

@@ -407,7 +407,7 @@ impl Leader {
 
     /// Passes on what speculation has just done. It must follow each call that can propose an op.
     fn collect(&mut self, now: Instant) {
-        self.proposer.extend(self.speculation.drain_ops());
+        self.proposer.take_from(&mut self.speculation);
         for (peer, update) in self.speculation.drain_peer_updates() {
             self.peers.get_mut(peer).update(now, update);
         }
@@ -616,6 +616,9 @@ impl Leader {
 
     /// Serves the payments that found the lease lapsed. It is back, and a later one has come.
     pub fn release_payments(&mut self, cx: &mut Context) {
+        if !self.read_index.has_payments() {
+            return;
+        }
         for (permit, request) in self.read_index.take_payments() {
             self.serve_deferred(cx, permit, request);
         }
@@ -755,7 +758,7 @@ impl Leader {
 
     /// Completes the transfers that `peer` has reported.
     fn settle(&mut self, cx: &mut Context, peer: ShardId) {
-        loop {
+        while self.peers.get(peer).channel.has_waiting_reports() {
             let settlement = self.peers.get_mut(peer).next_settlement(cx);
             match settlement {
                 Ok(Some((report, receipts))) => {

@@ -12,6 +12,7 @@ use std::{
 };
 
 use tollgate_ledger::{Batch, Op};
+use tollgate_speculation::Speculation;
 use tollgate_wire::Settings;
 
 use crate::{Context, Log, strain::Strain};
@@ -70,6 +71,11 @@ impl Proposer {
     /// Queues ops that nobody is waiting for.
     pub fn extend(&mut self, ops: impl IntoIterator<Item = Op>) {
         self.queued.extend(ops);
+    }
+
+    /// Queues the ops that speculation has just proposed.
+    pub fn take_from(&mut self, speculation: &mut Speculation) {
+        speculation.drain_ops(&mut self.queued);
     }
 
     pub fn push_urgent(&mut self, op: Op) {

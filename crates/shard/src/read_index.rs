@@ -51,6 +51,10 @@ impl ReadIndex {
         self.queue.is_empty()
     }
 
+    pub fn has_payments(&self) -> bool {
+        self.has_payments
+    }
+
     /// Takes out the payments, in order, though their read indexes have not passed.
     pub fn take_payments(&mut self) -> Vec<(Permit, Request)> {
         let mut payments = Vec::new();

@@ -217,9 +217,11 @@ impl Speculation {
         self.lease.is_none_or(|end| now < end)
     }
 
-    /// The ops that it has proposed since the last call. They must be logged in this order, none left out.
-    pub fn drain_ops(&mut self) -> impl Iterator<Item = Op> {
-        self.effects.ops.drain(..)
+    /// Moves the ops that it has proposed to the end of `ops`. They must be logged in this order,
+    /// none left out.
+    #[inline]
+    pub fn drain_ops(&mut self, ops: &mut Vec<Op>) {
+        ops.append(&mut self.effects.ops);
     }
 
     /// What has become of payments to other shards since the last call, in order.

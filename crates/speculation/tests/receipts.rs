@@ -72,10 +72,9 @@ fn a_receipt_for_less_than_its_offer_reverts_what_spent_the_offer() {
     let receipt = first_receipt(payment("1:a", "2", 5), Some(attempt));
     speculation.credit(now, &books, (1, 1), receipt);
     speculation.unwind(now, &books);
-    assert!(matches!(
-        Vec::from_iter(speculation.drain_ops())[..],
-        [Op::Credit { .. }, Op::Revert(..)]
-    ));
+    let mut ops = Vec::new();
+    speculation.drain_ops(&mut ops);
+    assert!(matches!(ops[..], [Op::Credit { .. }, Op::Revert(..)]));
 }
 
 /// Its successor has sent the money on, and a third shard that knows no better sends it back here.

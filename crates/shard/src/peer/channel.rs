@@ -164,7 +164,7 @@ impl ChannelEnd {
         self.reports.push_back(report);
     }
 
-    pub(super) fn has_waiting_reports(&self) -> bool {
+    pub fn has_waiting_reports(&self) -> bool {
         !self.reports.is_empty()
     }
 

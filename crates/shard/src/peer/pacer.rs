@@ -77,6 +77,7 @@ impl Pacer {
         }
     }
 
+    #[inline(never)]
     pub fn reschedule(&mut self, peer: ShardId, change: ScheduleChange) {
         if let Some(priority) = change.from {
             self.queues[priority as usize].retain(|&(other, _)| other != peer);

@@ -59,6 +59,7 @@ impl DerefMut for PeerMut<'_> {
 }
 
 impl Drop for PeerMut<'_> {
+    #[inline(always)]
     fn drop(&mut self) {
         if let Some(change) = self.peer.link.take_schedule_change() {
             self.pacer.reschedule(self.peer.shard, change);
