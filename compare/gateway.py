@@ -2,8 +2,8 @@
 """What a gateway serves on each core, and what it adds to a payment's wait.
 
 Each run has a new cluster of four shards of one replica, with TLS and tokens, so that the gateway
-is the bottleneck. The gateway has the first of this process's cores to itself. Every answer and every
-balance is checked. The builds take turns.
+is the bottleneck. The gateway has the first of this process's cores to itself. Every answer and
+every balance is checked. The builds take turns.
 """
 
 import argparse

@@ -37,7 +37,7 @@ Eight threads saturated both cores, so their cost is a lower bound. Packets are 
 | now, by default one thread | 9,300, 8,900, 9,000 | 0.37, 0.38, 0.38 | 0.42, 0.27, 0.28 |
 
 A thread's cost depends on how many connections share its requests, so the default counts them first. The constants come from a model of 12 µs for a write with its read, and were checked only with one connection and with five.
-With 64 connections a thread still gets 30,000 requests a second.
+With 64 connections a thread still gets 30,000 requests a second. A replay is sized by its busiest 50 ms, since its mean would now leave too little slack.
 
 The number of threads used to decide what a seed draws. The old number now counts streams, which the threads interleave, so the mixes have not changed.
 

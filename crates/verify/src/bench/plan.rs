@@ -91,8 +91,8 @@ impl Plan {
         let dealer = Dealer::new(&replay.orders);
         let moved_by_others = replay.keep_part(&dealer, part, parts);
         let ended_before = replay.ended_before(context).await?;
+        let rate = replay.peak_requests_per_s();
         let Replay { funding, funding_key, hash, orders, reads, mut faults, .. } = replay;
-        let rate = (orders.len() + reads.len()) as f64 / end.as_secs_f64().max(1.0);
         let threads = threads(args, context, rate).await?;
         let mut description = describe(args, context, warmup, end - warmup, threads);
         description.replay_hash = Some(hash);

@@ -43,9 +43,19 @@ pub struct Replay {
 impl Replay {
     /// Just after the last row's time.
     pub fn end(&self) -> Duration {
-        let dues_us = self.orders.iter().map(|it| it.due_us);
-        let last_us = dues_us.chain(self.reads.iter().map(|it| it.due_us)).max();
-        Duration::from_micros(last_us.unwrap_or(0) + 1)
+        Duration::from_micros(self.dues_us().max().unwrap_or(0) + 1)
+    }
+
+    /// The transfers and reads a second in its busiest 50 ms.
+    pub fn peak_requests_per_s(&self) -> f64 {
+        const WINDOW_US: u64 = 50_000;
+        let mut counts = BTreeMap::<u64, u32>::new();
+        self.dues_us().for_each(|due_us| *counts.entry(due_us / WINDOW_US).or_default() += 1);
+        f64::from(counts.into_values().max().unwrap_or(0)) * 1e6 / WINDOW_US as f64
+    }
+
+    fn dues_us(&self) -> impl Iterator<Item = u64> {
+        self.orders.iter().map(|it| it.due_us).chain(self.reads.iter().map(|it| it.due_us))
     }
 
     /// Drops what other parts send, and gives the wallets whose money they move.
