@@ -36,12 +36,34 @@ Eight threads saturated both cores, so their cost is a lower bound. Packets are 
 | now, held to eight threads | 19,700, 19,700, 19,700 | 1.15, 1.27, 1.38 | 1.7, 1.5, 1.5 |
 | now, by default one thread | 9,300, 8,900, 9,000 | 0.37, 0.38, 0.38 | 0.42, 0.27, 0.28 |
 
-A thread's cost depends on how many connections share its requests, so the default counts them first. The constants come from a model of 12 µs for a write with its read, and were checked only with one connection and with five.
+A thread's cost depends on how many connections share its requests, so the default counts them first. The constants come from a model of 12 µs for a write with its read, and were not checked with 320 processes.
 With 64 connections a thread still gets 30,000 requests a second. A replay is sized by its busiest 50 ms, since its mean would now leave too little slack.
 
 The number of threads used to decide what a seed draws. The old number now counts streams, which the threads interleave, so the mixes have not changed.
 
 The thread that keeps a history now sleeps for 5 ms when it has nothing to do, so that no sender has to wake it. That was not measured alone.
+
+## On an idle machine
+
+These are three runs each on 32 cores, with a million wallets. The `brief` mix was offered for 3 s. The real servers had TLS, and refused most of it.
+
+| offered | threads | ns for a transfer | late by, p99 in ms | completed a second |
+|---|---|---|---|---|
+| 1,500,000/s to a toy shard | 6 | 2,595, 2,706, 2,450 | 2.4, 4.1, 1.2 | all |
+| 3,000,000/s to 64 toy shards | 12 | 3,544, 3,672, 3,455 | 0.4, 0.9, 3.3 | all |
+| 1,500,000/s to one real shard of five | 6 | 2,398, 2,565, 2,315 | 1.8, 3.1, 1.8 | 67,000, 23,000, 96,000 |
+| 3,000,000/s to 64 real shards on five servers | 12 | 3,769, 3,982, 4,082 | **140, 17, 5.7** | 382,000, 425,000, 444,000 |
+
+In the last row the threads were saturated. So a thread now gets at most 190,000/s, where it had 250,000, which was not measured again. The third row is the server's fault: a leader that must refuse that much completes a third or less of its best.
+An idle machine was no cheaper than the busy one, although we had expected it to be.
+
+The `wallet` mix on those 64 shards, with a round trip of 2 ms and the merchant at 8,000/s, shows what the threads alone do to the servers. One build ran both sides in turns, for 5 s each.
+Eight threads were the old default at 100,000/s.
+
+| 100,000/s | packets for a transfer, the servers' included | fast, % on time | safe, % on time |
+|---|---|---|---|
+| eight threads | 5.62, 5.45, 5.41 | 88, 81, 77 | 52, 35, 31 |
+| the new default | 3.58, 3.72, 3.72 | 89, 96, 95 | 61, 82, 76 |
 
 ## Wrong guesses, and what was not done
 
@@ -50,7 +72,7 @@ The thread that keeps a history now sleeps for 5 ms when it has nothing to do, s
 - Giving each thread the shards of one server would save more packets. But that is a kinder client than most, and `--split-by-shard` already offers something like it.
 - Huge pages should help the table of wallets. The binary's allocator is built without them, so they were not tried.
 
-**What is left.** It is still seven times the roofline. The profile is flat: about 14% is fetching wallets, 10% copying values of 200 bytes between the router and its caller, and 15% serde.
+**What is left.** It is still seven times the roofline at best. The profile is flat: about 14% is fetching wallets, 10% copying values of 200 bytes between the router and its caller, and 15% serde.
 Each transfer is one request and up to three answers, which are each decoded, routed and reported by themselves. Only a protocol that carries blocks removes that.
 
 ## Reporting overload

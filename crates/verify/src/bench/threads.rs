@@ -6,7 +6,7 @@ use super::{Args, args::Via};
 use crate::load::{LoadContext, connections_per_lane, cores};
 
 /// The requests a second that one thread is given if its writes are full, well within what it can do.
-const RATE_PER_THREAD_MAX: f64 = 250_000.0;
+const RATE_PER_THREAD_MAX: f64 = 190_000.0;
 
 /// The same if nearly every request is a write of its own.
 const RATE_PER_THREAD_MIN: f64 = 30_000.0;
