@@ -38,7 +38,8 @@ impl Flavor for Append<'_> {
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.len() <= VARINT_BYTES_MAX {
-            bytes.iter().for_each(|&byte| self.0.push(byte));
+            // This checks for room once, and the bound keeps the copy inline.
+            self.0.extend(bytes.iter().take(VARINT_BYTES_MAX).copied());
         } else {
             self.0.extend_from_slice(bytes);
         }
