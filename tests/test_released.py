@@ -18,7 +18,11 @@ def launch(cluster):
 
 
 def stored_bytes(folder):
-    return {path: path.read_bytes() for pattern in ["**/snapshot", "**/log-*"] for path in folder.glob(pattern)}
+    return {
+        path: path.read_bytes()
+        for pattern in ["**/snapshot", "**/log-*"]
+        for path in folder.glob(pattern)
+    }
 
 
 def start(cluster, is_copy=False):
@@ -29,17 +33,24 @@ def start(cluster, is_copy=False):
 
 
 def check_in_three_lives(cluster, record, is_copy=False):
-    """The second life replaces the old snapshots, and the third starts from the new ones after a power cut."""
+    """The second life replaces the old snapshots, and the third follows a power cut."""
     start(cluster, is_copy)
     check(cluster, record)
     cluster.stop()
+    old = {path: path.read_bytes() for path in cluster.folder.glob("**/0.0/snapshot")}
     cluster.change_settings(snapshot_bytes=1024)
     for _ in range(2):
         start(cluster)
         check(cluster, record)
+        wait_until(
+            "a snapshot is replaced",
+            lambda: any(path.read_bytes() != data for path, data in old.items()),
+        )
         cluster.power_off()
-    # A replica that could not read its folder would have been filled by its peers, and answered just the same.
-    assert not list(cluster.folder.glob("**/aside")) and not list(cluster.folder.glob("**/lost-events-*"))
+    # A replica that could not read its folder would be filled by its peers, and answer the same.
+    assert not list(cluster.folder.glob("**/aside")) and not list(
+        cluster.folder.glob("**/lost-events-*")
+    )
     for log in cluster.folder.glob("**/logs/*.log"):
         assert not [line for line in log.read_text().splitlines() if "ERROR" in line], log
 
@@ -68,7 +79,10 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
         launch(cluster)
         logs = list(tmp_path.glob("**/logs/*.log"))
         refusal = "and this program reads format 13"
-        wait_until("it has refused", lambda: sum(refusal in log.read_text() for log in logs) >= len(cluster.machines))
+        wait_until(
+            "it has refused",
+            lambda: sum(refusal in log.read_text() for log in logs) >= len(cluster.machines),
+        )
         assert stored_bytes(tmp_path) == before
 
 

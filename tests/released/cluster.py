@@ -5,13 +5,13 @@ import socket
 import ssl
 import subprocess
 import time
-import tomllib
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 
 import httpx
+import tomllib
 
 # How long anything may take. Only a failing test waits this long.
 PATIENCE_S = 90
@@ -19,7 +19,9 @@ PATIENCE_S = 90
 
 def build(commit: str) -> Path:
     """Gives the binary of the release at this commit."""
-    return Path(subprocess.check_output([Path(__file__).with_name("build"), commit], text=True).strip())
+    return Path(
+        subprocess.check_output([Path(__file__).with_name("build"), commit], text=True).strip()
+    )
 
 
 def wait_until(what: str, holds: Callable[[], object]) -> None:
@@ -30,7 +32,7 @@ def wait_until(what: str, holds: Callable[[], object]) -> None:
 
 
 class Cluster:
-    """A folder that `tollgate dev` has made, or one from `tollgate init` with a subfolder for each machine."""
+    """A folder from `tollgate dev`, or from `init` with a subfolder for each machine."""
 
     def __init__(self, binary: Path, folder: Path) -> None:
         self.binary, self.folder = binary, folder
@@ -75,7 +77,7 @@ class Cluster:
         self._spawn("dev", "dev", "--dir=.", "--port=0", "--secure", *flags)
 
     def trust_disks(self) -> None:
-        """Says on every machine what docs/operations.md asks for after its folder has been copied."""
+        """Does what docs/operations.md asks for after all folders have been copied."""
 
         def have_all_heard() -> bool:
             for folder in ["."] if self.file["dev"] else self.machines:
@@ -93,7 +95,9 @@ class Cluster:
     def change_settings(self, **settings: float) -> None:
         """Edits the cluster file, for the next start."""
         path, revision = self.folder / "cluster.toml", self.file["revision"]
-        lines = [line for line in path.read_text().splitlines() if line.split(" = ")[0] not in settings]
+        lines = [
+            line for line in path.read_text().splitlines() if line.split(" = ")[0] not in settings
+        ]
         lines[lines.index(f"revision = {revision}")] = f"revision = {revision + 1}"
         start = lines.index("[settings]") + 1
         lines[start:start] = [f"{name} = {value}" for name, value in settings.items()]
@@ -137,7 +141,9 @@ class Cluster:
 
     def _spawn(self, name: str, *arguments: str) -> None:
         with (self.folder / f"{name}.log").open("w") as out:
-            self._running[name] = subprocess.Popen([self.binary, *arguments], cwd=self.folder, stdout=out, stderr=out)
+            self._running[name] = subprocess.Popen(
+                [self.binary, *arguments], cwd=self.folder, stdout=out, stderr=out
+            )
 
     def _is_healthy(self) -> bool:
         return self._try("status", "--check").returncode == 0
@@ -148,4 +154,6 @@ class Cluster:
             environment |= {"TOLLGATE_CLUSTER": "cluster.toml", "TOLLGATE_CA": "secrets/ca.pem"}
             environment["TOLLGATE_TOKEN"] = self._root_token()
         command = [self.binary, *arguments]
-        return subprocess.run(command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False)
+        return subprocess.run(
+            command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False
+        )

@@ -1,4 +1,4 @@
-"""What the clients of a cluster were told, and the check that a later release tells them the same."""
+"""What clients were told, and the check that a later release tells them the same."""
 
 import json
 from collections.abc import Iterator
@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import httpx
+
 from tollgate import new_key
 
 from .cluster import Cluster, wait_until
@@ -47,8 +48,13 @@ def ask(gateway: httpx.Client, method: str, path: str, body: object = None) -> h
 
 
 def read_events(gateway: httpx.Client, shard: int, cursor: str) -> Iterator[tuple[str, Json]]:
-    """Gives a shard's committed events after `cursor`, each with its own. A rejected redemption marks their end."""
-    end = ask(gateway, "POST", "/v1/redemptions", {"key": new_key(), "from": UNOPENED[shard], "amount": 1}).json()
+    """Gives a shard's committed events after `cursor`, each with its own cursor.
+
+    A redemption that is rejected marks their end.
+    """
+    end = ask(
+        gateway, "POST", "/v1/redemptions", {"key": new_key(), "from": UNOPENED[shard], "amount": 1}
+    ).json()
     with gateway.stream("GET", "/v1/events", params={"shard": shard, "cursor": cursor}) as stream:
         stream.raise_for_status()
         for name, _, value in (line.partition(": ") for line in stream.iter_lines()):
@@ -64,7 +70,10 @@ def read_events(gateway: httpx.Client, shard: int, cursor: str) -> Iterator[tupl
 def try_token(cluster: Cluster, token: str, request: Json) -> list[int]:
     with cluster.connect(token) as gateway:
         read = ask(gateway, "GET", f"/v1/wallets/{request['body']['from']}")
-        return [read.status_code, ask(gateway, "POST", request["path"], request["body"]).status_code]
+        return [
+            read.status_code,
+            ask(gateway, "POST", request["path"], request["body"]).status_code,
+        ]
 
 
 def live_settings(cluster: Cluster) -> list[str]:
@@ -82,7 +91,9 @@ def assert_same(found: Any, recorded: Any, place: str) -> None:
             assert name in found, f"{place} lacks {name}: {found}"
             assert_same(found[name], value, f"{place}.{name}")
     elif isinstance(recorded, list):
-        assert len(found) == len(recorded), f"{place} has {len(found)} items, and had {len(recorded)}"
+        assert len(found) == len(recorded), (
+            f"{place} has {len(found)} items, and had {len(recorded)}"
+        )
         for index, item in enumerate(recorded):
             assert_same(found[index], item, f"{place}[{index}]")
     else:
@@ -90,7 +101,7 @@ def assert_same(found: Any, recorded: Any, place: str) -> None:
 
 
 def check(cluster: Cluster, record: Record) -> None:
-    """Sends every old key again, and finds every balance and event. It moves no money, so it can be repeated."""
+    """Sends every old key again, and finds every balance and event. It moves no money."""
     with cluster.connect() as gateway:
         for request in record.requests:
             answer = ask(gateway, "POST", request["path"], request["body"]).json()
@@ -100,9 +111,15 @@ def check(cluster: Cluster, record: Record) -> None:
         for stream in record.streams:
             events = [event for _, event in read_events(gateway, stream["shard"], stream["cursor"])]
             count = len(stream["events"])
-            assert_same(events[:count], stream["events"], f"shard {stream['shard']} from {stream['cursor']}")
+            assert_same(
+                events[:count], stream["events"], f"shard {stream['shard']} from {stream['cursor']}"
+            )
             for event in events[count:]:
-                assert event["type"] == "term" or event["id"] in record.in_flight or event["from"] in UNOPENED, event
+                assert (
+                    event["type"] == "term"
+                    or event["id"] in record.in_flight
+                    or event["from"] in UNOPENED
+                ), event
         audit = ask(gateway, "POST", "/v1/checkpoints").json()
         assert_same(audit, {"balanced": True, "issued": record.issued, "escrow": 0}, "the audit")
     for token, statuses in record.tokens.items():

@@ -1,4 +1,4 @@
-"""Adds the samples that are missing: in tests/, run `python -m released.save`. A saved sample never changes."""
+"""Adds the samples that are missing: in tests/, run `python -m released.save`."""
 
 import json
 import tarfile
@@ -18,7 +18,10 @@ RECORD = "record.json"
 Recipes = dict[str, tuple[str, Callable[[Cluster], Record]]]
 FOLDERS: Recipes = {
     "folder-13-shared": ("d3b4137", write_folders),
-    "folder-13-process-per-replica": ("d3b4137", lambda cluster: write_folders(cluster, "--process-per-replica")),
+    "folder-13-process-per-replica": (
+        "d3b4137",
+        lambda cluster: write_folders(cluster, "--process-per-replica"),
+    ),
     "folder-13-forgetful": ("d3b4137", write_forgetful_folder),
 }
 BACKUPS: Recipes = {
@@ -43,7 +46,10 @@ def main() -> None:
     for name, (commit, write) in (FOLDERS | BACKUPS).items():
         if (path := SAMPLES / f"{name}.tar.xz").exists():
             continue
-        with tempfile.TemporaryDirectory() as folder, Cluster(build(commit), Path(folder)) as cluster:
+        with (
+            tempfile.TemporaryDirectory() as folder,
+            Cluster(build(commit), Path(folder)) as cluster,
+        ):
             (cluster.folder / RECORD).write_text(json.dumps(asdict(write(cluster)), indent=1))
             with tarfile.open(path, "x:xz") as sample:
                 for part in ["."] if name in FOLDERS else ["backup", "export", RECORD]:

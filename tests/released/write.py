@@ -1,4 +1,4 @@
-"""Makes a release store a little of everything, and records what a later release must find there."""
+"""Makes a release store a little of everything, and records what a later one must find."""
 
 import csv
 import shutil
@@ -7,15 +7,31 @@ from functools import cached_property
 from pathlib import Path
 
 import httpx
+
 from tollgate import new_key
 
 from .cluster import Cluster, wait_until
-from .record import SHARDS, UNOPENED, Json, Record, ask, first_payment, live_settings, read_events, try_token
+from .record import (
+    SHARDS,
+    UNOPENED,
+    Json,
+    Record,
+    ask,
+    first_payment,
+    live_settings,
+    read_events,
+    try_token,
+)
 
 # Two groups of three, so that some shards can go on while the others are down.
 MACHINES = [f"m{number}=127.13.0.{number + 1}:17400" for number in range(6)]
 # Under these, a machine that is merely busy causes no election, downgrade or timeout.
-PATIENT = ["heartbeat_ms=100", "election_timeout_ms=1500", "pending_timeout_ms=60000", "caps.age_ms=60000"]
+PATIENT = [
+    "heartbeat_ms=100",
+    "election_timeout_ms=1500",
+    "pending_timeout_ms=60000",
+    "caps.age_ms=60000",
+]
 SHAPE = ["--replicas=3", *(f"--set={setting}" for setting in PATIENT)]
 INIT = ["init", "--base-port=17401", *SHAPE, *MACHINES]
 NEW = [f"--shards={SHARDS}", "--set=snapshot_bytes=1024"]
@@ -49,7 +65,9 @@ class Writer:
         self.record.requests.append({"path": path, "body": body, "answer": answer})
         return answer
 
-    def pay(self, payer: int, payee: int, amount: int, tier: str = "safe", key: str | None = None) -> Json:
+    def pay(
+        self, payer: int, payee: int, amount: int, tier: str = "safe", key: str | None = None
+    ) -> Json:
         body = {"key": key or new_key(), "from": payer, "to": payee, "amount": amount, "tier": tier}
         return self.send("/v1/transfers", body)
 
@@ -61,13 +79,19 @@ class Writer:
     def administer(self) -> None:
         """Makes tokens, revokes one, and changes a live setting."""
         self.cluster.wait_until_healthy()
-        for name, scopes in [("reader", "read"), ("shop", "read,transfer"), ("gone", "read,transfer,issue,admin")]:
-            self.record.tokens[self.cluster.run("token", "create", name, f"--scopes={scopes}").strip()] = []
+        for name, scopes in [
+            ("reader", "read"),
+            ("shop", "read,transfer"),
+            ("gone", "read,transfer,issue,admin"),
+        ]:
+            self.record.tokens[
+                self.cluster.run("token", "create", name, f"--scopes={scopes}").strip()
+            ] = []
         self.cluster.run("token", "revoke", "gone")
         self.cluster.run("set", f"caps.amount={INSTANT_MAX}")
 
     def work(self, first: int, has_dated_keys: bool) -> None:
-        """Brings about each outcome that needs no failure, on every shard, with wallets from `first` on."""
+        """Brings about each outcome that needs no failure, with wallets from `first` on."""
 
         def key(name: str) -> str:
             return new_key() if has_dated_keys else name
@@ -83,11 +107,18 @@ class Writer:
             self.send("/v1/issues", {"key": key("deposit"), "to": payer, "amount": 10**12 + shard})
             self.send("/v1/redemptions", {"key": key("k" * 64), "from": payer, "amount": 7})
             for name, payee in [("near", near), ("far", far)]:
-                self.keep_ticket(self.pay(payer, payee, 11, "instant", key(f"instant-{name}")), "completed")
+                self.keep_ticket(
+                    self.pay(payer, payee, 11, "instant", key(f"instant-{name}")), "completed"
+                )
                 self.pay(payer, payee, INSTANT_MAX + 1, "instant", key(f"downgraded-{name}"))
                 self.pay(payer, payee, 300, "fast", key(f"fast-{name}"))
                 self.pay(payer, payee, 70_000, "safe", key(f"safe-{name}"))
-            for payee in [payer + 2 * SHARDS, far + 2 * SHARDS, UNOPENED[shard], UNOPENED[far % SHARDS]]:
+            for payee in [
+                payer + 2 * SHARDS,
+                far + 2 * SHARDS,
+                UNOPENED[shard],
+                UNOPENED[far % SHARDS],
+            ]:
                 self.pay(payer, payee, 13, key=key(f"unpayable-{payee}"))
             self.pay(near, payer, 10**15, key=key("overdraft"))
 
@@ -95,8 +126,12 @@ class Writer:
         """Records all that the cluster says now. Nothing may be in flight."""
         record = self.record
         for request in record.requests:
-            request["answer"] = without_prose(ask(self.gateway, "POST", request["path"], request["body"]))
-        record.reads = {path: without_prose(ask(self.gateway, "GET", path)) for path in record.reads}
+            request["answer"] = without_prose(
+                ask(self.gateway, "POST", request["path"], request["body"])
+            )
+        record.reads = {
+            path: without_prose(ask(self.gateway, "GET", path)) for path in record.reads
+        }
         for wallet in self.wallets:
             paths = [f"/v1/wallets/{wallet}"]
             if cursor := self.call("GET", f"/v1/wallets/{wallet}/history?limit=2")["next"]:
@@ -105,8 +140,12 @@ class Writer:
         for shard in range(SHARDS):
             cursors, events = zip(*read_events(self.gateway, shard, "start"), strict=True)
             record.streams.append({"shard": shard, "cursor": "start", "events": list(events)})
-            record.streams.append({"shard": shard, "cursor": cursors[-6], "events": list(events[-5:])})
-        record.tokens = {token: try_token(self.cluster, token, first_payment(record)) for token in record.tokens}
+            record.streams.append(
+                {"shard": shard, "cursor": cursors[-6], "events": list(events[-5:])}
+            )
+        record.tokens = {
+            token: try_token(self.cluster, token, first_payment(record)) for token in record.tokens
+        }
         assert list(record.tokens.values()) == [[200, 403], [200, 200], [401, 401]], record.tokens
         record.live_settings = live_settings(self.cluster)
         assert record.live_settings
@@ -117,7 +156,10 @@ class Writer:
         body, reads = request["body"], self.record.reads
         is_payable = body["to"] in self.wallets
         self.record.in_flight.append(request["answer"]["id"])
-        body["tier"], request["answer"] = "safe", {"status": "completed" if is_payable else "refunded"}
+        body["tier"], request["answer"] = (
+            "safe",
+            {"status": "completed" if is_payable else "refunded"},
+        )
         if is_payable:
             reads[f"/v1/wallets/{PAYER}"]["final"] -= body["amount"]
             reads[f"/v1/wallets/{body['to']}"]["final"] += body["amount"]
@@ -128,7 +170,7 @@ def without_prose(answer: httpx.Response) -> Json:
 
 
 def found(cluster: Cluster, *flags: str) -> Writer:
-    """Leaves a running cluster with snapshots and text keys from a first life, and a retention from a second."""
+    """Leaves a running cluster with a retention, and snapshots and text keys from before that."""
     writer = Writer(cluster)
     cluster.run(*INIT, *NEW)
     cluster.up("--found", *flags)
@@ -143,14 +185,16 @@ def found(cluster: Cluster, *flags: str) -> Writer:
 
 
 def write_folders(cluster: Cluster, *flags: str) -> Record:
-    """Leaves the machines' folders as a crash does, with a moved seat in the logs' tails and money in escrow."""
+    """Leaves folders as a crash does, with a move in the logs' tails and money in escrow."""
     writer = found(cluster, *flags)
     snapshots = {path: path.read_bytes() for path in cluster.folder.glob("*/*/*/snapshot")}
     groups = [{seat["machine"] for seat in shard["seats"]} for shard in cluster.file["shards"]]
     away = next(shard for shard, group in enumerate(groups) if group.isdisjoint(groups[0]))
     cluster.run("move", "0.2", f"--to={min(groups[away])}")
     writer.pay(PAYER, PAYER + away, 19)
-    writer.send("/v1/transfers/cancel", {"key": new_key(), "from": PAYER, "to": PAYER + away, "amount": 17})
+    writer.send(
+        "/v1/transfers/cancel", {"key": new_key(), "from": PAYER, "to": PAYER + away, "amount": 17}
+    )
     writer.observe()
 
     cluster.kill(groups[away])
@@ -159,12 +203,14 @@ def write_folders(cluster: Cluster, *flags: str) -> Record:
         writer.expect_end(writer.record.requests[-1])
     cluster.kill()
     stayed = [path for path in snapshots if path.parent.name != "0.2"]
-    assert stayed and all(path.read_bytes() == snapshots[path] for path in stayed), "a snapshot covers the move"
+    assert stayed and all(path.read_bytes() == snapshots[path] for path in stayed), (
+        "a snapshot covers the move"
+    )
     return writer.record
 
 
 def write_forgetful_folder(cluster: Cluster) -> Record:
-    """Leaves a dev cluster that has forgotten its first events, and will forget no more for a century."""
+    """Leaves a dev cluster that has forgotten its first events, and now keeps a century."""
     writer = Writer(cluster)
     cluster.dev(*SHAPE, *NEW, "--machines=3", "--set=retention_hours=0.002")
     writer.administer()
@@ -175,7 +221,9 @@ def write_forgetful_folder(cluster: Cluster) -> Record:
         history = writer.call("GET", f"/v1/wallets/{PAYER + shard}/history?limit=1000")
         return history["next"] is None and all(event["number"] > 20 for event in history["events"])
 
-    wait_until("every shard has forgotten", lambda: sum(map(has_forgotten, range(SHARDS))) == SHARDS)
+    wait_until(
+        "every shard has forgotten", lambda: sum(map(has_forgotten, range(SHARDS))) == SHARDS
+    )
     writer.stop()
     cluster.dev("--set=retention_hours=1000000", f"--set=snapshot_bytes={NO_MORE_SNAPSHOTS}")
     writer.work(200, has_dated_keys=True)
@@ -208,7 +256,9 @@ def write_backup(cluster: Cluster) -> Record:
     lost = writer.pay(PAYER, PAYER + 1, 31, "instant")
     writer.keep_ticket(lost, "reverted")
     record.in_flight.append(lost["id"])
-    record.requests[observed:] = [it for it in record.requests[observed:] if it["answer"]["id"] in in_backup]
+    record.requests[observed:] = [
+        it for it in record.requests[observed:] if it["answer"]["id"] in in_backup
+    ]
     for request in record.requests[observed:]:
         writer.expect_end(request)
     # A stream's cursor names its cluster, and a restore makes a new one.
