@@ -18,6 +18,7 @@ in the repository.
 | [told-of-reverts](told-of-reverts.md) | A ticket is never rejected, and every `pending` is ended by name |
 | [backing](backing.md) | Each lot is held against its own debit, at the checkpoint itself |
 | [funds-pending](funds-pending.md) | A wait for money ends in a refusal that can be retried, a payment may name its funding, and a wallet's payments wait in order for its final funds |
+| [postings](postings.md) | A transfer yields an array of postings, so that the compiler finds all code that can take only one |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |
@@ -36,6 +37,7 @@ in the repository.
 | [longest-log](longest-log.md) | A log whose holder cannot lead is copied by those who can, and is never ignored |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
+| [stored-formats](stored-formats.md) | Stored forms have types of their own, old snapshots are converted as they are read, and what cannot be decoded is kept |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB. It has since [been replaced](bugs/bug-33-archive-slows-with-history.md) |
 | [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
