@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
     /// Found the folder if it is empty, `init` ran less than a day ago, and nothing shows that the
-    /// cluster has run. This is safe on every boot
+    /// cluster has run. It can stay on for every boot, but a cluster that loses all its disks within
+    /// that day starts again empty
     #[arg(long, conflicts_with = "found")]
     found_if_new: bool,
     /// Your word that the cluster is new, for one start. Never for a machine that has lost its disk, or that joins later
