@@ -8,6 +8,9 @@
 //! Only fundings are awaited in the order of their answers. The others are awaited in the batch's
 //! order, and each answer is written out at once, so a row holds little while it is under way.
 
+mod read;
+
+pub use read::read_in_one_pass;
 use std::{
     collections::{HashMap, HashSet, VecDeque},
     time::{Duration, Instant},
@@ -187,7 +190,7 @@ impl Results {
             self.denial.take_if(|_| denial.is_none());
         }
         match answer {
-            Ok(outcome) => json::append(&mut self.json, outcome),
+            Ok(outcome) => outcome.append_to(&mut self.json),
             Err(problem) => json::append(&mut self.json, problem),
         }
     }

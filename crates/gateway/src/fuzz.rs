@@ -11,10 +11,12 @@ use crate::{
         Effect, FaultRequest, IssueRequest, OpenRequest, Problem, RedemptionRequest,
         TransferRequest,
     },
+    batch::read_in_one_pass,
     cursor::StreamCursor,
     extract::decode_object,
     idempotency::IdempotencyKey,
     routes::{transfers::split, wallets::named},
+    submission::Submission,
 };
 
 const BODIES: [&str; 8] = [
@@ -27,6 +29,8 @@ const BODIES: [&str; 8] = [
     r#"{"range":{"first":1,"last":18446744073709551615}}"#,
     r#"{"action":"heal","shard":1,"hold_ms":5}"#,
 ];
+
+const BATCHES: [&str; 3] = [BODIES[3], BODIES[4], r#"[["k",1,2,3,null,null,null]]"#];
 
 const SPLICES: [&str; 16] = [
     "",
@@ -96,6 +100,13 @@ proptest! {
         if let Some(request) = accepted(decode_object::<OpenRequest>(&json)) {
             prop_assert!(named(&request).map_or(0, |wallets| wallets.len()) <= 100_000);
         }
+    }
+
+    #[test]
+    fn a_batch_reads_the_same_in_one_pass_as_row_by_row(json in mutated(BATCHES.map(String::from).into())) {
+        let Some(rows) = read_in_one_pass(&json) else { return Ok(()) };
+        let read = |json: &str| Submission::of_payment(decode_object(json.as_bytes())?, IdempotencyKey::default());
+        prop_assert_eq!(rows, Vec::from_iter(split(&json)?.iter().map(|item| read(item.get()))));
     }
 
     #[test]

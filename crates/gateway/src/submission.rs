@@ -10,6 +10,7 @@ use crate::{
 };
 
 /// A transfer that has been checked, and how to send it.
+#[derive(Debug, PartialEq)]
 pub struct Submission {
     pub transfer: Transfer,
     pub after: Vec<TransferId>,

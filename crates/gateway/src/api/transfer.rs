@@ -3,7 +3,7 @@
 // A new kind of transfer, step or status must be given its place in the API.
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-use std::borrow::Cow;
+use std::{borrow::Cow, io::Write};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{self as ledger, Key, Kind, Tier, Transfer, TransferId};
@@ -247,6 +247,91 @@ impl From<tollgate_client::Outcome> for Outcome {
             term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),
+        }
+    }
+}
+
+impl Outcome {
+    /// Writes what `Serialize` would. That spends most of its time in looking for characters to
+    /// escape, which no field's name, key or ticket has.
+    pub(crate) fn append_to(&self, json: &mut Vec<u8>) {
+        macro_rules! fields {
+            ($($name:ident),+) => {$(
+                json.extend_from_slice(concat!(",\"", stringify!($name), "\":").as_bytes());
+                crate::json::append(json, $name);
+            )+};
+        }
+        let Self {
+            transfer,
+            status,
+            tier,
+            downgraded,
+            reason,
+            caused_by,
+            ticket,
+            term,
+            depends_on,
+        } = self;
+        let Movement { id: Text(id), key: Text(key), kind, from, to, amount } = transfer;
+        json.extend_from_slice(br#"{"id":""#);
+        crate::json::append(json, &id.wallet.get());
+        json.push(b':');
+        let start = json.len();
+        _ = write!(json, "{key}");
+        json.push(b'"');
+        let key_and_quote = start..json.len();
+        json.extend_from_slice(br#","key":""#);
+        json.extend_from_within(key_and_quote);
+        fields!(kind, from, to, amount, status, tier, downgraded, reason, caused_by);
+        match ticket {
+            Some(Text(ticket)) => _ = write!(json, r#","ticket":"{ticket}""#),
+            None => json.extend_from_slice(br#","ticket":null"#),
+        }
+        fields!(term, depends_on);
+        json.push(b'}');
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Reason};
+    use tollgate_wire::{Cap, Seal};
+
+    use super::*;
+
+    #[test]
+    fn an_outcome_is_written_as_serde_would_write_it() {
+        let ids = ["18446744073709551615:a_B.-", "1:01890a5d-ac96-774b-bcce-b302099a8057"];
+        let ids = ids.map(|id| id.parse::<TransferId>().unwrap());
+        let kinds = [Kind::Payment(ids[0].wallet), Kind::Issue, Kind::Redemption];
+        for (id, kind) in ids.iter().flat_map(|id| kinds.map(|kind| (id.clone(), kind))) {
+            let transfer = Transfer { amount: Amount(id.wallet.get()), id, kind };
+            let seal = Seal::new(&[7; 32], 3, &transfer, Some(&ids[0]));
+            let plain = tollgate_client::Outcome {
+                transfer: transfer.clone(),
+                status: ledger::Status::Completed,
+                tier: Tier::Safe,
+                downgraded: None,
+                ticket: None,
+                depends_on: Vec::new(),
+                resent: false,
+            };
+            let cause = Some(ids[1].clone().into());
+            let full = tollgate_client::Outcome {
+                status: ledger::Status::Reverted { reason: Reason::LeaderLost, cause },
+                downgraded: Some(Cap::Amount),
+                ticket: Some(Ticket { transfer, seal }),
+                depends_on: ids.to_vec(),
+                ..plain.clone()
+            };
+            for outcome in [plain, full].map(Outcome::from) {
+                let mut json = Vec::new();
+                outcome.append_to(&mut json);
+                assert_eq!(
+                    str::from_utf8(&json).unwrap(),
+                    serde_json::to_string(&outcome).unwrap()
+                );
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::{
         Batch, BatchResults, Code, IssueRequest, Outcome, Problem, RedemptionRequest, Text,
         TierName, TransferRequest,
     },
+    batch::read_in_one_pass,
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     idempotency::IdempotencyKey,
     json::{self, Json},
@@ -104,12 +105,15 @@ pub async fn batch(
     Raw(json): Raw,
 ) -> Result<Response, Problem> {
     header.refuse_for_batch()?;
+    let charge = |rows: usize| {
+        gateway.budgets.writes.charge(rows * PAYMENT_BYTES).map_err(Problem::without_effect)
+    };
+    if let Some(rows) = read_in_one_pass(&json) {
+        let _charge = charge(rows.len())?;
+        return crate::batch::answer(&client, rows).await.map(json::response);
+    }
     let items = split(&json)?;
-    let _charge = gateway
-        .budgets
-        .writes
-        .charge(items.len() * PAYMENT_BYTES)
-        .map_err(Problem::without_effect)?;
+    let _charge = charge(items.len())?;
     let mut rows = Vec::with_capacity(items.len());
     for item in items {
         let request = decode_object(item.get().as_bytes());
