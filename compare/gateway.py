@@ -7,6 +7,7 @@ every balance is checked. The builds take turns.
 """
 
 import argparse
+import itertools
 import json
 import os
 from pathlib import Path
@@ -46,11 +47,12 @@ def measure(args: argparse.Namespace, gateway: Path, case: str, threads: int) ->
         stage.until("the cluster", lambda: "Ready at" in Path(stage.log.name).read_text())
 
         flags, load = ROOFLINES.get(case, ([], case))
-        server = [args.bare_http, *flags]
+        server: list[object] = [args.bare_http, *flags]
         if case not in ROOFLINES:
-            server = [gateway.resolve(), "gateway", "--threads", threads, "--machine", "m0"]
+            server = [gateway.resolve(), "gateway", "--machine", "m0"]
             server += ["--cluster", data / "cluster.toml"]
-        pid = stage.spawn(*own, *server, "--secrets", secrets, "--listen", address).pid
+        server += ["--threads", threads, "--secrets", secrets, "--listen", address]
+        pid = stage.spawn(*own, *server).pid
         probe = ["curl", "--http1.1", "--cacert", secrets / "ca.pem", f"{url}/healthz"]
         stage.until("the gateway", lambda: succeeds(*probe))
 
@@ -79,16 +81,10 @@ def main() -> None:
     args = parser.parse_args()
     args.load, args.bare_http = driver("gateway"), driver("bare_http")
     rates, waits = Table(), Table()
-    for _ in range(args.runs):
-        for case in args.cases:
-            for threads in [1] if case in ROOFLINES else args.threads:
-                for build in (
-                    [args.bare_http] if case in ROOFLINES else [*args.beside, args.tollgate]
-                ):
-                    result = measure(args, build, case, threads)
-                    (waits if case in WAITS else rates).add(
-                        f"{case}, {threads}, {build.name}", result
-                    )
+    for _, case, threads in itertools.product(range(args.runs), args.cases, args.threads):
+        for build in [args.bare_http] if case in ROOFLINES else [*args.beside, args.tollgate]:
+            table = waits if case in WAITS else rates
+            table.add(f"{case}, {threads}, {build.name}", measure(args, build, case, threads))
     rates.summarize("per_s", "cpu_us", "cores")
     waits.summarize("p50_ms", "p99_ms")
 

@@ -1,6 +1,6 @@
-//! The gateway's roofline: one thread that gives every request the same answer, over the same TLS.
+//! The gateway's roofline: a server that gives every request the same answer, over the same TLS.
 
-use std::{convert::Infallible, path::PathBuf, sync::Arc};
+use std::{convert::Infallible, future::pending, path::PathBuf, sync::Arc, thread};
 
 use anyhow::{Result, anyhow};
 use clap::Parser;
@@ -17,6 +17,7 @@ use hyper_util::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    runtime,
 };
 use tokio_rustls::TlsAcceptor;
 use tollgate_wire::{tcp, tls::SecretsDir};
@@ -34,14 +35,16 @@ struct Args {
     /// A dev cluster's folder of secrets
     #[arg(long)]
     secrets: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    threads: usize,
     /// Parse nothing, and take each read for one request of HTTP/1.1
     #[arg(long)]
     unparsed: bool,
 }
 
-async fn serve(socket: TcpStream, tls: TlsAcceptor, unparsed: bool) -> Result<()> {
+async fn serve(socket: std::net::TcpStream, tls: TlsAcceptor, unparsed: bool) -> Result<()> {
     tcp::tune(&socket)?;
-    let mut socket = tls.accept(socket).await?;
+    let mut socket = tls.accept(TcpStream::from_std(socket)?).await?;
     if unparsed {
         let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", ANSWER.len());
         let (answer, mut request) = ([head.as_bytes(), ANSWER].concat(), [0; 1024]);
@@ -65,7 +68,14 @@ async fn main() -> Result<()> {
     config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     let tls = TlsAcceptor::from(Arc::new(config));
     let listener = TcpListener::bind(&args.listen).await?;
-    loop {
-        tokio::spawn(serve(listener.accept().await?.0, tls.clone(), args.unparsed));
+    let mut threads = Vec::new();
+    for _ in 0..args.threads {
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        threads.push(runtime.handle().clone());
+        thread::spawn(move || runtime.block_on(pending::<()>()));
     }
+    for thread in threads.iter().cycle() {
+        thread.spawn(serve(listener.accept().await?.0.into_std()?, tls.clone(), args.unparsed));
+    }
+    Ok(())
 }
