@@ -8,13 +8,12 @@ use std::{
     time::Instant,
 };
 
-use slab::Slab;
 use tokio::sync::{oneshot, watch};
 use tollgate_ledger::{ShardId, Tier};
 use tollgate_wire::Reply;
 
 use crate::{
-    Error, ErrorKind, Handle, Listener, Options, Outcome, Pipeline, Progress,
+    Error, ErrorKind, Handle, Listener, Options, Outcome, Pipeline, Progress, Slots,
     router::{Order, Tag},
     shard::Standing,
 };
@@ -23,7 +22,7 @@ use crate::{
 pub(crate) enum Waiter {
     Handle(Handle),
     /// Wants only a transfer's first answer.
-    First(Option<oneshot::Sender<Result<Outcome, Error>>>),
+    First(Option<oneshot::Sender<Box<Result<Outcome, Error>>>>),
     Callback(Box<dyn FnMut(Progress) + Send>),
     Reply(oneshot::Sender<Result<Reply, Error>>),
 }
@@ -34,7 +33,7 @@ impl Waiter {
             Self::Handle(handle) => handle.record(progress, is_last),
             Self::First(sender) => {
                 if let Some(sender) = sender.take() {
-                    _ = sender.send(progress.into_result());
+                    _ = sender.send(Box::new(progress.into_result()));
                 }
             }
             Self::Callback(callback) => callback(progress),
@@ -51,7 +50,7 @@ impl Waiter {
 }
 
 struct Waiters {
-    by_tag: Slab<Waiter>,
+    by_tag: Slots<Waiter>,
     follow_until: Tier,
 }
 
@@ -94,7 +93,7 @@ impl Driver {
         let standings = pipeline.standings();
         let inbox = Inbox { counts: vec![0; standings.len()], ..Inbox::default() };
         let inbox = Arc::new(Mutex::new(inbox));
-        let waiters = Waiters { by_tag: Slab::new(), follow_until: options.follow_until };
+        let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
         tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters });
         Self { inbox, standings, orders_max: options.outstanding_max }
     }

@@ -47,13 +47,16 @@ impl Handle {
 
 /// The [first answer](Handle::acknowledged) to a transfer that has been sent.
 #[derive(Debug)]
-pub struct Acknowledgment(pub(crate) oneshot::Receiver<Result<Outcome, Error>>);
+pub struct Acknowledgment(
+    /// The answer is boxed, so that a transfer that waits holds no room for it.
+    pub(crate) oneshot::Receiver<Box<Result<Outcome, Error>>>,
+);
 
 impl Future for Acknowledgment {
     type Output = Result<Outcome, Error>;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let answer = Pin::new(&mut self.0).poll(cx);
-        answer.map(|it| it.unwrap_or(Err(Error::unknown(ErrorKind::Closed))))
+        answer.map(|it| it.map_or(Err(Error::unknown(ErrorKind::Closed)), |answer| *answer))
     }
 }

@@ -116,15 +116,17 @@ impl FromStr for Key {
     type Err = BadName;
 
     fn from_str(text: &str) -> Result<Self, BadName> {
+        if text.len() == 36
+            && !text.bytes().any(|byte| byte.is_ascii_uppercase())
+            && let Ok(uuid) = Uuid::try_parse(text)
+        {
+            return Ok(uuid.into());
+        }
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_.-".contains(&byte);
         if text.is_empty() || text.len() > Self::LENGTH_MAX || !text.bytes().all(allowed) {
             return Err(BadName::Key);
         }
-        let usual = text.len() == 36 && !text.bytes().any(|byte| byte.is_ascii_uppercase());
-        Ok(match Uuid::try_parse(text) {
-            Ok(uuid) if usual => uuid.into(),
-            _ => Self(Spelling::Text(text.into())),
-        })
+        Ok(Self(Spelling::Text(text.into())))
     }
 }
 
