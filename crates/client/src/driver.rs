@@ -13,7 +13,7 @@ use tollgate_ledger::{ShardId, Tier};
 use tollgate_wire::Reply;
 
 use crate::{
-    Error, ErrorKind, Handle, Listener, Options, Outcome, Pipeline, Progress, Slots,
+    AnswerSlot, Error, ErrorKind, Handle, Listener, Options, Pipeline, Progress, Slots,
     router::{Order, Tag},
     shard::Standing,
 };
@@ -22,7 +22,7 @@ use crate::{
 pub(crate) enum Waiter {
     Handle(Handle),
     /// Wants only a transfer's first answer.
-    First(Option<oneshot::Sender<Box<Result<Outcome, Error>>>>),
+    First(Option<AnswerSlot>),
     Callback(Box<dyn FnMut(Progress) + Send>),
     Reply(oneshot::Sender<Result<Reply, Error>>),
 }
@@ -31,9 +31,9 @@ impl Waiter {
     fn progress(&mut self, progress: Progress, is_last: bool) {
         match self {
             Self::Handle(handle) => handle.record(progress, is_last),
-            Self::First(sender) => {
-                if let Some(sender) = sender.take() {
-                    _ = sender.send(Box::new(progress.into_result()));
+            Self::First(slot) => {
+                if let Some(slot) = slot.take() {
+                    slot.fill(progress.into_result());
                 }
             }
             Self::Callback(callback) => callback(progress),

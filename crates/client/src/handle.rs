@@ -1,14 +1,10 @@
 //! One transfer's acknowledgment and, later, its final outcome.
 
-use std::{
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll},
-};
+use std::sync::Arc;
 
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::SetOnce;
 
-use crate::{Error, ErrorKind, Outcome, Progress};
+use crate::{Error, Outcome, Progress};
 
 /// A submitted transfer. The client follows it to its end whether or not the handle is kept.
 #[derive(Clone, Debug, Default)]
@@ -42,21 +38,5 @@ impl Handle {
         if is_last {
             let _ = self.0.last.set(result);
         }
-    }
-}
-
-/// The [first answer](Handle::acknowledged) to a transfer that has been sent.
-#[derive(Debug)]
-pub struct Acknowledgment(
-    /// The answer is boxed, so that a transfer that waits holds no room for it.
-    pub(crate) oneshot::Receiver<Box<Result<Outcome, Error>>>,
-);
-
-impl Future for Acknowledgment {
-    type Output = Result<Outcome, Error>;
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let answer = Pin::new(&mut self.0).poll(cx);
-        answer.map(|it| it.map_or(Err(Error::unknown(ErrorKind::Closed)), |answer| *answer))
     }
 }

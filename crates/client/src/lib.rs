@@ -36,6 +36,7 @@
 //!
 //! All decisions are made by the [`router`], which has no sockets and no clock.
 
+mod acknowledgment;
 mod admin;
 mod agenda;
 mod audit;
@@ -61,6 +62,7 @@ mod socket;
 mod spacing;
 mod wallets;
 
+pub use acknowledgment::{Acknowledgment, AnswerSlot};
 pub use audit::Audit;
 pub use backing::Backing;
 pub use checkpoint::{Checkpoint, Missing};
@@ -68,7 +70,7 @@ pub use client::{Client, Options, new_key};
 pub use conflict::Conflict;
 pub use dial::connect_tcp;
 pub use error::{Effect, Error, ErrorKind};
-pub use handle::{Acknowledgment, Handle};
+pub use handle::Handle;
 pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
 pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;

@@ -21,7 +21,7 @@ use futures::{
     stream::{FuturesOrdered, FuturesUnordered},
 };
 use tokio::task::coop::{consume_budget, unconstrained};
-use tollgate_client::Client;
+use tollgate_client::{AnswerSlot, Client};
 use tollgate_ledger::WalletId;
 
 use crate::{
@@ -86,7 +86,7 @@ pub async fn answer(
 async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<Stage> {
     let deadline = Instant::now() + client.deadline();
     let named: HashSet<_> = rows.iter().flatten().flat_map(|row| &row.after).cloned().collect();
-    let mut stages = Vec::with_capacity(rows.len());
+    let (mut stages, mut slots) = (Vec::with_capacity(rows.len()), AnswerSlot::many(rows.len()));
     let mut waiting: HashMap<WalletId, VecDeque<Row>> = HashMap::new();
     let mut unsent: HashMap<WalletId, Problem> = HashMap::new();
     // Gives a future of the answer if another row may wait for it.
@@ -100,7 +100,10 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
                 unsent.entry(payer).or_insert_with(|| problem.clone());
                 Stage::Answered(Box::new(Err(problem)))
             }
-            None => Stage::Sent(row.submission.send(&client.with_deadline(time_left))),
+            None => {
+                let slot = slots.next().expect("each row has one");
+                Stage::Sent(row.submission.send(&client.with_deadline(time_left), slot))
+            }
         };
         let Some(funded) = funded else {
             stages[index] = stage;

@@ -1,6 +1,6 @@
 //! One transfer, from its checks to its acknowledgment.
 
-use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
+use tollgate_client::{self as client, Acknowledgment, AnswerSlot, Client, ErrorKind};
 use tollgate_ledger::{ShardId, Tier, Transfer, TransferId};
 use tollgate_wire::after_flaw;
 
@@ -44,10 +44,11 @@ impl Submission {
 
     /// Sends it at once. The client library follows a ticket by itself, so a revert is committed and
     /// told even if nobody asks.
-    pub fn send(self, client: &Client) -> Sent {
+    pub fn send(self, client: &Client, slot: AnswerSlot) -> Sent {
         let Self { transfer, after, tier, downgrade } = self;
         let (id, wait) = (transfer.id.clone(), Wait::of(client, &transfer, tier));
-        let answer = client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after);
+        let answer =
+            client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after, slot);
         Sent { id, wait, answer }
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tollgate_client::Client;
+use tollgate_client::{AnswerSlot, Client};
 use tollgate_ledger::{Tier, Transfer, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
 use utoipa::IntoParams;
@@ -60,7 +60,7 @@ pub fn pay<'a>(
     let header = IdempotencyKey::parse(&head.headers)?;
     let payment = Submission::of_payment(decode_object(&json)?, header)?;
     let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
-    let sent = payment.send(&client);
+    let sent = payment.send(&client, AnswerSlot::default());
     Ok(async move {
         let outcome = sent.answer(&client).await?;
         drop(place);
@@ -184,8 +184,10 @@ async fn submit_safely(
     after: Option<Vec<Text<TransferId>>>,
 ) -> Result<Response, Problem> {
     let wallet = transfer.id.wallet;
-    let outcome =
-        Submission::new(transfer, Tier::Safe, true, after)?.send(client).answer(client).await?;
+    let outcome = Submission::new(transfer, Tier::Safe, true, after)?
+        .send(client, AnswerSlot::default())
+        .answer(client)
+        .await?;
     Ok(gateway.hints.add(client, wallet, outcome))
 }
 
