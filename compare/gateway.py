@@ -36,20 +36,20 @@ def on(cores: list[int]) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores))]
 
 
-def measure(args: argparse.Namespace, gateway: Path, case: str, threads: int) -> Result:
+def measure(args: argparse.Namespace, build: Path, case: str, threads: int) -> Result:
     cores = sorted(os.sched_getaffinity(0))
     own, others = on(cores[:threads]), on(cores[threads:])
     with Stage(args.dir) as stage:
         data, address = stage.dir / "data", f"127.0.0.1:{free_ports(1)[0]}"
         secrets, url = data / "secrets", f"https://{address}"
         shape = ["--shards", 4, "--replicas", 1, "--machines", args.machines, "--secure"]
-        stage.spawn(*others, args.tollgate.resolve(), "dev", *shape, "--dir", data, "--port", 0)
+        stage.spawn(*others, build, "dev", *shape, "--dir", data, "--port", 0)
         stage.until("the cluster", lambda: "Ready at" in Path(stage.log.name).read_text())
 
         flags, load = ROOFLINES.get(case, ([], case))
         server: list[object] = [args.bare_http, *flags]
         if case not in ROOFLINES:
-            server = [gateway.resolve(), "gateway", "--machine", "m0"]
+            server = [build, "gateway", "--machine", "m0"]
             server += ["--cluster", data / "cluster.toml"]
         server += ["--threads", threads, "--secrets", secrets, "--listen", address]
         pid = stage.spawn(*own, *server).pid
@@ -57,7 +57,7 @@ def measure(args: argparse.Namespace, gateway: Path, case: str, threads: int) ->
         stage.until("the gateway", lambda: succeeds(*probe))
 
         if case in WAITS:
-            bench = [args.tollgate, "bench", "--json", "--quiet", "--mix", "brief", "--url", url]
+            bench = [build, "bench", "--json", "--quiet", "--mix", "brief", "--url", url]
             bench += ["--rate", args.rate, "--duration", args.seconds, "--wallets", args.accounts]
             report = json.loads(run(*others, *bench, *WAITS[case], env=credentials(secrets)))
             waits = {key: report["tiers"]["instant"][key] for key in ("p50_ms", "p99_ms")}
@@ -71,7 +71,7 @@ def measure(args: argparse.Namespace, gateway: Path, case: str, threads: int) ->
 
 def main() -> None:
     parser = arguments(__doc__, seconds=5)
-    parser.set_defaults(accounts=100_000, dir="/dev/shm")
+    parser.set_defaults(accounts=20_000, dir="/dev/shm")
     cases = [*LOADS, *ROOFLINES, *WAITS]
     parser.add_argument("--cases", nargs="+", choices=cases, default=cases, help="what to run")
     parser.add_argument("--threads", nargs="+", type=int, default=[1], help="of the gateway")
@@ -82,9 +82,10 @@ def main() -> None:
     args.load, args.bare_http = driver("gateway"), driver("bare_http")
     rates, waits = Table(), Table()
     for _, case, threads in itertools.product(range(args.runs), args.cases, args.threads):
-        for build in [args.bare_http] if case in ROOFLINES else [*args.beside, args.tollgate]:
+        for build in [args.tollgate] if case in ROOFLINES else [*args.beside, args.tollgate]:
             table = waits if case in WAITS else rates
-            table.add(f"{case}, {threads}, {build.name}", measure(args, build, case, threads))
+            result = measure(args, build.resolve(), case, threads)
+            table.add(f"{case}, {threads}, {build.name}", result)
     rates.summarize("per_s", "cpu_us", "cores")
     waits.summarize("p50_ms", "p99_ms")
 

@@ -1,15 +1,23 @@
 //! Keeps a gateway busy in a closed loop, checks every answer and balance, and reads its CPU time.
 
-use std::{fmt::Write, fs, ops::Range, path::PathBuf, thread, time::Instant};
+use std::{
+    fmt::{Debug, Write},
+    fs,
+    ops::{Range, RangeInclusive},
+    path::PathBuf,
+    thread,
+    time::Instant,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Parser;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::Deserialize;
+use serde_json::{Value, json};
 use tokio::{runtime, time::sleep_until};
-use tollgate_client::{Client, GatewayConnection, GatewayUrl, HttpVersion, Options, new_key};
+use tollgate_client::{GatewayConnection, GatewayUrl, HttpVersion, Options};
 use tollgate_compare::{Expected, FUNDS, Payment, Score, Workload};
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::Tier;
 use uuid::{NoContext, Timestamp, Uuid};
 
 #[global_allocator]
@@ -103,7 +111,7 @@ impl Load {
     async fn run(&self) -> Result<Score> {
         let mut callers = Vec::new();
         for _ in 0..self.args.connections {
-            let connection = self.url.connect().await.map_err(|loss| anyhow!("{loss:?}"))?;
+            let connection = self.url.connect().await.map_err(lost)?;
             callers.extend((1..self.args.streams.unwrap_or(1)).filter_map(|_| connection.share()));
             callers.push(connection);
         }
@@ -127,7 +135,7 @@ impl Load {
             };
             let sent = Instant::now();
             let answer = connection.ask(&self.url, path, Some(json)).await;
-            let answer = answer.map_err(|loss| anyhow!("{loss:?}"))?;
+            let answer = answer.map_err(lost)?;
             score.record(sent, Instant::now());
             let text = str::from_utf8(&answer.body)?;
             if !self.args.bare {
@@ -152,18 +160,39 @@ impl Load {
     }
 }
 
-fn wallets(workload: &Workload) -> impl Iterator<Item = WalletId> {
-    (1..=workload.last_account()).filter_map(WalletId::new)
+/// Makes one request for each wallet, and gives the answers in order. It uses only what every release
+/// of the gateway has.
+async fn ask_each(
+    url: &GatewayUrl,
+    wallets: RangeInclusive<u64>,
+    request: impl Fn(u64) -> (String, Option<Value>),
+) -> Result<Vec<Value>> {
+    let connection = url.connect().await.map_err(lost)?;
+    let ask = async |wallet| {
+        let ((path, json), mut stream) =
+            (request(wallet), connection.share().context("not HTTP/2")?);
+        let answer = stream.ask(url, &path, json.map(|it| it.to_string())).await.map_err(lost)?;
+        ensure!(answer.status == 200, "{path}: {:?}", answer.body);
+        Ok(serde_json::from_slice::<Value>(&answer.body)?)
+    };
+    stream::iter(wallets).map(ask).buffered(100).try_collect().await
 }
 
-async fn fund(client: &Client, workload: &Workload) -> Result<()> {
-    client.open(wallets(workload)).await?;
-    let issue = async |wallet| {
-        let id = TransferId { wallet, key: new_key() };
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(FUNDS) };
-        client.submit(transfer, Tier::Safe, true).acknowledged().await.map(drop)
-    };
-    Ok(stream::iter(wallets(workload)).map(issue).buffer_unordered(2_000).try_collect().await?)
+async fn fund(url: &GatewayUrl, last: u64) -> Result<()> {
+    let open =
+        |first| ("/v1/wallets".into(), Some(json!({"range": {"first": first, "last": last}})));
+    ask_each(url, 1..=1, open).await?;
+    let issue = |to| ("/v1/issues".into(), Some(json!({"key": "k", "to": to, "amount": FUNDS})));
+    ask_each(url, 1..=last, issue).await.map(drop)
+}
+
+async fn balances(url: &GatewayUrl, last: u64) -> Result<Vec<u64>> {
+    let wallets = ask_each(url, 1..=last, |id| (format!("/v1/wallets/{id}"), None)).await?;
+    wallets.iter().map(|wallet| wallet["final"].as_u64().context("no balance")).collect()
+}
+
+fn lost(loss: impl Debug) -> anyhow::Error {
+    anyhow!("{loss:?}")
 }
 
 /// The time for which all of a process's threads have run, in µs.
@@ -178,21 +207,20 @@ fn cpu_us(pid: u32) -> Result<f64> {
 fn main() -> Result<()> {
     let new_runtime = || runtime::Builder::new_current_thread().enable_all().build();
     let (args, runtime) = (Args::parse(), new_runtime()?);
-    let Args { workload, pid, threads, batch, .. } = args;
+    let Args { workload, pid, threads, batch, bare, .. } = args;
     let options = Options {
         token: Some(fs::read_to_string(args.secrets.join("root.token"))?.as_str().into()),
         ca_pem: Some(fs::read(args.secrets.join("ca.pem"))?),
         ..Options::default()
     };
-    let connect = || runtime.block_on(Client::connect(&args.url, options.clone()));
-    let client = (!args.bare).then(connect).transpose()?;
-    if let Some(client) = &client {
-        runtime.block_on(fund(client, &workload))?;
+    let setup_url = GatewayUrl::parse(&args.url, HttpVersion::Http2, &options)?;
+    if !bare {
+        runtime.block_on(fund(&setup_url, workload.last_account()))?;
     }
     let version = args.streams.map_or(HttpVersion::Http1, |_| HttpVersion::Http2);
     let load = Load {
         url: GatewayUrl::parse(&args.url, version, &options)?,
-        expected: Expected::new(wallets(&workload).map(|_| FUNDS).collect()),
+        expected: Expected::new(vec![FUNDS; workload.last_account() as usize]),
         scored: workload.scored(),
         args,
     };
@@ -209,11 +237,10 @@ fn main() -> Result<()> {
         }
         anyhow::Ok((score, after? - before?))
     })?;
-    if let Some(client) = &client {
+    if !bare {
         // The last credits are still on their way.
-        thread::sleep(std::time::Duration::from_secs(1));
-        let balances = runtime.block_on(client.balances(wallets(&workload)))?;
-        load.expected.check(&Vec::from_iter(balances.iter().flatten().map(|it| it.r#final.0)))?;
+        thread::sleep(std::time::Duration::from_millis(500));
+        load.expected.check(&runtime.block_on(balances(&setup_url, workload.last_account()))?)?;
     }
     let (mut report, transfers) =
         (score.report_closed(), score.count() * batch.unwrap_or(1) as u64);
