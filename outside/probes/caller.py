@@ -84,7 +84,7 @@ class Caller:
         tls = ssl.create_default_context(cafile=self.cluster.ca)
         connection = http.client.HTTPSConnection(gateway.host, gateway.ports[0], context=tls, timeout=20)
         headers = ({"Authorization": f"Bearer {token}"} if token else {}) | (headers or {})
-        connection.request(method, path, body and json.dumps(body), headers)
+        connection.request(method, path, body if isinstance(body, bytes) else body and json.dumps(body), headers)
         return connection.getresponse()
 
     def ask(self, method, path, body=None, via=0):

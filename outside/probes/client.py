@@ -1,7 +1,9 @@
 """The Python client, on a network that loses requests and answers. Only these probes need `httpx`."""
 
+import asyncio
 import itertools
 import json
+import multiprocessing
 import random
 import ssl
 import sys
@@ -14,7 +16,7 @@ from .caller import PATIENT, REPOSITORY, alone, expect, new_key, until
 sys.path.append(str(REPOSITORY / "clients/python/src"))
 try:
     import httpx
-    from tollgate import Client, Payment, TollgateError
+    from tollgate import AsyncClient, Client, Payment, TollgateError
 except ImportError:
     httpx = None
 
@@ -160,3 +162,60 @@ def the_clients_events_miss_nothing(it):
 def listen(client, heard, **which):
     threading.Thread(target=lambda: [heard.append(event) for event in client.events(**which)], daemon=True).start()
     until(lambda: heard, "the stream began")
+
+
+@alone("D93", needs_httpx=True)
+def threads_tasks_and_forks_each_get_their_own_answers(it):
+    """These use the client's own connections. Every other payment comes from an empty wallet."""
+    rich, empty, payee, cluster = it.wallet(0, 10**9), it.wallet(1), it.wallet(2), it.cluster
+    settings, amounts = {"token": cluster.token, "ca": cluster.ca, "deadline_s": 60}, range(1, 4001)
+    (client := Client(cluster.urls, **settings)).wallet(rich)
+
+    def order(amount):
+        return {"key": new_key().upper(), "payer": (rich, empty)[amount % 2], "payee": payee, "amount": amount}
+
+    def check(outcomes):
+        expected = [(amount, ("completed", "rejected")[amount % 2]) for amount in amounts]
+        assert [(outcome.amount, outcome.status) for outcome in outcomes] == expected
+
+    def in_threads():
+        with ThreadPoolExecutor(32) as pool:
+            check(pool.map(lambda amount: client.transfer(**order(amount)), amounts))
+
+    async def in_tasks():
+        async with AsyncClient(cluster.urls, **settings) as tasks:
+            check(await asyncio.gather(*(tasks.transfer(**order(amount)) for amount in amounts)))
+
+    jobs = (in_threads, in_threads, lambda: asyncio.run(in_tasks()))
+    children = [multiprocessing.get_context("fork").Process(target=job) for job in jobs]
+    # The process that runs a probe is a pool's, and those may otherwise have no children.
+    multiprocessing.current_process().daemon = False
+    for child in children:
+        child.start()
+    for gateway in cluster.gateways[:3]:
+        time.sleep(0.4)
+        gateway.kill()
+        gateway.start()
+    for child in children:
+        child.join()
+    assert not any(child.exitcode for child in children), "a caller got a wrong answer, or none"
+    expect(it.insist("GET", f"/v1/wallets/{payee}"), final=len(jobs) * sum(amounts[1::2]))
+
+
+@alone("D94", needs_httpx=True)
+def the_clients_calls_end_at_their_deadline(it):
+    payer, payee, cluster = it.wallet(0, 100), it.wallet(1), it.cluster
+    (client := Client(cluster.urls[0], token=cluster.token, ca=cluster.ca, deadline_s=1)).wallet(payer)
+    cluster.gateways[0].pause()
+
+    def time_to_fail(_):
+        began = time.monotonic()
+        try:
+            client.transfer(key=new_key(), payer=payer, payee=payee, amount=1)
+        except TollgateError as error:
+            return time.monotonic() - began, error.may_have_happened
+
+    with ThreadPoolExecutor(40) as pool:
+        waits, doubts = zip(*pool.map(time_to_fail, range(40)))
+    # The second is for a busy machine. One call found an open connection, and its request may yet be read.
+    assert max(waits) < 2 and any(doubts), (waits, doubts)

@@ -1,11 +1,17 @@
 """Real binaries of other releases, where `other_versions_are_turned_away` only imitates them."""
 
+import itertools
+import re
+import shutil
 import subprocess
 
 from testbed.cluster import Cluster
 
 from .caller import SHARDS, Caller, alone, expect
 from .disks import digests, expect_no_commit, refuses
+from .traffic import Traffic
+
+FIRST_RELEASED_FORMAT = 13
 
 
 @alone("D39 F13", needs_other_release=True, is_slow=True)
@@ -51,10 +57,8 @@ def upgrade(it, binary, folder):
         expect(other.insist("POST", "/v1/transfers", request), status="completed")
         assert other.run("backup", backup := folder / "backup") == 0
         cluster.power_off()
-        cluster.binary = it.cluster.binary
+        switch(cluster, it.cluster.binary)
         cluster.restore(backup)
-        for process in cluster.processes:
-            process.command[0] = cluster.binary
         other.heal()
         expect(other.insist("POST", "/v1/transfers", request), status="completed")
         for wallet, balance in ((payer, 70), (payee, 30)):
@@ -62,3 +66,41 @@ def upgrade(it, binary, folder):
         expect(other.insist("POST", "/v1/checkpoints"), balanced=True, issued=100)
     finally:
         cluster.power_off()
+
+
+@alone("D95", needs_other_release=True, is_slow=True)
+def a_released_cluster_that_was_killed_opens_in_place(it):
+    for number, (binary, has_rebooted) in enumerate(itertools.product(it.other_releases, (False, True))):
+        folder, settings = it.cluster.folder / f"in-place-{number}", ["snapshot_bytes=65536"]
+        other = Caller(cluster := Cluster(binary, folder, SHARDS, 3, settings, False, it.cluster.shared))
+        try:
+            cluster.found()
+            if not is_released(cluster.servers[0]):
+                continue
+            other.heal()
+            with Traffic(other, pause_s=0) as traffic:
+                # The replicas are left with different snapshots, logs and checkpoints, and with money in escrow.
+                cluster.shards[0][2].kill()
+                traffic.wait_for_more(2000)
+                other.lose_shard()
+                cluster.power_off() if has_rebooted else cluster.stop()
+                switch(cluster, it.cluster.binary)
+                other.heal()
+                traffic.wait_for_more(500)
+                # One replica must now be filled from what the other release wrote.
+                (emptied := cluster.shards[0][0]).kill()
+                shutil.rmtree(emptied.folder)
+                other.heal()
+            traffic.check()
+        finally:
+            cluster.power_off()
+
+
+def is_released(server):
+    return int(re.search(r"format (\d+)", (server.folder / "server").read_text())[1]) >= FIRST_RELEASED_FORMAT
+
+
+def switch(cluster, binary):
+    cluster.binary = binary
+    for process in cluster.processes:
+        process.command[0] = binary

@@ -1,0 +1,79 @@
+"""What a container's start brings: one command for every boot, a change of the files' group, and health checks."""
+
+import os
+import shutil
+
+from testbed import disks
+
+from .caller import STEADY, alone, expect, until
+from .losses import expect_waiting
+from .machines import stop
+
+
+def lose_disk_and_mark(it, up):
+    stop(up)
+    for log in (folder := it.cluster.folder / up.machine).rglob("*.log"):
+        disks.remove_marks(log)
+    shutil.rmtree(folder)
+
+
+def apply_group(server):
+    for path in (server.folder, *server.folder.rglob("*")):
+        os.chown(path, -1, path.stat().st_gid)
+
+
+@alone("D90", machines=3)
+def empty_disks_begin_nothing_while_an_old_one_is_down(it):
+    wallet, (*emptied, survivor) = it.wallet(0, 5), it.cluster.processes
+    stop(survivor)
+    for up in emptied:
+        lose_disk_and_mark(it, up)
+    for up in emptied:
+        up.command.append("--found-if-new")
+        up.start()
+    until(lambda: all("founding it" in up.log.read_text() for up in emptied), "they took the cluster for new")
+    until(lambda: it.is_listening(0), "the gateway had started")
+    expect_waiting(it, wallet)
+    survivor.start()
+    expect_waiting(it, wallet)
+
+
+@alone("D91", settings=STEADY)
+def a_change_of_group_stops_no_shard_and_hides_no_rollback(it):
+    wallet, (holder, changed, behind) = it.wallet(0, 5), it.cluster.shards[0]
+    it.cluster.stop()
+    for server in it.cluster.servers:
+        apply_group(server)
+    it.heal()
+    behind.kill()
+    changed.kill()
+    disks.keep_volume(changed)
+    # The shard now needs this disk, for which only its mark speaks.
+    apply_group(changed)
+    changed.start()
+    expect(it.insist("POST", "/v1/issues", {"key": "late", "to": wallet, "amount": 1}), status="completed")
+    holder.kill()
+    changed.kill()
+    disks.revert_volume(changed)
+    apply_group(changed)
+    changed.start()
+    behind.start()
+    expect_waiting(it, wallet)
+    it.heal()
+    expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=6)
+
+
+@alone("D92")
+def health_covers_the_gateways_and_readiness_the_leaders(it):
+    (gateway := it.cluster.gateways[-1]).kill()
+    assert it.run("status", "--check") and not it.run("status", "--check", f"--no-gateways={gateway.machine}")
+    gateway.start()
+    it.heal()
+    gateway.pause()
+    assert it.run("status", "--check"), "a gateway that hangs was called healthy"
+    it.lose_shard()
+    assert 1 in it.ask("GET", "/readyz")["unreachable"]
+    for server in it.cluster.servers:
+        server.pause()
+    until(lambda: it.send("GET", "/readyz", token="").status == 503, "the gateway was not ready", 4)
+    assert it.is_listening(0)
