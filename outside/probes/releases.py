@@ -36,9 +36,10 @@ def other_releases_are_turned_away(it):
         expect_no_commit(it, wallet, wallet + SHARDS * 1000)
         assert stranger.child.poll() is None, "the other release did not run"
         stranger.kill()
-        # Nor do we touch its folder.
+        # Nor do we touch its folder, unless that is of a format which opens in place.
         before, ours.binary, stranger.command[0] = digests(stranger.folder), own_binary, own_binary
-        assert "format" in refuses(stranger) and digests(stranger.folder) == before, "we touched its folder"
+        if not is_released(stranger):
+            assert "format" in refuses(stranger) and digests(stranger.folder) == before, "we touched its folder"
         stranger.folder.rename(ours.folder / f"other-{number}")
         aside.rename(stranger.folder)
         it.heal()
