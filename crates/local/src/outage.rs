@@ -85,7 +85,7 @@ impl Outage {
             _ => ("machines", "them", "they are"),
         };
         format!(
-            "{} {} for the missing {machine} {}, and other shards may wait in turn. Nothing is lost.\n\
+            "{} {} for the missing {machine} {}, and other shards may wait in turn. Waiting loses nothing.\n\
              Bring {it} back if you can. If {it_is} gone for good, run this on {}:\n  \
              tollgate lost {} --dir {}",
             self.shards,
