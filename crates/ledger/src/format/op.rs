@@ -24,7 +24,7 @@ struct StoredBatch {
     ops: Vec<Op>,
 }
 
-/// The next variant, number 19, is kept for an op that names the token of its request: the first
+/// The next variant, number 20, is kept for an op that names the token of its request: the first
 /// eight bytes of the token's hash, and then any other op. So the token stays out of a transfer's bytes.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Op")]
