@@ -139,6 +139,11 @@ impl Channel {
         self.amounts().map(|amount| u128::from(amount.0)).sum()
     }
 
+    /// The last commit of the peer that is recorded here.
+    pub fn peer_commit(&self) -> crate::Commit {
+        (self.peer_term, self.peer_index)
+    }
+
     /// An index never outlives its term, because a restored cluster numbers its log afresh.
     pub(crate) fn witness(&mut self, term: u64, index: u64) {
         (self.peer_term, self.peer_index) = (self.peer_term, self.peer_index).max((term, index));

@@ -41,7 +41,7 @@ pub use format::{BadPage, Binder, Digest, PAGES, encode, with_encoding};
 pub use horizon::Horizon;
 pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
-pub use op::{Acceptance, Batch, Op, Stretch};
+pub use op::{Acceptance, Batch, Commit, Op, Stretch};
 pub use posting::{Account, Change, Destination, Posting};
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};

@@ -137,9 +137,11 @@ impl Tail {
                     channels.entry(source).or_default().received = Some(receipt.head);
                 } else if let Op::Settle(peer, report) = op {
                     channels.entry(peer).or_default().reported = report.through.sequence;
-                } else if let Op::Witness(peer, term, index) = op {
-                    let recorded = &mut channels.entry(peer).or_default().recorded;
-                    recorded.commit = recorded.commit.max((term, index));
+                } else if op.is_witness() {
+                    for (peer, commit) in op.witnessed() {
+                        let recorded = &mut channels.entry(peer).or_default().recorded;
+                        recorded.commit = recorded.commit.max(commit);
+                    }
                 } else if let Op::Lineage(peer, lineage) = &op
                     && let Some(latest) = lineage.first()
                 {

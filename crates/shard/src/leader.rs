@@ -857,7 +857,10 @@ impl Leader {
                 self.admin.finish_move(cx);
                 self.copy_progress = None;
             }
-            Op::Witness(peer, ..) | Op::Lineage(peer, _) => self.peers.witnessed(*peer),
+            Op::Witness(..) | Op::WitnessAll(_) => {
+                op.witnessed().for_each(|(peer, _)| self.peers.witnessed(peer));
+            }
+            Op::Lineage(peer, _) => self.peers.witnessed(*peer),
             Op::Cut(_) => self.cuts.applied(cx.books, &self.peers),
             Op::TrimGrants(..)
             | Op::Settle(..)

@@ -137,9 +137,9 @@ impl Proposer {
         while self.next_wake().is_some_and(|due| due <= cx.now) {
             let mut round = self.queued.drain(..self.queued.len().min(ROUND_OPS_MAX));
             while let count @ 1.. = ops_in_entry(round.as_slice()) {
-                let batch = Batch { at_ms, ops: round.by_ref().take(count).collect() };
+                let batch = Batch { at_ms, ops: pack_witnesses(round.by_ref().take(count)) };
                 let index = log.propose(batch.encode());
-                self.backlog += count;
+                self.backlog += batch.ops.len();
                 self.entries.push_back((index, batch));
             }
             let &(last, _) = self.entries.back().expect("a round has an entry");
@@ -178,4 +178,61 @@ fn ops_in_entry(ops: &[Op]) -> usize {
         work > ENTRY_WORK_MAX
     };
     ops.iter().position(overflows).map_or(ops.len(), |count| count.max(1))
+}
+
+/// Merges the witness ops of one entry into the first of them, so each commit is still noted ahead
+/// of all that rests on it. The books keep only a shard's latest commit, and an entry commits
+/// whole, so they end the same. A cut copies them within an entry, and no op is moved across one.
+fn pack_witnesses(ops: impl ExactSizeIterator<Item = Op>) -> Vec<Op> {
+    let (mut packed, mut first) = (Vec::<Op>::with_capacity(ops.len()), None);
+    for op in ops {
+        if op.is_witness() {
+            let place = *first.get_or_insert(packed.len());
+            match packed.get_mut(place) {
+                Some(Op::WitnessAll(commits)) => commits.extend(op.witnessed()),
+                Some(one) => *one = Op::WitnessAll(one.witnessed().chain(op.witnessed()).collect()),
+                None => packed.push(op),
+            }
+        } else {
+            first.take_if(|_| matches!(op, Op::Cut(_)));
+            packed.push(op);
+        }
+    }
+    for op in &mut packed {
+        if let Op::WitnessAll(commits) = op {
+            commits.sort_unstable_by_key(|&(shard, _)| shard);
+            commits.dedup_by(|(shard, commit), (kept_shard, kept)| {
+                if shard == kept_shard {
+                    *kept = *commit.max(kept);
+                }
+                shard == kept_shard
+            });
+            *op = Op::witnessing(std::mem::take(commits)).expect("each op had a commit");
+        }
+    }
+    packed
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_notes_each_shards_latest_commit_once_on_either_side_of_a_cut() {
+        let ops = [
+            Op::Forget(1),
+            Op::Witness(2, 1, 9),
+            Op::Forget(2),
+            Op::WitnessAll(vec![(1, (1, 5)), (2, (2, 3))]),
+            Op::Witness(1, 1, 4),
+            Op::Cut(1),
+            Op::Witness(1, 1, 6),
+            Op::Witness(1, 1, 7),
+        ];
+        let all = Op::WitnessAll(vec![(1, (1, 5)), (2, (2, 3))]);
+        assert_eq!(
+            pack_witnesses(ops.into_iter()),
+            [Op::Forget(1), all, Op::Forget(2), Op::Cut(1), Op::Witness(1, 1, 7)]
+        );
+    }
 }

@@ -336,6 +336,7 @@ impl Speculation {
             | Op::Cut(_)
             | Op::Forget(_)
             | Op::Witness(..)
+            | Op::WitnessAll(_)
             | Op::Lineage(..)
             | Op::SealKey(..)
             | Op::Grant(_)

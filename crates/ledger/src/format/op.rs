@@ -48,6 +48,7 @@ enum StoredOp {
     TrimGrants(u32, [u8; 32]),
     Lineage(u16, Vec<Stretch>),
     Succeed(Stretch),
+    WitnessAll(Vec<(u16, (u64, u64))>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -99,6 +99,7 @@ pub fn log() -> Vec<Batch> {
         vec![Op::Move([7, 8, 9].into()), Op::Forget(1)],
         vec![post(pay(&dated(START_MS + DAY_MS), 1, 2_300)), Op::Forget(START_MS + DAY_MS / 2)],
         vec![Op::Begin(TERM + 1, [2; 32], 2_400)],
+        vec![Op::WitnessAll(vec![(0, (TERM, 2_500)), (1, (1_900, 2_600))])],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }
