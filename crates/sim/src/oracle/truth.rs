@@ -12,7 +12,7 @@ use tollgate_ledger::{
     ShardId, Status, Step, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 
-use super::{Check, Oracle, Tick, ensure};
+use super::{Check, Oracle, Tick, ensure, sources::Sources};
 use crate::paths::Path;
 
 pub struct Truth {
@@ -24,6 +24,7 @@ pub struct Truth {
     pub cancels: HashSet<Transfer>,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
+    sources: Sources,
     /// The last checkpoint that every shard has cut.
     checkpoint: u64,
     pub with_escrow: Vec<u64>,
@@ -94,6 +95,7 @@ impl Truth {
             cancels: HashSet::default(),
             balances: BTreeMap::new(),
             issued: 0,
+            sources: Sources::default(),
             checkpoint: 0,
             with_escrow: Vec::new(),
             journal: Vec::new(),
@@ -285,6 +287,7 @@ impl Oracle {
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
         self.note_op(shard, at, op)?;
+        self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
         let Some(transfer) = op.moves() else { return Ok(()) };
         self.check_shortfalls(transfer)?;
         self.check_passed_over(transfer)
