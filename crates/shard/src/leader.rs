@@ -727,7 +727,7 @@ impl Leader {
                 self.admission.take_reply(now, &query, coming);
             }
             Item::Witness(item) => {
-                self.proposer.extend(self.peers.take_witness_item(books, peer, item))
+                self.peers.take_witness_item(books, peer, item, |op| self.proposer.extend([op]))
             }
             Item::Seat(item) => {
                 self.proposer.extend(self.peers.get_mut(peer).take_seat_item(books, item))
@@ -857,10 +857,7 @@ impl Leader {
                 self.admin.finish_move(cx);
                 self.copy_progress = None;
             }
-            Op::Witness(..) | Op::WitnessAll(_) => {
-                op.witnessed().for_each(|(peer, _)| self.peers.witnessed(peer));
-            }
-            Op::Lineage(peer, _) => self.peers.witnessed(*peer),
+            Op::Witness(..) | Op::WitnessAll(_) | Op::Lineage(..) => self.peers.witnessed(op),
             Op::Cut(_) => self.cuts.applied(cx.books, &self.peers),
             Op::TrimGrants(..)
             | Op::Settle(..)

@@ -9,7 +9,7 @@ use tollgate_ledger::{
 };
 use tollgate_speculation::Offer;
 
-use super::record::Record;
+use super::{commits::Commits, record::Record};
 
 /// Declares [`Item`], into which each protocol's items convert.
 macro_rules! protocols {
@@ -98,6 +98,8 @@ pub(crate) enum WitnessItem {
     /// Commits of other shards on which the receipts in this frame may rest, unless the link has
     /// carried them before. It comes first in its frame.
     Sources(Vec<(ShardId, Record)>),
+    /// The same for shards whose present term and leader the link has already carried.
+    Advances(Commits),
     /// A record of the sender's shard from before this term is due to be renewed. Every link opens
     /// with it, once that shard has had enough leaders.
     RenewBefore(Term),

@@ -9,6 +9,7 @@
 
 pub(crate) mod attendance;
 mod channel;
+mod commits;
 mod keepalive;
 mod link;
 pub(crate) mod message;
@@ -17,6 +18,7 @@ mod pacer;
 mod queries;
 mod record;
 mod seats;
+mod sources;
 mod table;
 mod witness;
 
@@ -58,10 +60,8 @@ pub(crate) struct Peer {
     seats: Seats,
     /// The allowance that we have granted it.
     granted: Amount,
-    /// The table's count of records when the books last recorded a commit of it, and when our
-    /// link to it last carried what they record of the others.
-    recorded_at: u64,
-    told_at: u64,
+    /// The version of the third shards' commits that our link to it has carried.
+    sources_told: sources::Version,
 }
 
 impl Peer {
@@ -77,8 +77,7 @@ impl Peer {
             witness: Witness::new(shard),
             seats: Seats::default(),
             granted,
-            recorded_at: 1,
-            told_at: 0,
+            sources_told: 0,
         }
     }
 
@@ -120,7 +119,7 @@ impl Peer {
     fn open_link(&mut self, now: Instant, books: &Books) {
         self.channel.rewind();
         self.keepalive.reset(now);
-        self.told_at = 0;
+        self.sources_told = 0;
         // They may be from an earlier leader, whose times would mislead this one.
         self.queries.clear();
 

@@ -12,8 +12,7 @@ pub struct Record {
 
 impl Record {
     pub fn of(books: &Books, peer: ShardId) -> Self {
-        let channel = books.channel(peer);
-        Self { commit: (channel.peer_term, channel.peer_index), leader: books.last_leader_of(peer) }
+        Self { commit: books.channel(peer).peer_commit(), leader: books.last_leader_of(peer) }
     }
 
     /// As the books do, it keeps the first leader that it hears of in a term.

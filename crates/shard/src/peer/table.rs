@@ -1,4 +1,4 @@
-//! The table of peers, and the little that they share: the pacer, the pool of allowances and the limits.
+//! The table of peers, and the little that they share: the pacer, the pool of allowances, the sources and the limits.
 
 use std::{
     ops::{Deref, DerefMut},
@@ -16,6 +16,7 @@ use super::{
     message::{ChannelItem, ControlItem, Item, OfferItem, WitnessItem},
     offers::AllowancePool,
     pacer::Pacer,
+    sources::Sources,
 };
 use crate::{Context, request::peers_paid};
 
@@ -34,8 +35,7 @@ pub struct Peers {
     /// The most unreported receipts for one peer, counting those that will be written.
     window: u32,
     absent_after: Duration,
-    /// How many commits of other shards the books have recorded in this term, from 1.
-    records: u64,
+    sources: Sources,
 }
 
 /// A peer that is being changed. When this is dropped, the pacer learns what its link is owed.
@@ -88,7 +88,7 @@ impl Peers {
             pool,
             window: settings.window(books.shards()),
             absent_after: absent_after(settings),
-            records: 1,
+            sources: Sources::new(books),
         }
     }
 
@@ -181,39 +181,36 @@ impl Peers {
         self.get_mut(shard).answer_probe(now);
     }
 
-    /// Returns the ops that record the commits of third shards, whose money `from` may be passing on.
+    /// Proposes the ops that record the commits of third shards, whose money `from` may be passing on.
     pub(crate) fn take_witness_item(
         &mut self,
         books: &Books,
         from: ShardId,
         item: WitnessItem,
-    ) -> impl Iterator<Item = Op> {
-        let (witness, mut sources) = (&mut self.all[usize::from(from)].witness, Vec::new());
+        mut propose: impl FnMut(Op),
+    ) {
+        let witness = &mut self.all[usize::from(from)].witness;
         match item {
             WitnessItem::Lineage(lineage) => witness.take_lineage(lineage),
             WitnessItem::RenewBefore(term) => witness.renew_before(term),
-            WitnessItem::Sources(told) => sources = told,
+            WitnessItem::Advances(commits) => {
+                self.sources.take_all(&commits).into_iter().for_each(propose)
+            }
+            WitnessItem::Sources(records) => {
+                for (shard, told) in records.into_iter().filter(|&(shard, _)| shard != self.own) {
+                    let Some(source) = self.all.get_mut(usize::from(shard)) else { continue };
+                    if self.sources.take(shard, told.commit) {
+                        propose(source.witness.op(told.commit));
+                    }
+                    source.witness.take_relayed_leader(books, told.leader).map(&mut propose);
+                }
+            }
         }
-        let ops = sources.into_iter().filter_map(move |(shard, told)| {
-            let source = self.all.get_mut(usize::from(shard)).filter(|_| shard != self.own)?;
-            Some(source.witness.take_relayed(books, told))
-        });
-        ops.flatten().flatten()
     }
 
-    /// The books have recorded a commit or a leader of `shard`, which our next receipts must name.
-    pub(crate) fn witnessed(&mut self, shard: ShardId) {
-        self.records += 1;
-        self.all[usize::from(shard)].recorded_at = self.records;
-    }
-
-    /// What the books have recorded of third shards since our link to `shard` last carried that.
-    fn take_sources(&mut self, books: &Books, shard: ShardId) -> Option<WitnessItem> {
-        let told_at = std::mem::replace(&mut self.all[usize::from(shard)].told_at, self.records);
-        let changed = self.all.iter().filter(|it| it.recorded_at > told_at && it.shard != shard);
-        let records = changed.map(|it| (it.shard, Record::of(books, it.shard)));
-        let sources = Vec::from_iter(records.filter(|(_, record)| record.commit.0 > 0));
-        (!sources.is_empty()).then_some(WitnessItem::Sources(sources))
+    /// The books have recorded commits or a leader of other shards, which our next receipts must name.
+    pub(crate) fn witnessed(&mut self, op: &Op) {
+        self.sources.applied(op);
     }
 
     /// Gives a shard back the allowance that we are not using.
@@ -258,15 +255,13 @@ impl Peers {
         committed: u64,
         strain: Option<Duration>,
     ) {
-        let mut frame =
-            self.all[usize::from(shard)].link.take_frame(committed, cx.books.checkpoint());
-        let items = &mut frame.items;
-        if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..))))
-            && let Some(sources) = self.take_sources(cx.books, shard)
-        {
-            items.insert(0, sources.into());
-        }
         let peer = &mut self.all[usize::from(shard)];
+        let mut frame = peer.link.take_frame(committed, cx.books.checkpoint());
+        let items = &mut frame.items;
+        if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..)))) {
+            let sources = self.sources.tell(cx.books, shard, &mut peer.sources_told);
+            sources.into_iter().flatten().for_each(|item| items.insert(0, item.into()));
+        }
         items.extend(peer.seats.take_owed_strain(strain).map(Item::from));
         items.extend(peer.channel.take_owed_report(cx.books.channel(shard)).map(Item::from));
 
@@ -392,14 +387,14 @@ impl Peers {
 
     /// What the leader has proposed to record of `shard`, on anybody's word.
     pub fn proposed_record(&self, shard: ShardId) -> Record {
-        self.get(shard).witness.proposed()
+        self.get(shard).witness.proposed(self.sources.relayed(shard))
     }
 
     /// The last receipt that it has taken from `shard`, the number of the last that `shard` has
     /// reported, and what third shards have said of `shard`. None need be in the books yet.
     pub fn taken_from(&self, shard: ShardId) -> (Head, u64, Record) {
         let (received, reported) = self.get(shard).channel.taken();
-        (received, reported, self.get(shard).witness.relayed())
+        (received, reported, self.get(shard).witness.relayed(self.sources.relayed(shard)))
     }
 
     /// Takes nothing more from `shard` in this term.

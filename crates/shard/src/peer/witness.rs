@@ -3,7 +3,7 @@
 //! If that shard's disks later go back, our record shows it. Money is passed on, so receipts also
 //! name the third shards' commits that our own books record.
 
-use tollgate_ledger::{Books, Op, ShardId, Stretch, Term};
+use tollgate_ledger::{Books, Commit, Nonce, Op, ShardId, Stretch, Term};
 
 use super::record::Record;
 
@@ -14,9 +14,10 @@ pub(super) struct Witness {
     lineage: Option<Vec<Stretch>>,
     /// Our record must be renewed if it is from before this term. That lasts to the end of a frame.
     renew_before: Option<Term>,
-    /// What we have proposed to record of it on its own word, and on a third shard's.
+    /// What we have proposed to record of it on its own word.
     heard: Record,
-    relayed: Record,
+    /// Its latest leader on a third shard's word. The commits are in [`sources`](super::sources).
+    relayed_leader: (Term, Nonce),
 }
 
 impl Witness {
@@ -26,17 +27,18 @@ impl Witness {
             lineage: None,
             renew_before: None,
             heard: Record::default(),
-            relayed: Record::default(),
+            relayed_leader: (0, 0),
         }
     }
 
-    pub fn relayed(&self) -> Record {
-        self.relayed
+    /// What third shards have said of it, given the latest `commit` that they have named.
+    pub fn relayed(&self, commit: Commit) -> Record {
+        Record { commit, leader: self.relayed_leader }
     }
 
     /// What we have proposed to record, on anybody's word.
-    pub fn proposed(&self) -> Record {
-        self.relayed.followed_by(self.heard)
+    pub fn proposed(&self, relayed: Commit) -> Record {
+        self.relayed(relayed).followed_by(self.heard)
     }
 
     pub fn take_lineage(&mut self, lineage: Vec<Stretch>) {
@@ -52,7 +54,7 @@ impl Witness {
     pub fn end_frame(
         &mut self,
         books: &Books,
-        commit: (Term, u64),
+        commit: Commit,
         is_relied_on: bool,
     ) -> [Option<Op>; 2] {
         let recorded_term = books.channel(self.shard).peer_term;
@@ -67,20 +69,22 @@ impl Witness {
         [Some(self.op(commit)), lineage]
     }
 
-    /// The ops that record what a third shard has `told` of this one, as far as that is new.
-    pub fn take_relayed(&mut self, books: &Books, told: Record) -> [Option<Op>; 2] {
-        let known = Record::of(books, self.shard).followed_by(self.relayed);
-        self.relayed = known.followed_by(told);
-        let (term, nonce) = told.leader;
-        let lineage = (term > known.leader.0).then(|| {
-            let latest = Stretch { term, nonce, end: None };
-            let lineage = self.lineage.take_if(|it| it.first() == Some(&latest));
-            Op::Lineage(self.shard, lineage.unwrap_or_else(|| vec![latest]))
-        });
-        [(told.commit > known.commit).then(|| self.op(told.commit)), lineage]
+    /// The op that records a leader which a third shard has named, if that is news.
+    pub fn take_relayed_leader(
+        &mut self,
+        books: &Books,
+        (term, nonce): (Term, Nonce),
+    ) -> Option<Op> {
+        if term <= self.relayed_leader.0.max(books.last_leader_of(self.shard).0) {
+            return None;
+        }
+        self.relayed_leader = (term, nonce);
+        let latest = Stretch { term, nonce, end: None };
+        let lineage = self.lineage.take_if(|it| it.first() == Some(&latest));
+        Some(Op::Lineage(self.shard, lineage.unwrap_or_else(|| vec![latest])))
     }
 
-    fn op(&self, (term, index): (Term, u64)) -> Op {
+    pub fn op(&self, (term, index): Commit) -> Op {
         Op::Witness(self.shard, term, index)
     }
 }

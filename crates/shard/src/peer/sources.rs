@@ -1,0 +1,205 @@
+//! The commits of third shards, which money takes along when it is passed on. It is a vector clock,
+//! of which each link carries the part that has changed since its last receipts.
+//!
+//! On a busy shard that is most of it. So the vector is kept here in compact rows, and a frame
+//! touches neither the other peers nor the books' channels.
+
+use std::collections::VecDeque;
+
+use smallvec::SmallVec;
+use tollgate_ledger::{Books, Commit, Op, ShardId};
+
+use super::{commits::Commits, message::WitnessItem, record::Record};
+
+/// Counts the changes of the vector in this term, from 1. A new link has carried version 0.
+pub(super) type Version = u64;
+
+/// All rows are looked at only if there has been a change for every so many of them.
+const ROWS_PER_CHANGE: usize = 4;
+
+pub(super) struct Sources {
+    own: ShardId,
+    /// By shard: what the books record.
+    rows: Vec<Row>,
+    /// By shard: the latest commit that we have taken on a third shard's word, in the books yet or not.
+    relayed: Vec<Commit>,
+    version: Version,
+    /// The last version that changed a term or a leader.
+    elected_at: Version,
+    /// The shards that the latest versions changed, newest first.
+    recent: VecDeque<ShardId>,
+}
+
+struct Row {
+    commit: Commit,
+    /// The last version that changed it, and the last that changed more than its index.
+    changed_at: Version,
+    elected_at: Version,
+}
+
+impl Sources {
+    pub fn new(books: &Books) -> Self {
+        let row = |shard| Row {
+            commit: books.channel(shard).peer_commit(),
+            changed_at: 1,
+            elected_at: 1,
+        };
+        Self {
+            own: books.shard(),
+            rows: (0..books.shards()).map(row).collect(),
+            relayed: vec![(0, 0); books.shards().into()],
+            version: 1,
+            elected_at: 1,
+            recent: VecDeque::new(),
+        }
+    }
+
+    /// The books have applied `op`, and our next receipts must name whatever it has recorded.
+    pub fn applied(&mut self, op: &Op) {
+        if let Op::Lineage(shard, _) = op {
+            self.note_change(*shard, true);
+        }
+        for (shard, commit) in op.witnessed() {
+            let recorded = &mut self.rows[usize::from(shard)].commit;
+            if commit > *recorded {
+                let is_new_term = std::mem::replace(recorded, commit).0 < commit.0;
+                self.note_change(shard, is_new_term);
+            }
+        }
+    }
+
+    fn note_change(&mut self, shard: ShardId, is_election: bool) {
+        let row = &mut self.rows[usize::from(shard)];
+        self.version += 1;
+        row.changed_at = self.version;
+        if is_election && !planted::bug("source-without-its-leader") {
+            (row.elected_at, self.elected_at) = (self.version, self.version);
+        }
+        self.recent.truncate(self.rows.len() / ROWS_PER_CHANGE);
+        self.recent.push_front(shard);
+    }
+
+    /// The items that bring the link to shard `to` up to date, from the version that it has `told`.
+    pub fn tell(&self, books: &Books, to: ShardId, told: &mut Version) -> [Option<WitnessItem>; 2] {
+        let since = std::mem::replace(told, self.version);
+        let changes = (self.version - since) as usize;
+        if changes == 0 {
+            [None, None]
+        } else if changes <= self.recent.len() || (since > 0 && planted::bug("only-recent-sources"))
+        {
+            let mut shards: SmallVec<[_; 64]> = self.recent.iter().copied().take(changes).collect();
+            shards.sort_unstable();
+            shards.dedup();
+            self.items(books, to, since, shards.iter().copied())
+        } else {
+            self.items(books, to, since, 0..books.shards())
+        }
+    }
+
+    fn items(
+        &self,
+        books: &Books,
+        to: ShardId,
+        since: Version,
+        shards: impl Iterator<Item = ShardId> + Clone,
+    ) -> [Option<WitnessItem>; 2] {
+        let rows = shards.map(|shard| (shard, &self.rows[usize::from(shard)]));
+        let changed = rows.filter(|&(shard, row)| {
+            debug_assert_eq!(row.commit, books.channel(shard).peer_commit());
+            row.changed_at > since && shard != to && row.commit.0 > 0
+        });
+        let mut records = Vec::new();
+        if self.elected_at > since {
+            let elected = changed.clone().filter(|(_, row)| row.elected_at > since);
+            records.extend(elected.map(|(shard, _)| (shard, Record::of(books, shard))));
+        }
+        let advanced = changed.filter(|(_, row)| row.elected_at <= since);
+        [
+            (!records.is_empty()).then_some(WitnessItem::Sources(records)),
+            Commits::pack(advanced.map(|(shard, row)| (shard, row.commit)))
+                .map(WitnessItem::Advances),
+        ]
+    }
+
+    /// Takes a commit of `shard` on a third shard's word. Says whether it is news, and so must be logged.
+    pub fn take(&mut self, shard: ShardId, commit: Commit) -> bool {
+        match self.relayed.get_mut(usize::from(shard)) {
+            Some(relayed) if commit > *relayed && shard != self.own => {
+                *relayed = commit;
+                commit > self.rows[usize::from(shard)].commit
+            }
+            _ => false,
+        }
+    }
+
+    /// The op that records those of these commits which are news.
+    pub fn take_all(&mut self, commits: &Commits) -> Option<Op> {
+        let mut news = SmallVec::<[_; 64]>::new();
+        commits.for_each(|shard, commit| {
+            if self.take(shard, commit) {
+                news.push((shard, commit));
+            }
+        });
+        Op::witnessing(news.to_vec())
+    }
+
+    pub fn relayed(&self, shard: ShardId) -> Commit {
+        self.relayed[usize::from(shard)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{MemoryArchive, Stretch};
+
+    use super::*;
+
+    /// Link `n` carries receipts after every `n` changes, so some find them all in `recent`.
+    #[test]
+    fn each_link_carries_just_what_has_changed_since_its_last_receipts() {
+        const SHARDS: u16 = 40;
+        let (mut books, mut archive) = (Books::new(0, SHARDS), MemoryArchive::default());
+        let mut sources = Sources::new(&books);
+        let mut links = vec![(0, [((0, 0), (0, 0)); SHARDS as usize]); SHARDS.into()];
+        for step in 1..2_000_u64 {
+            let (shard, term) = (1 + (step * step / 7 % 39) as u16, 1 + step / 500);
+            let leader = vec![Stretch { term, nonce: step as u32, end: None }];
+            let is_elected = books.last_leader_of(shard).0 < term;
+            let lineage = is_elected.then_some(Op::Lineage(shard, leader));
+            for op in [Op::Witness(shard, term, step)].into_iter().chain(lineage) {
+                books.apply(&op, 0, &mut archive).unwrap();
+                sources.applied(&op);
+            }
+            for to in (1..SHARDS).filter(|&to| step % u64::from(to) == 0) {
+                let (told, known) = &mut links[usize::from(to)];
+                for item in sources.tell(&books, to, told).into_iter().flatten() {
+                    match item {
+                        WitnessItem::Sources(records) => records.iter().for_each(|(shard, it)| {
+                            assert!(it.leader > known[usize::from(*shard)].1);
+                            known[usize::from(*shard)] = (it.commit, it.leader);
+                        }),
+                        WitnessItem::Advances(commits) => commits.for_each(|shard, commit| {
+                            assert!(commit > known[usize::from(shard)].0);
+                            known[usize::from(shard)].0 = commit;
+                        }),
+                        WitnessItem::Lineage(_) | WitnessItem::RenewBefore(_) => panic!("{item:?}"),
+                    }
+                }
+                for third in (1..SHARDS).filter(|&third| third != to) {
+                    let Record { commit, leader } = Record::of(&books, third);
+                    assert_eq!(known[usize::from(third)], (commit, leader));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn only_news_of_another_shard_is_logged_and_only_once() {
+        let mut books = Books::new(0, 4);
+        books.apply(&Op::Witness(1, 2, 9), 0, &mut MemoryArchive::default()).unwrap();
+        let mut sources = Sources::new(&books);
+        let told = Commits::pack((0..5).map(|shard| (shard, (2, 9)))).unwrap();
+        assert_eq!(sources.take_all(&told), Some(Op::WitnessAll(vec![(2, (2, 9)), (3, (2, 9))])));
+        assert_eq!(sources.take_all(&told), None);
+    }
+}
