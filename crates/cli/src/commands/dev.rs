@@ -27,8 +27,6 @@ const FUNDING_MAX: Duration = Duration::from_secs(120);
 const PROCESSES_PER_CORE: usize = 8;
 /// However few the cores, this many processes get the default timeouts.
 const PROCESSES_FEW: usize = 40;
-/// There is no network to spare, so offers need hardly gather.
-const OFFER_FRAMES_PER_S: u32 = 2_500;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -124,7 +122,7 @@ pub fn processes(shards: u16, replicas: u8, machines: Option<u16>) -> usize {
 pub fn paced(processes: usize) -> Settings {
     let slowdown =
         processes.div_ceil(PROCESSES_FEW.max(cores() * PROCESSES_PER_CORE)).max(1) as u64;
-    let mut settings = Settings { offer_frames_per_s: OFFER_FRAMES_PER_S, ..Settings::default() };
+    let mut settings = Settings::default();
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
     settings
