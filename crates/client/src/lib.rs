@@ -1,7 +1,8 @@
 //! The async client of a Tollgate cluster.
 //!
 //! A [`Client`] talks straight to each shard's leader, finds the next one when it fails, and sends
-//! a request again under the same ID until its deadline. It keeps one connection to each server.
+//! a request again under the same ID until its deadline. It keeps one connection to each event
+//! loop of each server.
 //! Whatever has queued up for a server goes out in one write, so it batches under load. It never
 //! waits for a batch to fill, but spaces its writes by half a millisecond or more while several are
 //! unanswered.
