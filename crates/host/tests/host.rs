@@ -9,13 +9,13 @@ use std::{
 };
 
 use tollgate_consensus::{Disk, Position, Recovered};
-use tollgate_host::{Clock, Host, Output, Stop};
+use tollgate_host::{Clock, Host, Output, Shared, Stop};
 use tollgate_ledger::{
     Archive, Books, Event, Grant, Mark, MemoryArchive, Scope, TransferId, WalletId,
 };
 use tollgate_replica::{Boot, Replica, TokenId};
 use tollgate_wire::{
-    Call, Cluster, Machine, Node, Placement, Request, Settings, Shard, Token, Trouble,
+    Call, Cluster, LoopId, Machine, Node, Placement, Request, Settings, Shard, Token, Trouble,
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -374,4 +374,64 @@ fn a_revocation_is_reported_once_it_is_applied() {
         out.revoked
     });
     assert_eq!(Vec::from_iter(revoked), [TokenId::of(&token)]);
+}
+
+/// The hosts of two loops of one server, which have the replicas `A` and `B`.
+fn two_loops() -> (Arc<Shared>, [Host<MemoryArchive>; 2], TestClock) {
+    let (cluster, now, shared) =
+        (Arc::new(cluster(2, 1)), Instant::now(), Arc::<Shared>::default());
+    let hosts = [A, B].map(|node| {
+        let id = LoopId::all(2).nth(node.shard.into()).unwrap();
+        let (books, snapshot) = (Books::new(node.shard, 2), Position::default());
+        let (cluster, recovered) = (cluster.clone(), Recovered::new(Disk::Founding, snapshot));
+        let mut host = Host::of_loop(id, shared.clone(), cluster.clone(), now);
+        let boot =
+            Boot { cluster, node, books, snapshot, recovered, entropy: [node.shard as u8; 32] };
+        host.start(Replica::new(boot, MemoryArchive::default(), now));
+        host
+    });
+    (shared, hosts, TestClock(Cell::new(now)))
+}
+
+/// Polls one of them and passes its notes on. Gives the writers of its batch.
+fn poll_loop(hosts: &mut [Host<MemoryArchive>; 2], index: usize, clock: &TestClock) -> Vec<Node> {
+    let mut out = Output::default();
+    hosts[index].poll(clock, &mut out, |_, _| {});
+    out.notes.into_iter().for_each(|(to, note)| hosts[to.index()].handle_note(note));
+    out.batch.iter().map(|(node, _)| *node).collect()
+}
+
+#[test]
+fn the_writes_of_two_loops_share_a_sync_and_both_hear_of_it() {
+    let (shared, mut hosts, clock) = two_loops();
+    for step in 0..2_000 {
+        if !poll_loop(&mut hosts, step % 2, &clock).is_empty() {
+            shared.end_sync(clock.now());
+        }
+        clock.advance(MS);
+    }
+    let mut open = |node: Node, wallet| {
+        let request = Request::Open(vec![WalletId::new(wallet).unwrap()]);
+        hosts[usize::from(node.shard)].handle_call(node, 1, Call::Request(wallet, request));
+        poll_loop(&mut hosts, node.shard.into(), &clock)
+    };
+    let began = clock.now();
+    assert_eq!(open(A, 2), [A]);
+    clock.advance(2 * MS);
+    assert_eq!([open(B, 3), open(A, 4)], [[]; 2], "the disk is busy");
+    assert_eq!(shared.end_sync(began), Vec::from_iter(LoopId::all(2)));
+    assert_eq!(poll_loop(&mut hosts, 0, &clock), [B, A]);
+    assert_eq!(shared.end_sync(clock.now()), Vec::from_iter(LoopId::all(2)));
+}
+
+#[test]
+fn what_one_loop_hears_of_the_cluster_file_reaches_the_other() {
+    let (_, mut hosts, clock) = two_loops();
+    let mut next = Cluster::clone(hosts[0].cluster());
+    next.move_seat(B, "another", 100, &[0; 32]);
+    hosts[0].handle_cluster(&next);
+    for index in [0, 1] {
+        poll_loop(&mut hosts, index, &clock);
+    }
+    assert_eq!((&**hosts[1].cluster(), hosts[1].replicas().count()), (&next, 0));
 }
