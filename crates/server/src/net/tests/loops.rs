@@ -1,7 +1,7 @@
 //! Servers with several event loops, each of which has a network of its own.
 
 use super::{
-    shared::{SHARDS, machine, seat},
+    shared::{SHARDS, machine, seat, serve_loop},
     *,
 };
 
@@ -43,4 +43,28 @@ fn when_a_server_dies_each_loop_hears_that_the_peers_of_its_shards_are_gone() {
     (0..SHARDS).map(|shard| ends(shard, shard)).for_each(|[one, other]| all.reach(one, other));
     all.networks.truncate(2);
     all.run_until(|all| (0..SHARDS).all(|it| all.gone(usize::from(it / 2)).contains(&seat(it, 1))));
+}
+
+/// Its last frames may still be on their way, and would undo what the replicas know of its successor.
+#[test]
+fn an_earlier_process_is_no_longer_heard_however_many_loops_its_successor_has() {
+    let first_of = |count| LoopId::all(count).next().unwrap();
+    let (ours, theirs) = (seat(0, 0), seat(0, 1));
+    for (before, after) in [(2, 2), (1, 2), (4, 1)] {
+        let loops = [(machine(0), LoopId::ONLY), (machine(1), first_of(before))];
+        let mut all = Shardlet::of_loops(loops.into_iter());
+        all.reach((1, theirs), (0, ours));
+        let mut earlier = all.networks.remove(1);
+        earlier.listeners.clear();
+        all.networks.push(serve_loop(&earlier.cluster, machine(1), first_of(after)));
+        (0..100).for_each(|_| all.turn(0));
+        all.received[0].clear();
+        all.reach((1, theirs), (0, ours));
+
+        earlier.send(Instant::now(), theirs, ours, &"late".into());
+        earlier.flush(Instant::now());
+        (0..100).for_each(|_| all.turn(0));
+        let is_heard = all.received[0].contains(&message(theirs, ours, "late"));
+        assert!(!is_heard, "with {before} loops and then {after}");
+    }
 }

@@ -59,7 +59,7 @@ fn serve(file: &Cluster, id: ServerId) -> Network<String> {
     serve_loop(file, id, LoopId::ONLY)
 }
 
-fn serve_loop(file: &Cluster, id: ServerId, event_loop: LoopId) -> Network<String> {
+pub fn serve_loop(file: &Cluster, id: ServerId, event_loop: LoopId) -> Network<String> {
     let mut nodes = id.nodes(file);
     nodes.retain(|node| event_loop.serves(node.shard, file.shard_count()));
     let machine = &file.placement(nodes[0]).unwrap().machine;
