@@ -113,6 +113,7 @@ impl<M: Message> Network<M> {
 
     /// This process has answered our dial to `peer`.
     pub(super) fn note_listening(&mut self, now: Instant, peer: PeerId, process: ProcessId) {
+        self.forget_other_layouts(now, peer);
         let route = self.routes.entry(peer).or_default();
         let is_another = route.callback.listening.replace(process).is_some_and(|it| it != process);
         let caller = route.callback.caller.take();
@@ -137,6 +138,13 @@ impl<M: Message> Network<M> {
         }
     }
 
+    /// Once a process is heard in a seat, no earlier one may be. If that had another layout, its
+    /// connections are on other routes than the one to `peer`.
+    fn forget_other_layouts(&mut self, now: Instant, peer: PeerId) {
+        let is_stale = |other: &PeerId| self.directory.are_of_two_layouts(peer, *other);
+        self.forget_routes(now, &Vec::from_iter(self.routes.keys().copied().filter(is_stale)));
+    }
+
     fn dial_back(&mut self, now: Instant, peer: PeerId, caller: Id) {
         if self.routes.entry(peer).or_default().dialled.is_none() {
             let node = self.seat_of(caller);
@@ -146,6 +154,7 @@ impl<M: Message> Network<M> {
 
     /// Takes `id` as the connection that `peer` has dialled. It would not have, had it another.
     fn accept_peer(&mut self, now: Instant, id: Id, peer: PeerId, is_confirmed: bool) {
+        self.forget_other_layouts(now, peer);
         self.remote(id).is_confirmed = is_confirmed;
         let connection = self.connection(id);
         (connection.party, connection.deadline) = (Party::Peer(peer), None);

@@ -78,6 +78,16 @@ impl Directory {
         self.layouts[number] = layout;
     }
 
+    /// Whether these are on one machine, and belong to two ways of dividing its seats among processes
+    /// and loops. One of them is then of an earlier start.
+    pub fn are_of_two_layouts(&self, one: PeerId, other: PeerId) -> bool {
+        let [one, other] = [one, other].map(|peer| match peer {
+            PeerId::Machine(number, id) => (Some(number), Some(id.siblings().count())),
+            PeerId::Replica(node) => (self.machines.get(&node).copied(), None),
+        });
+        one.0 == other.0 && one.1 != other.1
+    }
+
     pub fn number(&mut self, machine: &str) -> usize {
         self.numbers.get(machine).copied().unwrap_or_else(|| {
             self.numbers.insert(machine.into(), self.layouts.len());
