@@ -9,11 +9,11 @@ use std::{
 };
 
 use tollgate_consensus::{Disk, Position, Recovered};
-use tollgate_host::{Clock, Host, Output, Shared, Stop};
+use tollgate_host::{Clock, Host, Note, Output, Shared, Stop};
 use tollgate_ledger::{
     Archive, Books, Event, Grant, Mark, MemoryArchive, Scope, TransferId, WalletId,
 };
-use tollgate_replica::{Boot, Replica, TokenId};
+use tollgate_replica::{Boot, PeerMessage, Replica, TokenId};
 use tollgate_wire::{
     Call, Cluster, LoopId, Machine, Node, Placement, Request, Settings, Shard, Token, Trouble,
 };
@@ -434,4 +434,22 @@ fn what_one_loop_hears_of_the_cluster_file_reaches_the_other() {
         poll_loop(&mut hosts, index, &clock);
     }
     assert_eq!((&**hosts[1].cluster(), hosts[1].replicas().count()), (&next, 0));
+}
+
+#[test]
+fn a_loop_does_not_hear_another_loop_s_replica_once_that_seat_has_moved() {
+    for has_moved in [false, true] {
+        let (_, [mut host, _], clock) = two_loops();
+        if has_moved {
+            let mut next = Cluster::clone(host.cluster());
+            next.move_seat(B, "another", 100, &[0; 32]);
+            host.handle_cluster(&next);
+        }
+        host.handle_note(Note::Peer(B, A, Box::new(PeerMessage::file_check(7, 0))));
+        let mut is_answered = false;
+        host.poll(&clock, &mut Output::default(), |_, out| {
+            is_answered |= out.peers.iter().any(|(_, it)| it.answer_to_file_check().is_some());
+        });
+        assert_eq!(is_answered, !has_moved);
+    }
 }

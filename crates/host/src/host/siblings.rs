@@ -10,6 +10,8 @@ impl<A: Archive> Host<A> {
     /// Takes a note from another host of the same server.
     pub fn handle_note(&mut self, note: Note) {
         match note {
+            // Its seat has moved away since, and we may have heard the new holder already.
+            Note::Peer(from, ..) if self.sibling_with(from).is_none() => {}
             Note::Peer(from, to, message) => self.pass_on(from, to, message),
             Note::Gone(node, generation) => self.handle_peer_gone(node, generation),
             Note::Cluster(cluster) => self.handle_cluster(&cluster),
