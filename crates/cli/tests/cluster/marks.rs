@@ -120,9 +120,24 @@ async fn a_bare_majority_returns_after_kills_and_after_a_reboot_once_vouched_for
     let _stale = GivenOrder::new(&dev.server_dir_of(B), &Order::Vouch).unwrap();
     dev.resume(B).await;
     assert_waits(&dev, B, "strict").await;
-    dev.run("status").await.says(0, "tollgate vouch");
+    // Only a whole machine can be declared lost, which is the safer remedy.
+    let remedy = if machines.is_some() { "tollgate lost m2" } else { "tollgate vouch" };
+    dev.run("status").await.says(0, remedy);
     let vouch = format!("vouch --dir {}", dev.server_dir_of(B).display());
     dev.run(&vouch).await.says(0, "Vouched for the disk of 0.1");
+    assert_eq!(dev.finals(wallets).await, [30, 70]);
+}
+
+#[tokio::test]
+async fn so_it_does_once_the_third_machine_is_declared_lost() {
+    let (dev, wallets) = start(Some(3)).await;
+    pay_and_kill(&dev, wallets).await;
+    dev.forget_mark(B);
+    for node in [A, B] {
+        dev.resume(node).await;
+    }
+    assert_waits(&dev, B, "strict").await;
+    dev.run(&format!("lost m2 --dir {}", dev.server_dir_of(B).display())).await.says(0, "m2");
     assert_eq!(dev.finals(wallets).await, [30, 70]);
 }
 
