@@ -36,6 +36,9 @@ struct Args {
     /// Run only clusters that lose machines.
     #[arg(long, conflicts_with = "fuzz")]
     lost: bool,
+    /// Run only clusters whose shards are rolled back whole.
+    #[arg(long, conflicts_with_all = ["fuzz", "lost"])]
+    rollbacks: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -52,9 +55,21 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, cancels, streams, lost, layout, paths, hunt, oracle_only } =
-        Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, lost, layout });
+    let Args {
+        seed,
+        count,
+        trace,
+        fuzz,
+        cancels,
+        streams,
+        lost,
+        rollbacks,
+        layout,
+        paths,
+        hunt,
+        oracle_only,
+    } = Args::parse();
+    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, lost, rollbacks, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -73,6 +73,8 @@ pub enum Path {
     DeclaredLost,
     WentOnWithoutOperator,
     SavedTail,
+    ServedInSecondHistory,
+    SomeShardsServedAfterRollback,
     ClusterFileUnsaved,
     OldCopyLeft,
     HealedWithBareMajority,
