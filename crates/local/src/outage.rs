@@ -15,7 +15,7 @@ use tollgate_wire::{Cluster, Node, Reply, Request};
 use crate::{Launch, survey};
 
 /// How often `up` looks, until its own shards have leaders. An ordinary start is over by then.
-const WATCH_INTERVAL: Duration = Duration::from_secs(4);
+const WATCH_INTERVAL: Duration = Duration::from_secs(3);
 
 /// What an operator can see of one replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +100,7 @@ impl Outage {
 
 /// Logs each outage that holds up this machine's start, once. It ends when its shards have leaders.
 pub(crate) async fn watch(launch: &Launch, client: &Client) {
-    let mut told = BTreeSet::new();
+    let (mut told, mut was_missing) = (BTreeSet::new(), false);
     loop {
         sleep(WATCH_INTERVAL).await;
         let cluster = client.cluster();
@@ -108,13 +108,14 @@ pub(crate) async fn watch(launch: &Launch, client: &Client) {
         if look_at(client, own).await.values().all(|&it| it == Presence::Led) {
             return;
         }
-        // A slow start must not be made slower, so it calls every replica only if a machine is missing.
+        // A slow start must not be made slower, so it calls every replica only if a machine stays missing.
         let is_missing = async |nodes: Vec<Node>| {
             let is_down = |node| async move { presence(client, node).await == Presence::Down };
             stream::iter(nodes).take(survey::SAMPLE_PER_MACHINE).all(is_down).await
         };
         let machines = survey::by_machine(&cluster, cluster.nodes());
-        if !join_all(machines.into_iter().map(is_missing)).await.contains(&true) {
+        let is_missing = join_all(machines.into_iter().map(is_missing)).await.contains(&true);
+        if !(std::mem::replace(&mut was_missing, is_missing) && is_missing) {
             continue;
         }
         let seen = look_at(client, cluster.nodes()).await;
