@@ -25,6 +25,7 @@ in the repository.
 | [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [lost-machines](lost-machines.md) | The seats of a machine that does not return are vacated, and count as empty disks |
+| [rolled-back-shards](rolled-back-shards.md) | Seeds roll whole shards back, and the oracle demands that those which serve are part of one consistent cut |
 | [forgotten-terms](forgotten-terms.md) | After a rollback, a leader's nonce and the log's lineage tell two histories apart, and the term jumps to the clock; and more ways in which a rollback lost a commit |
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |

@@ -34,6 +34,10 @@ No evidence is given up. If the log-only replica alone knows of a commit, its lo
 - *Work out the refunds of the unapplied entries.* Whether a receipt is returned depends on the books, so this would apply uncommitted entries to a copy of them.
 - *Take a log that reaches the commit which the asker's books record.* That goes by terms and indexes, where the comparison goes by the receipts themselves. Trusting those created money in [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
 
+**Seed 1588000241**, with `--cancels --streams` at `d3b4137`, is the first of those cases. Shard 1 had rebooted, elected a leader and asked shard 2, whose three replicas had no floor and all answered.
+Replica 2.2 was sound and gave no account. Its log ended at entry 40 of term 4, and the one log that was compared at entry 42 of a later leader, so nothing showed that the first was a prefix of the second.
+Shard 1 waited until the faults were healed. Sending each log's lineage with the answer could show that. It was not built.
+
 **Cost.** No format changes.
 
 **Changed test.** `so_is_one_whose_logs_cannot_be_compared_unapplied` had the same faults as the expected failure, and demanded the wait. Its log-only replica now has the longest log.
