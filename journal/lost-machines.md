@@ -41,3 +41,20 @@ One mistake showed only in a story. With `lost_after_ms`, a replica vacated the 
 **The worst showed only in random seeds**, 2 of the first 1,500. `lost_after_ms` first asked only that every survivor had long not heard the seat. When a cut ends, that is true of *every* seat, so each replica vacated whichever spoke last.
 Three seats of one shard ended vacant, and it needed the override although no disk was bad. This race had been seen in the design, and was wrongly judged to cost only one catch-up.
 Now time counts only while a replica runs and hears all three other survivors.
+
+## How long it takes
+
+The stories have four shards, and hid a delay that 64 showed. A shard's seats share out the other shards, and each asks the same seat there. Nobody asked a vacant seat's share, and a question to the lost machine waited for a repeat, 740 ms later.
+
+These are seconds from the command until the last shard completed a safe payment. There were 64 shards of five on ten shared servers, with their gateways and a light load, all on four cores of a busy machine. No acknowledged payment was lost.
+
+| build | seconds | method |
+|---|---|---|
+| the first | 16.5, 16.5, 19.5 | |
+| first paths avoid a lost machine | 4.9, 5.6, 4.8 | alternately with the first |
+| also up to three follow-ups, 200 ms apart, to shards whose answers were not enough | 4.4, 5.1, 4.8 | alternately with the one before, which then took 5.0, 5.4 and 5.3 |
+| also asks at once on hearing of a lost machine | 3.0, 3.0, 2.9 | alone, and after the server had changed too, so this change's own gain is unknown |
+
+With `lost_after_ms = 3000`, the last build served 3.9 s after the start with 16 shards, and 7.5 s with 64. Each ran once.
+
+As 320 processes on those four cores, the second build missed the aim of 5 s. By its logs, the shards got their leaders over about 8 s. That run was cut short, and later builds were not timed so.
