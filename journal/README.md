@@ -49,7 +49,8 @@ in the repository.
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
 | [shared-server](shared-server.md) | One server runs all of a machine's replicas, with no gap between its turns; what else was tried to save CPU |
-| [workers](workers.md) | The main thread calls on other cores only for turns that it cannot finish soon; why it had been blamed wrongly |
+| [workers](workers.md) | The main thread called on other cores for turns that it could not finish soon. Event loops have replaced that |
+| [event-loops](event-loops.md) | A server runs a few loops, each with its own replicas and connections; what that costs in packets |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |

@@ -1,5 +1,7 @@
 # Workers take the turns that one thread cannot finish
 
+[Event loops](event-loops.md) have since replaced the workers.
+
 ## The problem
 
 One thread ran all of a server's replicas. It was 60% busy on ten machines at the target, and payments were late there, so we

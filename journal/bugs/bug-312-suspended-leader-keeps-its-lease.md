@@ -12,6 +12,6 @@ The gateway's two caches go by the same clock: the tokens that it has lately che
 **Options.** A type of our own for instants would let the compiler find every mixed use. But it would change every file of the core, which reads no clock at all. The clock is read through the C library, and not by `rustix`, which goes round it:
 a preloaded library is the only way to imitate a suspend, and the test would otherwise pass with either clock.
 
-**Test.** `a_leader_that_was_suspended_has_lost_its_lease` fails without the fix.
+**Test.** `a_leader_that_was_suspended_has_lost_its_lease` fails without the fix. Its first version did not, because the client sent its cancellation to the paused leader too.
 
 **What is left.** A hypervisor that freezes a guest and hides the gap from all its clocks still leaves a window of 250 ms. Nothing inside the guest can see that.
