@@ -62,7 +62,10 @@ impl GroupCommit {
         let began_at = self.began_at.take().expect("a sync was under way");
         self.sync_time = now - began_at;
         if planted::bug("sync-vouches-for-waiting-writes") {
-            self.syncing.extend(self.waiting.iter().map(|it| (it.0, it.1, it.2.number)));
+            for (_, node, number) in &mut self.syncing {
+                *number =
+                    self.waiting.iter().rfind(|it| it.1 == *node).map_or(*number, |it| it.2.number);
+            }
         }
         let writers = self.syncing.iter().map(|it| it.0).chain(self.waiting.iter().map(|it| it.0));
         let mut writers = Vec::from_iter(writers);
