@@ -12,7 +12,7 @@ The periodic checkpoints, which feed the dashboard and the alerts, checked no pe
 - *Read each leader's exposure and escrow, and compare the sums.* The readings are from different moments, so a busy cluster would
   raise false alarms. And one shard's escrow would hide another's dead lots.
 - *Chosen: take both sides at the cut.* A checkpoint is already a consistent moment. Each leader notes its lots when it proposes its cut,
-  and its instant debits when it applies it. [`pending_cuts.rs`](../crates/replica/src/leader/pending_cuts.rs) has the argument that every
+  and its instant debits when it applies it. [`pending_cuts.rs`](../crates/shard/src/cuts.rs) has the argument that every
   lot then finds its debit unless that is dead. The client matches each lot with its own debit, by attempt, payee and amount.
 
 This removed the audit's lookups, its polling and its wait for a timeout, and it adds nothing to a transfer's path.
