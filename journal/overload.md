@@ -35,3 +35,34 @@ Two first drafts were wrong, and both were found by arithmetic before a run:
 Requests carry no deadline, and none was added. No call waits for long enough to miss one, and the calls of a closed stream are dropped unserved.
 
 A connection may queue 12 MiB. That is 200 ms of about 850,000 transfers a second, so a faster connection would be pushed back and not refused. Raise it when blocks make that rate possible.
+
+## What it gained alone
+
+`f2057b5` ran against itself with this change undone, three times in turns on a quiet machine of 32 cores. Both had the event loops.
+The command was `compare/overload.py --base 10000`, on 64 shards of five servers, with bursts of 4 s.
+
+| burst | who sheds | completed, thousands a second | timed out, thousands | a refusal's median wait, ms | on time again after, s |
+|---|---|---|---|---|---|
+| `brief`, 600,000/s | the client | 91, 586, 586 | 3, 0, 0 | 3,162, none, none | never, 0.1, 0.1 |
+| | the server | 580, 583, 577 | 0 | 19, 22, 22 | 0.4, 0.1, 0.1 |
+| `brief`, 1,600,000/s | the client | 609, 912, 960 | 772, 303, 240 | 2,458, 3,572, 2,572 | never |
+| | the server | 796, 927, 857 | 0 | 22, 19, 21 | 1.0, 0.9, 0.7 |
+| `wallet`, 300,000/s | the client | 283, 283, 283 | 0 | none | never |
+| | the server | 283, 283, 283 | 0 | none | never, 0.8, 1.3 |
+| `wallet`, 850,000/s | the client | 572, 496, 598 | 327, 408, 251 | none, 234, none | never |
+| | the server | 529, 564, 544 | 0 | 20, 23, 20 | 1.9, never, never |
+
+"Never" means that the 3 s after the burst had no whole second with every class 99% on time. For the `wallet` mix that says little, since its declines miss 99% with no burst too.
+
+The gain is in the answers, and not in the rate: nothing times out, and a refusal comes at once. The median rate is 5 to 6% lower, though the ranges overlap.
+So most of the old collapse had been cured by the event loops and the cheaper load generator, at least for a burst this short.
+
+It has one more cost. At 600,000/s about 1% is refused, where the client's longer queues absorbed everything in two runs of three. We did not trace which queue that was.
+
+## What is left
+
+- [At three times the best rate](../docs/performance.md#overload), the servers keep 80% of it in only one run of three. The two worse runs had a busy host, and the load generator takes
+  about ten of the machine's cores at 2,760,000/s. We have no profile of those runs. In one of a single shard at five times its limit, decoding and refusing took about 15% of the leader's thread.
+- All that arrives in the first half second is served, up to 32 MiB. One shard that was offered 1,500,000/s for a few seconds scored only 23,000 to 96,000/s. The likely cause is that
+  it spent the scored seconds on that backlog, but this is not shown. On a busy machine, a shard of three replicas that carried 195,000/s completed 140,000/s when offered 1,000,000, and scored 95,000.
+- Work in flight at a leader is still bounded at 200,000 transfers. A lower bound has not been tried.

@@ -136,3 +136,80 @@ in seed 2,017,861, and [one among the seeds from 1,000,000](told-of-reverts.md#o
 
 The run at `e17c94d` had one failure that was the simulator's own, seed 90,040,337. Its operator ordered one seat to the same machine twice.
 The first move committed just as the second order arrived, so the leader rightly answered that it was done. The simulator took that for a new proposal, and waited for ever for it to commit.
+
+## Which seeds first caught the planted bugs, while they were patches
+
+These are the first seeds that caught each. The oracle's column is from `3701633`, where most runs began with the seed that had come first a few commits before: seeds caught 61 of the 64 bugs, and stories the other three.
+Those runs stopped at the oracle's first catch, so most of the checker's column is from earlier commits. An `assertion` is a replica's own, which the simulator provoked.
+A rare catch moves far with every change: `inherited-means-debited` was missed in 600 seeds at `fae4948`. The row of `trust-without-mark` was taken again with the fix of bug 301.
+
+At `6511a39` the oracle caught 61 of the 62 within 6,000 seeds. The patch `one-clock-reading-a-poll` still applied, but had planted nothing since turns began to read the clock themselves.
+It has been rewritten, and is caught again.
+
+| bug | the oracle | the black-box checker |
+|---|---|---|
+| `acknowledge-before-sync` | seed 0: P4 | seed 171: P3, P6: every accepted transfer ends, and its client is told |
+| `credit-before-cut` | seed 0: P1 | seed 3: P2: pending value never exceeds what backs it |
+| `hand-over-without-draining` | seed 3: handover | missed in 5000 seeds |
+| `inherited-means-debited` | seed 326: linearizable | seed 2445: an answer never says less than was known when it was asked for |
+| `log-without-sync` | seed 0: P10 | seed 2: P3, P6: every accepted transfer ends, and its client is told |
+| `no-cap-on-total` | seed 18: P9 | seed 979: P9: exposure stays within the caps, and a downgrade says so |
+| `no-cascade` | seed 46: P10 | seed 18: P3, P6: every accepted transfer ends, and its client is told |
+| `no-depth-within-a-shard` | seed 4: P9 | missed in 1000 seeds |
+| `no-fence-by-link` | seed 60: P2 | missed in 5000 seeds |
+| `no-fence-by-term` | a story: P2. Missed in 3000 seeds | missed in 5000 seeds |
+| `no-reservation` | seed 0: assertion | missed in 5000 seeds |
+| `no-sequence-numbers` | seed 2: P3 | seed 2: P1: final balances plus escrow equal what was issued |
+| `no-tombstone` | seed 0: P3 | seed 4: a feed misses no event, repeats none, and is the same for all |
+| `offers-before-receipts` | seed 5: needless revert | missed in 5000 seeds |
+| `read-without-barrier` | seed 18: linearizable | seed 252: P3, P4: a final balance is what the outcomes add up to |
+| `rejoin-before-catching-up` | seed 0: P12 | seed 8: P3, P6: every accepted transfer ends, and its client is told |
+| `reservation-rejects` | seed 0: rejection | seed 22: a transfer that final or named funds cover is not rejected |
+| `settle-before-refund` | seed 2: P4 | seed 6: a terminal status never changes |
+| `trust-any-disk` | seed 30: P4 | seed 156: a terminal status never changes |
+| `trust-without-mark` | seed 234: P12 | seed 234: P3, P4: a final balance is what the outcomes add up to |
+| `mark-vouches-for-rollback` | seed 39: P12 | seed 142: P3, P6: every accepted transfer ends, and its client is told |
+| `mark-vouches-before-joining` | seed 39: P12 | seed 39: P3, P6: every accepted transfer ends, and its client is told |
+| `vote-before-catching-up` | seed 178: P4 | seed 187: P3, P6: every accepted transfer ends, and its client is told |
+| `forget-by-event-time` | seed 472: P2 | missed in 5000 seeds |
+| `horizon-passes-accepted` | seed 56: assertion | missed in 5000 seeds |
+| `skip-beyond-complete-index` | seed 12: P4 | missed in 1000 seeds |
+| `lead-without-history` | seed 63: P4 | seed 88: P3, P6: every accepted transfer ends, and its client is told |
+| `log-only-without-limit` | seed 63: P11 | missed in 1000 seeds |
+| `uncommitted-wallets-are-free` | seed 145: P11 | missed in 1000 seeds |
+| `no-roll-call` | seed 3: rejection | missed in 1000 seeds |
+| `poll-overlooks-receipts` | seed 13: rejection | missed in 1000 seeds |
+| `hub-drops-exceptions` | seed 49: rejection | missed in 1000 seeds |
+| `hub-vouches-for-silence` | seed 5: rejection | missed in 1000 seeds |
+| `late-money-rejects` | seed 5: rejection | seed 0: a transfer that final or named funds cover is not rejected |
+| `absent-funding-rejects` | seed 22: rejection | seed 11: a transfer that final or named funds cover is not rejected |
+| `absent-shard-rejects` | seed 5: rejection | missed in 150 seeds |
+| `refusal-ends-lease` | seed 151: lease | missed in 1000 seeds |
+| `no-claims` | seed 13: rejection | missed in 3000 seeds |
+| `stale-lots-go-instant` | seed 0: P9 | missed in 3000 seeds |
+| `ticket-takes-rejection` | seed 31: P6 | seed 109: P3, P6: every accepted transfer ends, and its client is told |
+| `revert-skips-payee` | seed 19: feed | missed in 3000 seeds |
+| `silent-withdrawal` | seed 56: P6 | missed in 3000 seeds |
+| `backing-is-only-escrow` | seed 3: false alarm | missed in 3000 seeds |
+| `ghost-pending` | seed 12: P2 | seed 12: P2: pending value never exceeds what backs it |
+| `highest-revision-wins` | seed 5: F20 | seed 11: P3, P6: every accepted transfer ends, and its client is told |
+| `move-without-spare` | seed 188: seats | missed in 1000 seeds |
+| `joiner-leaves-two-short` | seed 180: seats | missed in 2000 seeds |
+| `joiner-takes-seat-early` | seed 5: seats | missed in 2000 seeds |
+| `leader-keeps-leaving-seat` | seed 7: P10 | missed in 2000 seeds |
+| `address-without-version` | seed 4: P10 | seed 130: P3, P6: every accepted transfer ends, and its client is told |
+| `newcomer-turned-away` | seed 1229: P10 | missed in 1000 seeds |
+| `no-claim` | seed 20: P4 | seed 20: P3, P6: every accepted transfer ends, and its client is told |
+| `no-relays` | seed 4: liveness | missed in 500 seeds |
+| `election-outruns-disks` | seed 307: liveness | missed in 500 seeds |
+| `wait-for-longest-log` | seed 47: liveness | seed 47: P3, P6: every accepted transfer ends, and its client is told |
+| `set-waits-for-next-leader` | seed 47: P9 | missed in 2000 seeds |
+| `unrecorded-downgrade` | seed 0: P9 | seed 3: P9: exposure stays within the caps, and a downgrade says so |
+| `leader-stays-on-slow-machine` | seed 13: balancing | missed in 1000 seeds |
+| `hand-over-while-speculating` | seed 3: handover | missed in 1000 seeds |
+| `start-before-sync-ends` | seed 38: assertion | missed in 1000 seeds |
+| `one-clock-reading-a-poll` | seed 17: lease | missed in 1000 seeds |
+| `sync-vouches-for-waiting-writes` | seed 0: P4 | seed 189: P3, P6: every accepted transfer ends, and its client is told |
+| `any-majority-is-witness` | a story: P12 | not tried |
+| `no-witness-after-reboot` | a story: P12 | not tried |
+| `ticket-despite-doubt` | a story: F5 | seed 960028216: P6: a revert takes all that was built on it |
