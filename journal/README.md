@@ -429,4 +429,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [316](bugs/bug-316-conflict-invites-paying-twice.md) | A conflict advised a new key without showing what the old one had paid |
 | [316](bugs/bug-316-advice-named-vouch-first.md) | The advice after a power cut named a remedy that can create money |
 | [318](bugs/bug-318-first-address-drops-packets.md) | A name's first address hid the others if it dropped packets |
+| [321](bugs/bug-321-two-moves-call-each-other-off.md) | Two moves of one shard that were retried at once called each other off for a minute |
 | [319](bugs/bug-319-python-outlives-its-deadline.md) | A Python call outlived its deadline, and a redirect raised `JSONDecodeError` |

@@ -13,6 +13,8 @@ use crate::survey;
 const HANDOVER_MAX: Duration = Duration::from_secs(10);
 /// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
 const REFUSAL_MAX: Duration = Duration::from_secs(5);
+/// How long a move waits for another of its shard, before it calls that one off by beginning.
+const GIVE_WAY_MAX: Duration = Duration::from_secs(5);
 /// How often a move that takes long says what it is waiting for.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a move looks whether a replica that it needs has gone down.
@@ -48,6 +50,7 @@ impl OneMove {
             && !cluster.is_on(self.node, &order.machine)
             && (self.is_sound().await || self.is_sound().await);
         if copies_first {
+            self.give_way().await;
             self.copy_and_move(&order).await?;
         } else {
             self.relieve().await;
@@ -109,6 +112,22 @@ impl OneMove {
             (self.say)(format!("The move of replica {} is called off.", self.node));
         }
         Ok(())
+    }
+
+    /// A shard has one joiner, so two operators who both keep trying would call off each other's moves
+    /// for good. The wait has an end because the other move may have been abandoned.
+    async fn give_way(&self) {
+        let start = Instant::now();
+        while start.elapsed() < GIVE_WAY_MAX {
+            // The leader's file is the latest, and this finds the leader.
+            self.client.ask(self.node.shard, Request::Ping).await.ok();
+            self.learn_cluster().await;
+            let cluster = self.client.cluster();
+            if self.seats().all(|node| node == self.node || cluster.joiner_of(node).is_none()) {
+                return;
+            }
+            sleep(POLL).await;
+        }
     }
 
     async fn copy_and_move(&self, order: &Move) -> Result<()> {
