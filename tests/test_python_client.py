@@ -445,7 +445,7 @@ def test_a_token_that_can_only_read_waits_for_a_tentative_payment():
 def test_a_token_is_stripped_and_appears_in_no_error():
     def echo(request):
         assert request.headers["authorization"] == "Bearer secret"
-        return httpx.Response(200, json={"count": 1})
+        return httpx.Response(200, json={"count": 1, "created_count": 1})
 
     Client(token="secret\n", transport=httpx.MockTransport(echo)).open_wallets([1])
     for token in ("secret\nsecret", "secret\0", "secret\u00e9"):
