@@ -67,7 +67,7 @@ export const wallet = z.object({
 export type Wallet = z.infer<typeof wallet>;
 
 export const wallets = z.object({ wallets: z.array(wallet.nullable()) });
-export const opened = z.object({ count });
+export const opened = z.object({ count, created_count: count });
 export const closed = z.object({ id: exact, closed: z.literal(true) });
 
 export const transferEvent = z.object({

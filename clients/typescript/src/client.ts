@@ -81,24 +81,30 @@ export class Client {
     return this.#router.close();
   }
 
-  /** Opens those that are not open yet. After `wallet_closed`, all the others are open. */
-  async openWallets(wallets: Iterable<Whole>, options?: CallOptions): Promise<void> {
+  /**
+   * Opens those that are not open yet, and says how many it made. No wallet is counted twice, and one
+   * whose answer was lost is not counted at all. After `wallet_closed`, all the others are open.
+   */
+  async openWallets(wallets: Iterable<Whole>, options?: CallOptions): Promise<number> {
     const ids = encode(requests.wholes, [...wallets], "wallets");
     const deadline = this.#deadline(options);
     let closed: TollgateError | undefined;
+    let created = 0;
     for (let at = 0; at < ids.length; at += OPEN_CHUNK) {
       const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK) });
       try {
-        await this.#router.call(
+        const opened = await this.#router.call(
           { method: "POST", path: "/v1/wallets", body, answer: answers.opened },
           deadline,
         );
+        created += opened.created_count;
       } catch (error) {
         if (caught(error).code !== "wallet_closed") throw error;
         closed ??= caught(error);
       }
     }
     if (closed) throw closed;
+    return created;
   }
 
   /** Closes an empty wallet, for good. */

@@ -77,4 +77,4 @@ pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
 pub use slots::Slots;
-pub use wallets::{History, furthest_event};
+pub use wallets::{History, Opened, furthest_event};

@@ -18,6 +18,16 @@ pub struct History {
     pub next: Option<u64>,
 }
 
+/// What came of opening wallets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Opened {
+    /// How many are new. No wallet is ever counted twice, and one is not counted at all if the answer
+    /// that counted it was lost.
+    pub created: usize,
+    /// Those that had been closed, which stay so.
+    pub closed: Vec<WalletId>,
+}
+
 /// Part of a bulk request: a shard, and its wallets with their places in the whole.
 type Batch = (ShardId, Vec<usize>, Vec<WalletId>);
 
@@ -27,12 +37,21 @@ impl Client {
         &self,
         wallets: impl IntoIterator<Item = WalletId>,
     ) -> Result<Vec<WalletId>, Error> {
+        self.open_and_count(wallets).await.map(|opened| opened.closed)
+    }
+
+    /// Like [`open`](Self::open), but also says how many are new.
+    pub async fn open_and_count(
+        &self,
+        wallets: impl IntoIterator<Item = WalletId>,
+    ) -> Result<Opened, Error> {
         let batches = self.batches(wallets);
         let several = batches.len() > 1;
-        let mut all_closed = Vec::new();
+        let mut all = Opened::default();
         let opened = self.in_bulk(batches, Request::Open, |_, reply| {
-            let Reply::Opened { closed } = reply else { return None };
-            all_closed.extend(closed);
+            let Reply::Opened { closed, created } = reply else { return None };
+            all.closed.extend(closed);
+            all.created += created;
             Some(())
         });
         // One batch's refusal says nothing of the others.
@@ -40,8 +59,8 @@ impl Client {
             true => Error { effect: Effect::Unknown, ..error },
             false => error,
         })?;
-        all_closed.sort_unstable();
-        Ok(all_closed)
+        all.closed.sort_unstable();
+        Ok(all)
     }
 
     /// Closes an empty wallet, for good.

@@ -18,11 +18,17 @@ pub(crate) const OPENING_BYTES: usize = 64;
 /// How many changes may wait to be asked for again. One that is forgotten starts over.
 const ASKED_MAX: usize = 64;
 
+/// The wallets that a request has asked to open, and how many of them are new.
+pub(crate) struct Opening {
+    pub ids: Vec<WalletId>,
+    pub created: usize,
+}
+
 #[derive(Default)]
 pub(crate) struct Admin {
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
-    requests: VecDeque<(Permit, Option<Vec<WalletId>>)>,
+    requests: VecDeque<(Permit, Option<Opening>)>,
     /// What has been asked for once since the last change was proposed.
     asked: VecDeque<(Session, Request)>,
     /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
@@ -32,16 +38,16 @@ pub(crate) struct Admin {
 
 impl Admin {
     /// Follows a request whose op has just been proposed, and which is `opening` those wallets.
-    pub fn begin(&mut self, permit: Permit, opening: Option<Vec<WalletId>>) {
+    pub fn begin(&mut self, permit: Permit, opening: Option<Opening>) {
         self.requests.push_back((permit, opening));
     }
 
     /// Answers the oldest of them, whose op has committed.
     pub fn finish(&mut self, cx: &mut Context) {
         let (permit, opening) = self.requests.pop_front().expect("it was asked for");
-        let reply = opening.map_or(Reply::Done, |mut closed| {
+        let reply = opening.map_or(Reply::Done, |Opening { ids: mut closed, created }| {
             closed.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
-            Reply::Opened { closed }
+            Reply::Opened { closed, created }
         });
         cx.answer(permit.caller, Ok(reply));
     }

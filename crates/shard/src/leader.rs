@@ -20,7 +20,7 @@ use tollgate_wire::{
 
 use crate::{
     Caller, Context, Log, Sums,
-    admin::{self, Admin, OPENING_BYTES},
+    admin::{self, Admin, OPENING_BYTES, Opening},
     admission::{Admission, Decision, Delay, Review},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     cuts::{self, Cuts},
@@ -548,14 +548,13 @@ impl Leader {
         check_wallets(cx.books, &ids)?;
         self.check_load(cx)?;
         let permit = self.budgets.admit(caller, Class::Wallets, ids.len() * OPENING_BYTES)?;
-        if !self.speculation.open(cx.books, ids.clone(), self.settings.wallets_max) {
-            return Err(Refusal::WalletLimit(self.settings.wallets_max));
-        }
-        self.begin_admin_request(cx.now, permit, Some(ids));
+        let created = self.speculation.open(cx.books, ids.clone(), self.settings.wallets_max);
+        let created = created.ok_or(Refusal::WalletLimit(self.settings.wallets_max))?;
+        self.begin_admin_request(cx.now, permit, Some(Opening { ids, created }));
         Ok(())
     }
 
-    fn begin_admin_request(&mut self, now: Instant, permit: Permit, opens: Option<Vec<WalletId>>) {
+    fn begin_admin_request(&mut self, now: Instant, permit: Permit, opens: Option<Opening>) {
         self.collect(now);
         self.admin.begin(permit, opens);
         self.proposer.mark_urgent();

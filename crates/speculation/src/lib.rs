@@ -247,9 +247,14 @@ impl Speculation {
     }
 
     /// Proposes to open those of `wallets` that never existed, unless the shard would then have
-    /// more than `wallets_max`. Says whether it did. With no new wallet among them it always does.
+    /// more than `wallets_max`. If it did, says how many. With no new wallet among them it always does.
     #[must_use]
-    pub fn open(&mut self, books: &Books, wallets: Vec<WalletId>, wallets_max: u64) -> bool {
+    pub fn open(
+        &mut self,
+        books: &Books,
+        wallets: Vec<WalletId>,
+        wallets_max: u64,
+    ) -> Option<usize> {
         let is_new = |id: &WalletId| books.wallet(*id).is_none() && self.opening.insert(*id);
         let wallets: Vec<_> = books.anticipating(&wallets).filter(is_new).collect();
         let opening = if planted::bug("uncommitted-wallets-are-free") {
@@ -260,10 +265,11 @@ impl Speculation {
         let count = books.wallet_count() + opening as u64;
         if count > wallets_max && !wallets.is_empty() {
             wallets.iter().for_each(|id| _ = self.opening.remove(id));
-            return false;
+            return None;
         }
+        let created = wallets.len();
         self.effects.ops.push(Op::Open(wallets));
-        true
+        Some(created)
     }
 
     /// Whether closing this wallet has been proposed, and has not committed.

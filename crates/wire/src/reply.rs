@@ -29,6 +29,8 @@ pub enum Reply {
     /// All are open now, except these, which had been closed.
     Opened {
         closed: Vec<WalletId>,
+        /// How many of them this sending has made.
+        created: usize,
     },
     /// In the order asked; none for a wallet that was never opened.
     Balances(Vec<Option<Balance>>),

@@ -39,19 +39,25 @@ class Calls:
     def __init__(self, sender: Sender):
         self._sender = sender
 
-    async def open_wallets(self, ids: Iterable[int]) -> None:
-        """Opens those that are not open yet. After `wallet_closed`, all the others are open."""
-        ids, closed = list(ids), None
+    async def open_wallets(self, ids: Iterable[int]) -> int:
+        """Opens those that are not open yet, and says how many it made.
+
+        No wallet is counted twice, and one whose answer was lost is not counted at all. After
+        `wallet_closed`, all the others are open.
+        """
+        ids, closed, created = list(ids), None, 0
         for at in range(0, len(ids), _OPEN_SIZE):
             body = {"ids": ids[at : at + _OPEN_SIZE]}
+            request = Request("POST", "wallets", matching.is_for_opening, body)
             try:
-                await self._sender.call(Request("POST", "wallets", matching.is_for_opening, body))
+                created += (await self._sender.call(request))["created_count"]
             except TollgateError as error:
                 if error.code != "wallet_closed":
                     raise
                 closed = closed or error
         if closed:
             raise closed
+        return created
 
     async def close_wallet(self, id: int) -> None:
         """Closes an empty wallet, for good."""

@@ -86,18 +86,19 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
 }
 
 async fn open(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
-    let (mut count, mut id, mut exit) = (0, None, Exit::Done);
+    let (mut count, mut created, mut id, mut exit) = (0, 0, None, Exit::Done);
     for chunk in wallets.chunks() {
-        let closed = client.open(chunk.iter().copied()).await?;
-        for wallet in &closed {
+        let opened = client.open_and_count(chunk.iter().copied()).await?;
+        for wallet in &opened.closed {
             warn(format_args!("wallet {wallet} was closed, which is for good"));
             exit = Exit::No;
         }
-        count += chunk.len() - closed.len();
+        count += chunk.len() - opened.closed.len();
+        created += opened.created;
         id = matches!((count, chunk.len()), (1, 1)).then(|| chunk[0].into());
     }
     let text = format!("{} open", counted(count as u64, "wallet"));
-    format.report(&api::Opened { id, count }, text);
+    format.report(&api::Opened::new(id, count, created), text);
     Ok(exit)
 }
 

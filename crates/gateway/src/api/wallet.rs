@@ -38,6 +38,18 @@ pub struct Opened {
     pub id: Option<Positive>,
     /// How many the request named, whether or not they were open before.
     pub count: usize,
+    /// Whether this request made every wallet that it named. Of all the requests that name a
+    /// wallet, at most one is told so. After a failover it may be none.
+    pub created: bool,
+    /// How many of them it made.
+    pub created_count: usize,
+}
+
+impl Opened {
+    /// The answer to a request that named `count` wallets.
+    pub fn new(id: Option<Positive>, count: usize, created_count: usize) -> Self {
+        Self { id, count, created: count > 0 && created_count == count, created_count }
+    }
 }
 
 /// The wallet is closed, for good.

@@ -47,8 +47,9 @@ pub async fn open(
     let count = wallets.len();
     let _charge =
         gateway.budgets.writes.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
-    match client.open(wallets).await?.as_slice() {
-        [] => Ok(Json(Opened { id: request.id, count })),
+    let opened = client.open_and_count(wallets).await?;
+    match opened.closed.as_slice() {
+        [] => Ok(Json(Opened::new(request.id, count, opened.created))),
         closed => {
             let some: Vec<_> = closed.iter().take(10).map(WalletId::to_string).collect();
             let (count, some) = (closed.len(), some.join(", "));

@@ -48,7 +48,7 @@ struct Toy {
 impl Toy {
     fn answer(&mut self, request: Request) -> Reply {
         match request {
-            Request::Open(_) => Reply::Opened { closed: Vec::new() },
+            Request::Open(_) => Reply::Opened { closed: Vec::new(), created: 0 },
             Request::Balances(wallets) => {
                 let is_stale = self.lie == Lie::StaleRead && wallets.len() == 1;
                 let balance = |wallet| {

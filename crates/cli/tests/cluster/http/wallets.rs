@@ -66,3 +66,14 @@ async fn many_wallets_are_read_in_the_order_asked_and_only_with_a_token() {
         http.get(&format!("/v1/wallets{query}")).await.problem(422, "invalid_input");
     }
 }
+
+#[tokio::test]
+async fn of_all_who_open_a_wallet_only_one_has_created_it() {
+    let dev = Dev::start(2, 1).await;
+    let http = Http::new(&dev);
+    let open = async |body| http.post("/v1/wallets", body).await.ok();
+    let answers = futures::future::join_all((0..8).map(|_| open(json!({"id": 7})))).await;
+    assert_eq!(answers.iter().filter(|it| it["created"] == true).count(), 1, "{answers:?}");
+    let some = open(json!({"ids": [6, 7, 8, 8]})).await;
+    assert_eq!(some, json!({"count": 4, "created": false, "created_count": 2}));
+}
