@@ -14,9 +14,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_ledger::{
-    Books, Change, Event, Fact, Kind, Posting, Reason, Receipt, ShardId, Step, Transfer,
-};
+use tollgate_ledger::{Books, Change, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer};
 use tollgate_wire::durable;
 
 use crate::{
@@ -82,7 +80,7 @@ fn bring_forward(
         books.wallets().map(|(id, it)| (id, i128::from(it.balance.0))).collect();
     for event in events {
         if let Fact::Transfer { transfer, step, .. } = event?.fact {
-            for (wallet, change) in step.changes(&transfer).into_iter().flat_map(Change::signed) {
+            for (wallet, change) in step.changes(&transfer).flat_map(Change::signed) {
                 *balances.entry(wallet).or_default() -= change;
             }
         }
@@ -100,7 +98,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
     let columns = Columns(transfer);
     for wallet in step.histories(transfer).into_iter().flatten() {
-        let changes = step.changes(transfer).into_iter().flat_map(Change::signed);
+        let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
         if change == 0 && books.remote(wallet).is_some() {
             continue;
@@ -195,13 +193,13 @@ struct Columns<'a>(&'a Transfer);
 
 impl Display for Columns<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (id, [Posting { from, to, amount }]) = (&self.0.id, self.0.postings());
+        let (id, from, to) = (self.0.part_id(), Blank(self.0.payer()), Blank(self.0.payee()));
         let kind = match self.0.kind {
-            Kind::Payment(_) => "payment",
+            Kind::Payment(_) | Kind::Split => "payment",
             Kind::Issue => "issue",
             Kind::Redemption => "redemption",
         };
-        write!(f, "{id},{kind},{},{},{amount}", Blank(from.wallet()), Blank(to.wallet()))
+        write!(f, "{id},{kind},{from},{to},{}", self.0.amount)
     }
 }
 

@@ -29,8 +29,7 @@ impl Backup {
             match event?.fact {
                 Fact::Term(begun, ..) => term = begun,
                 Fact::Transfer { transfer, step, .. } => {
-                    for (id, change) in step.changes(&transfer).into_iter().flat_map(Change::signed)
-                    {
+                    for (id, change) in step.changes(&transfer).flat_map(Change::signed) {
                         are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);
                         sum = sum.wrapping_add(weigh(id, change));
                     }

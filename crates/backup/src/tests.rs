@@ -15,7 +15,7 @@ const TERM: u64 = (2 << 32) + 7;
 
 fn transfer(id: &str, to: Option<&str>, amount: u64) -> Transfer {
     let kind = to.map_or(Kind::Issue, |to| Kind::Payment(to.parse().unwrap()));
-    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+    Transfer::new(id.parse().unwrap(), kind, Amount(amount))
 }
 
 async fn backup() -> TempDir {

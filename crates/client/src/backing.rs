@@ -89,7 +89,7 @@ mod tests {
         cuts[1].channels[0].outbox = vec![Amount(1_000)];
         let (attempt, payee, amount) =
             (Attempt { term: 1, number: 1 }, "2".parse().unwrap(), Amount(80));
-        let transfer = Transfer { id: "1:k".parse().unwrap(), kind: Kind::Payment(payee), amount };
+        let transfer = Transfer::new("1:k".parse().unwrap(), Kind::Payment(payee), amount);
         let mut lot = Lot { transfer, attempt, unspent: amount, age_ms: TIMEOUT_MS + 1 };
         let mut debit = InstantDebit { attempt, payee, amount, receipt: None };
         forge(&mut cuts, &mut lot, &mut debit);

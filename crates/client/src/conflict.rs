@@ -36,8 +36,13 @@ impl fmt::Display for Conflict {
         let amount = transfer.amount.0;
         let what = match transfer.kind {
             Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),
+            Kind::Split => format!("a payment of {amount} in {} legs", transfer.legs().len()),
             Kind::Issue => format!("an issue of {amount}"),
             Kind::Redemption => format!("a redemption of {amount}"),
+        };
+        let what = match transfer.reference() {
+            Some(reference) => format!("{what} with the reference {:?}", reference.as_str()),
+            None => what,
         };
         write!(
             f,

@@ -13,11 +13,8 @@
 //!
 //! # async fn checkout() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect("http://127.0.0.1:7400", Options::default()).await?;
-//! let transfer = Transfer {
-//!     id: TransferId { wallet: "1".parse()?, key: "order-17".parse()? },
-//!     kind: Kind::Payment("2".parse()?),
-//!     amount: Amount(25),
-//! };
+//! let id = TransferId { wallet: "1".parse()?, key: "order-17".parse()? };
+//! let transfer = Transfer::new(id, Kind::Payment("2".parse()?), Amount(25));
 //! let handle = client.submit(transfer, Tier::Instant, true);
 //!
 //! let acknowledgment = handle.acknowledged().await?;

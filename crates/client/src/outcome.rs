@@ -1,6 +1,6 @@
 //! What a client is told about a transfer.
 
-use tollgate_ledger::{Status, Tier, Transfer, TransferId};
+use tollgate_ledger::{Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Answer, Cap, Ticket};
 
 use crate::Error;
@@ -24,14 +24,32 @@ pub struct Outcome {
     /// Whether the client sent it again before its first answer, in doubt about an earlier sending.
     /// That answer may then be about either sending, and is never tentative.
     pub resent: bool,
+    /// The status of each leg of a split, or none if each has that of the whole. See [`Self::legs`].
+    pub leg_statuses: Box<[Status]>,
 }
 
 impl Outcome {
     pub(crate) fn new(transfer: Transfer, tier: Tier, answer: Answer) -> Self {
-        let Answer { status, downgraded, seal, depends_on, .. } = answer;
+        let Answer { status, downgraded, seal, depends_on, legs: leg_statuses, .. } = answer;
         let seal = seal.filter(|_| status == Status::Tentative);
         let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
-        Self { transfer, status, tier, downgraded, ticket, depends_on, resent: false }
+        Self { transfer, status, tier, downgraded, ticket, depends_on, resent: false, leg_statuses }
+    }
+
+    /// Each leg of a split as a payment of its own, with its status.
+    pub fn legs(&self) -> impl Iterator<Item = (Transfer, &Status)> {
+        (0..self.transfer.legs().len())
+            .map(|index| (self.transfer.part(index).into_owned(), self.status_of(index)))
+    }
+
+    /// The payees whose money is still on its way.
+    pub fn unpaid(&self) -> impl Iterator<Item = WalletId> {
+        let payees = self.transfer.payees().enumerate();
+        payees.filter(|(index, _)| !self.status_of(*index).is_terminal()).map(|(_, payee)| payee)
+    }
+
+    fn status_of(&self, part: usize) -> &Status {
+        self.leg_statuses.get(part).unwrap_or(&self.status)
     }
 
     /// The outcome in the answer to a lookup, which names the transfer itself.

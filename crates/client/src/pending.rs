@@ -72,7 +72,7 @@ mod tests {
 
     fn payment(key: &str) -> Transfer {
         let (id, payee) = (format!("1:{key}").parse().unwrap(), "2".parse().unwrap());
-        Transfer { id, kind: Kind::Payment(payee), amount: Amount(5) }
+        Transfer::new(id, Kind::Payment(payee), Amount(5))
     }
 
     fn pending(key: &str) -> FeedItem {

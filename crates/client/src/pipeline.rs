@@ -156,7 +156,7 @@ impl Pipeline {
             self.shards[usize::from(source)].hurry(shard);
             self.to_poll.mark_ready(source.into());
         }
-        if let Some(payee) = transfer.payee().filter(|payee| payee.shard(shards) != shard) {
+        for payee in transfer.payees().filter(|payee| payee.shard(shards) != shard) {
             PAYEES.note(now, payee, shard);
         }
     }

@@ -105,7 +105,7 @@ fn client(shards: &[&[u16]]) -> Client {
 
 fn transfer(key: u64) -> Transfer {
     let id = format!("1:{key}").parse().unwrap();
-    Transfer { id, kind: Kind::Payment("2".parse().unwrap()), amount: Amount(5) }
+    Transfer::new(id, Kind::Payment("2".parse().unwrap()), Amount(5))
 }
 
 fn completes(_: Request) -> Result<Reply, Refusal> {
@@ -366,7 +366,7 @@ async fn a_cut_that_comes_in_parts_is_put_together() {
             let wallet = |shard: u16| WalletId::new(u64::from(shard) + 2).unwrap();
             let (ours, theirs) = (wallet(shard), wallet(1 - shard));
             let id = format!("{theirs}:k").parse().unwrap();
-            let transfer = Transfer { id, kind: Kind::Payment(ours), amount };
+            let transfer = Transfer::new(id, Kind::Payment(ours), amount);
             let pending = PendingCut {
                 lots: vec![Lot { transfer, attempt, unspent: amount, age_ms: 0 }],
                 timeout_ms: 5_000,
@@ -399,7 +399,7 @@ fn many_lots_are_shared_out_among_the_parts() {
     let (attempt, amount) = (Attempt { term: 1, number: 1 }, Amount(1));
     let lot = |source: u64| {
         let id = format!("{}:k", source + 4).parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Payment(WalletId::new(8).unwrap()), amount };
+        let transfer = Transfer::new(id, Kind::Payment(WalletId::new(8).unwrap()), amount);
         Lot { transfer, attempt, unspent: amount, age_ms: 0 }
     };
     let lots = [vec![lot(1); 60_000], vec![lot(2); 120_000], vec![lot(3); 1]].concat();
@@ -458,7 +458,7 @@ async fn spending_what_has_just_been_paid_tells_the_leader_that_it_came_from_to_
     let client = client(&[&[replica(Ok(1), 0, completes).await], &[DEAD]]);
     let pay = |id: &str, payee: &str| {
         let (id, kind) = (id.parse().unwrap(), Kind::Payment(payee.parse().unwrap()));
-        client.submit(Transfer { id, kind, amount: Amount(5) }, Tier::Instant, false)
+        client.submit(Transfer::new(id, kind, Amount(5)), Tier::Instant, false)
     };
     // A payment is remembered only briefly, so a busy machine may need several tries.
     for _ in 0..1_000 {

@@ -29,6 +29,7 @@ pub struct LongPoll<'a> {
 }
 
 /// How one slice of the wait ended.
+#[expect(clippy::large_enum_variant, reason = "it is returned, and never kept")]
 enum Slice {
     Answered(Result<Outcome, Error>),
     /// The status depends on this shard, which is slow or down.
@@ -85,8 +86,8 @@ impl LongPoll<'_> {
                 Ok(outcome) if outcome.status == Status::Debited => outcome,
                 answer => return self.judge(answer),
             };
-            let payee_shard = in_escrow.transfer.payee().map(|payee| client.shard_of(payee));
-            if let Some(shard) = payee_shard.filter(|&shard| !client.is_reachable(shard)) {
+            let mut shards = in_escrow.unpaid().map(|payee| client.shard_of(payee));
+            if let Some(shard) = shards.find(|&shard| !client.is_reachable(shard)) {
                 return Slice::WaitsFor(shard);
             }
         }

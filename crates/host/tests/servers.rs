@@ -266,7 +266,7 @@ fn read(wallet: WalletId) -> Request {
 
 fn issue(wallet: WalletId) -> Request {
     let id = TransferId { wallet, key: "issue".parse().unwrap() };
-    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    let transfer = Transfer::new(id, Kind::Issue, Amount(1));
     Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
 }
 

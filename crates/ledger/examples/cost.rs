@@ -50,7 +50,7 @@ fn commit((books, sink): &mut (Books, Sink), ops: Vec<Op>) {
 
 fn post(wallet: WalletId, key: u64, kind: Kind, amount: u64) -> Op {
     let id = TransferId { wallet, key: uuid::Uuid::from_u128(key.into()).into() };
-    Op::Post(Transfer { id, kind, amount: Amount(amount) }, Acceptance::Durable)
+    Op::Post(Transfer::new(id, kind, Amount(amount)), Acceptance::Durable)
 }
 
 fn time<T>(name: &str, count: u64, work: impl FnOnce() -> T) -> T {

@@ -35,7 +35,7 @@ pub struct Event {
 pub enum Fact {
     /// A transfer took a step.
     Transfer {
-        /// Which.
+        /// Which. It is never a split, but one of its [parts](Transfer::parts).
         transfer: Transfer,
         /// The step.
         step: Step,
@@ -56,7 +56,8 @@ pub enum Fact {
 pub enum Step {
     /// Debit and credit at once: within one shard, or an issue or a redemption.
     Completed,
-    /// The amount went into escrow, as the receipt with this sequence number.
+    /// The amount went into escrow, as the receipt with this sequence number. That is 0 for a leg
+    /// that a wallet of the same shard cannot take, which the same op refunds.
     Debited(u64),
     /// On the payee's shard: the receipt was credited.
     Credited,
@@ -75,8 +76,8 @@ impl Step {
     /// one in the ID, and another that is paid. An event has a link for each.
     #[inline]
     pub fn histories(&self, transfer: &Transfer) -> [Option<WalletId>; 2] {
-        let (owner, [posting]) = (transfer.id.wallet, transfer.postings());
-        let payee = posting.to.wallet().filter(|&id| id != owner && self.concerns_payee());
+        let owner = transfer.id.wallet;
+        let payee = transfer.payee().filter(|&id| id != owner && self.concerns_payee());
         [self.concerns_payer().then_some(owner), payee]
     }
 
@@ -119,12 +120,13 @@ impl Event {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,
-            Step::Refunded(_) => Some((Mark::Returned, &transfer.id)),
+            Step::Refunded(_) => Some((Mark::returned(transfer), &transfer.id)),
             Step::Reverted(Reason::Superseded, _) => {
                 Some((Mark::superseded(transfer), &transfer.id))
             }
             Step::Completed | Step::Debited(_) | Step::Reverted(..) | Step::Rejected(_) => {
-                Some((Mark::Decision, &transfer.id))
+                let is_first = transfer.leg().is_none_or(|place| place.index == 0);
+                is_first.then_some((Mark::Decision, &transfer.id))
             }
         }
     }
@@ -149,13 +151,12 @@ impl Event {
         let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
-        let [posting] = transfer.postings();
         let shared = |other: Option<WalletId>, link: u64| {
             let is_same = link & SHARED != 0 && shared_chain(other?) == shared_chain(wallet);
             is_same.then_some(link & !SHARED)
         };
         self.earlier(wallet)
             .or_else(|| shared(Some(transfer.id.wallet), *payer_earlier))
-            .or_else(|| shared(posting.to.wallet(), *payee_earlier))
+            .or_else(|| shared(transfer.payee(), *payee_earlier))
     }
 }

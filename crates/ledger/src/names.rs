@@ -25,6 +25,10 @@ pub enum BadName {
     Key,
     #[error("a transfer's ID is <wallet>:<key>")]
     Id,
+    #[error("a leg's ID is <wallet>:<key>~<index>, with an index from 0 to 15")]
+    Leg,
+    #[error("a reference is at most 128 bytes of UTF-8")]
+    Reference,
     #[error("a tier is instant, fast or safe")]
     Tier,
     #[error("a scope is read, transfer, issue or admin")]

@@ -3,11 +3,8 @@
 //! A transfer has one source, and a posting for each place that its money goes to. Only this module
 //! says what each [`Kind`] means, and what each [`Step`] does to a posting. All other code that moves,
 //! shows or adds up money works from the postings.
-//!
-//! Code that can handle only one posting says so with `let [posting] = transfer.postings()`, which
-//! stops compiling once a transfer can have several.
 
-use crate::{Amount, Books, Kind, Receipt, ShardId, Step, Transfer, WalletId};
+use crate::{Amount, Books, Kind, Leg, Reason, Receipt, ShardId, Step, Transfer, WalletId};
 
 /// Where money can be taken from or put.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,20 +68,41 @@ impl Transfer {
     #[inline]
     pub fn source(&self) -> Account {
         match self.kind {
-            Kind::Payment(_) | Kind::Redemption => Account::Wallet(self.id.wallet),
+            Kind::Payment(_) | Kind::Split | Kind::Redemption => Account::Wallet(self.id.wallet),
             Kind::Issue => Account::Supply,
         }
     }
 
     /// What it does if it completes. The amounts add up to the transfer's.
     #[inline]
-    pub fn postings(&self) -> [Posting; 1] {
+    pub fn postings(&self) -> impl Iterator<Item = Posting> + Clone {
+        let from = self.source();
+        let of_leg =
+            move |leg: &Leg| Posting { from, to: Account::Wallet(leg.to), amount: leg.amount };
+        self.posting().into_iter().chain(self.legs().iter().map(of_leg))
+    }
+
+    /// Its only posting, unless it is a split. Each of a split's [parts](Self::parts) has one.
+    #[inline]
+    pub fn posting(&self) -> Option<Posting> {
         let to = match self.kind {
             Kind::Payment(payee) => Account::Wallet(payee),
             Kind::Issue => Account::Wallet(self.id.wallet),
             Kind::Redemption => Account::Supply,
+            Kind::Split => return None,
         };
-        [Posting { from: self.source(), to, amount: self.amount }]
+        Some(Posting { from: self.source(), to, amount: self.amount })
+    }
+
+    /// The posting that a receipt or an offer of this payment stands for. Anything else that a peer
+    /// might put there leads to no wallet, and so is never credited or shown.
+    #[inline]
+    pub fn carried(&self) -> Posting {
+        self.posting().unwrap_or(Posting {
+            from: self.source(),
+            to: Account::Supply,
+            amount: self.amount,
+        })
     }
 }
 
@@ -92,7 +110,7 @@ impl Receipt {
     /// The one posting that it carries. That of a returned receipt goes back to the payer.
     #[inline]
     pub fn posting(&self) -> Posting {
-        let [sent] = self.transfer.postings();
+        let sent = self.transfer.carried();
         match self.returned {
             None => sent,
             Some(_) => Posting { from: sent.to, to: sent.from, ..sent },
@@ -103,8 +121,8 @@ impl Receipt {
 impl Step {
     /// What this step of `transfer` has done to final balances.
     #[inline]
-    pub fn changes(&self, transfer: &Transfer) -> [Change; 1] {
-        transfer.postings().map(|Posting { from, to, amount }| {
+    pub fn changes(&self, transfer: &Transfer) -> impl Iterator<Item = Change> {
+        transfer.postings().map(move |Posting { from, to, amount }| {
             let (debit, credit) = match self {
                 Self::Completed => (from.wallet(), to.wallet()),
                 Self::Debited(_) => (from.wallet(), None),
@@ -118,6 +136,22 @@ impl Step {
 }
 
 impl Books {
+    /// Why a wallet of this shard cannot be credited.
+    #[inline]
+    pub fn unpayable(&self, id: WalletId) -> Option<Reason> {
+        match self.wallet(id) {
+            None => Some(Reason::UnknownPayee),
+            Some(wallet) => wallet.closed.then_some(Reason::PayeeClosed),
+        }
+    }
+
+    /// Why the leg of `transfer` that pays this wallet of the same shard comes straight back. Only a
+    /// split's can: any other transfer to such a wallet is rejected.
+    #[inline]
+    pub fn returns_leg(&self, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
+        if transfer.kind == Kind::Split { self.unpayable(payee) } else { None }
+    }
+
     /// Where `posting` takes its money, seen from this shard.
     #[inline]
     pub fn destination(&self, posting: Posting) -> Destination {

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, BadName, Posting, TransferId, WalletId};
+use crate::{Amount, BadName, Details, Posting, TransferId, WalletId};
 
 /// One movement of money. Two with the same ID are the same transfer only if they are equal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -13,8 +13,9 @@ pub struct Transfer {
     pub id: TransferId,
     /// Where the money goes.
     pub kind: Kind,
-    /// How much.
+    /// How much, in all.
     pub amount: Amount,
+    pub details: Details,
 }
 
 /// Where a transfer's money goes, seen from the wallet in its ID.
@@ -26,21 +27,34 @@ pub enum Kind {
     Issue,
     /// Out of the ledger.
     Redemption,
+    /// To the payee of each of its [legs](Transfer::legs).
+    Split,
 }
 
 impl Transfer {
+    /// A plain transfer.
+    #[inline]
+    pub fn new(id: TransferId, kind: Kind, amount: Amount) -> Self {
+        Self { id, kind, amount, details: Details::default() }
+    }
+
     /// The wallet that is debited. An issue has none.
     #[inline]
     pub fn payer(&self) -> Option<WalletId> {
         self.source().wallet()
     }
 
-    /// The wallet that is credited. A redemption has none. Code that moves or adds up money goes by
-    /// the [postings](Self::postings) instead.
+    /// The one wallet that is credited. A redemption has none, and nor has a split. Code that moves or
+    /// adds up money goes by the [postings](Self::postings) instead.
     #[inline]
     pub fn payee(&self) -> Option<WalletId> {
-        let [posting] = self.postings();
-        posting.to.wallet()
+        self.posting()?.to.wallet()
+    }
+
+    /// Every wallet that is credited, once for each posting.
+    #[inline]
+    pub fn payees(&self) -> impl Iterator<Item = WalletId> + Clone {
+        self.postings().filter_map(|posting| posting.to.wallet())
     }
 
     /// Whether an acknowledged attempt at this transfer has lost its ID, given that the ID was
@@ -50,15 +64,23 @@ impl Transfer {
             Status::Tentative => false,
             Status::Rejected(_) if planted::bug("ticket-takes-rejection") => self != decided,
             Status::Rejected(_) => true,
-            Status::Debited | Status::Completed | Status::Refunded(_) | Status::Reverted { .. } => {
-                self != decided
-            }
+            Status::Debited
+            | Status::Completed
+            | Status::Refunded(_)
+            | Status::PartlyRefunded(_)
+            | Status::Reverted { .. } => self != decided,
         }
     }
 
     /// What makes this no transfer at all, whatever the books hold.
     pub fn flaw(&self) -> Option<&'static str> {
-        self.postings().into_iter().find_map(|Posting { from, to, amount }| {
+        if self.capture().is_some() {
+            return Some("this release cannot capture holds");
+        }
+        if let Some(flaw) = self.legs_flaw() {
+            return Some(flaw);
+        }
+        self.postings().find_map(|Posting { from, to, amount }| {
             if amount.is_zero() {
                 Some("the amount must be at least 1")
             } else if from == to {
@@ -130,6 +152,8 @@ pub enum Status {
     },
     /// Never accepted.
     Rejected(Reason),
+    /// Some legs of a split have completed, and the others have come back, the first for this reason.
+    PartlyRefunded(Reason),
 }
 
 impl Status {
@@ -143,16 +167,21 @@ impl Status {
         match self {
             Self::Tentative => tier == Tier::Instant,
             Self::Debited => tier <= Tier::Fast,
-            Self::Completed | Self::Refunded(_) | Self::Reverted { .. } | Self::Rejected(_) => true,
+            Self::Completed
+            | Self::Refunded(_)
+            | Self::PartlyRefunded(_)
+            | Self::Reverted { .. }
+            | Self::Rejected(_) => true,
         }
     }
 
     /// Why the transfer did not go through.
     pub fn reason(&self) -> Option<Reason> {
         match *self {
-            Self::Refunded(reason) | Self::Reverted { reason, .. } | Self::Rejected(reason) => {
-                Some(reason)
-            }
+            Self::Refunded(reason)
+            | Self::PartlyRefunded(reason)
+            | Self::Reverted { reason, .. }
+            | Self::Rejected(reason) => Some(reason),
             Self::Tentative | Self::Debited | Self::Completed => None,
         }
     }
@@ -169,6 +198,7 @@ impl Status {
             Self::Debited => "debited",
             Self::Completed => "completed",
             Self::Refunded(_) => "refunded",
+            Self::PartlyRefunded(_) => "partly_refunded",
             Self::Reverted { .. } => "reverted",
             Self::Rejected(_) => "rejected",
         }

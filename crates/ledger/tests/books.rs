@@ -18,7 +18,7 @@ fn wallet(number: u64) -> WalletId {
 
 fn transfer(from: u64, key: &str, kind: Kind, amount: u64) -> Transfer {
     let id = TransferId { wallet: wallet(from), key: key.parse().unwrap() };
-    Transfer { id, kind, amount: Amount(amount) }
+    Transfer::new(id, kind, Amount(amount))
 }
 
 fn pay(from: u64, key: &str, to: u64, amount: u64) -> Transfer {

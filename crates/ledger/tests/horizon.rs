@@ -41,10 +41,7 @@ impl Shard {
 
     fn issue(&mut self, key: &Key) -> Result<(), Breach> {
         let id = TransferId { wallet: wallet(), key: key.clone() };
-        self.apply(Op::Post(
-            Transfer { id, kind: Kind::Issue, amount: Amount(1) },
-            Acceptance::Durable,
-        ))
+        self.apply(Op::Post(Transfer::new(id, Kind::Issue, Amount(1)), Acceptance::Durable))
     }
 
     fn knows(&self, key: &Key) -> bool {
@@ -127,7 +124,7 @@ fn the_horizon_never_goes_back() {
 fn old_books_come_to_the_same_state_whatever_their_archive_has_dropped() {
     let issue = |date_ms, amount| {
         let id = TransferId { wallet: wallet(), key: dated(date_ms) };
-        Transfer { id, kind: Kind::Issue, amount: Amount(amount) }
+        Transfer::new(id, Kind::Issue, Amount(amount))
     };
     let (mut log, outlier) = (vec![(START, Op::Open(vec![wallet()]))], START + 999 * DAY);
     log.push((START, Op::Post(issue(outlier, 1), Acceptance::Durable)));

@@ -23,7 +23,7 @@ fn open(numbers: impl Iterator<Item = u64>) -> Op {
 fn escrow(payments: u64) -> impl Iterator<Item = Op> {
     let post = |key: u64, kind, amount| {
         let id = format!("2:{key:064}").parse().unwrap();
-        Op::Post(Transfer { id, kind, amount: Amount(amount) }, Acceptance::Durable)
+        Op::Post(Transfer::new(id, kind, Amount(amount)), Acceptance::Durable)
     };
     let pay = move |key| post(key, Kind::Payment(WalletId::new(1).unwrap()), 1);
     [open([2].into_iter()), post(0, Kind::Issue, payments)]

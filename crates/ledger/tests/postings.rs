@@ -58,7 +58,7 @@ proptest! {
         let mut posted = Vec::new();
         for (key, (owner, kind, amount)) in orders.into_iter().enumerate() {
             let id = format!("{owner}:{key}").parse().unwrap();
-            let transfer = Transfer { id, kind, amount: Amount(amount) };
+            let transfer = Transfer::new(id, kind, Amount(amount));
             let (books, archive) = &mut shards[owner as usize % 2];
             let before = books.clone();
             match books.apply(&Op::Post(transfer.clone(), Acceptance::Durable), 0, archive) {
@@ -74,7 +74,7 @@ proptest! {
         let mut changes = Vec::new();
         for event in shards.iter().flat_map(|(_, archive)| archive.read(1, usize::MAX)) {
             let Fact::Transfer { transfer, step, .. } = event.fact else { continue };
-            changes.extend(step.changes(&transfer).into_iter().flat_map(Change::signed));
+            changes.extend(step.changes(&transfer).flat_map(Change::signed));
         }
         prop_assert_eq!(&sum(changes), &balances);
 

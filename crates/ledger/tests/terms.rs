@@ -29,7 +29,7 @@ fn every_event_has_its_term_after_any_number_of_leaders() {
         for key in 0..count % 3 {
             let id = format!("1:{count}-{key}").parse().unwrap();
             let (kind, amount) = (Kind::Issue, Amount(5));
-            let transfer = Transfer { id, kind, amount };
+            let transfer = Transfer::new(id, kind, amount);
             let op = Op::Reject(transfer, Reason::UnknownPayer, None);
             books.apply(&op, 0, &mut archive).unwrap();
         }

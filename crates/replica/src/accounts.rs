@@ -148,12 +148,15 @@ impl Tail {
                     let recorded = &mut channels.entry(*peer).or_default().recorded;
                     let leader = (latest.term, latest.nonce);
                     *recorded = recorded.followed_by(Record { leader, ..*recorded });
-                } else if let Op::Post(transfer, _) = op
-                    && let Some(peer) = transfer.payee().and_then(|payee| books.remote(payee))
-                {
-                    let written = &mut channels.entry(peer).or_default().written;
-                    let last = written.last().unwrap_or(&books.channel(peer).sent);
-                    written.push(last.then(&transfer, None));
+                } else if let Op::Post(transfer, _) = op {
+                    for part in transfer.parts() {
+                        let Some(peer) = part.payee().and_then(|it| books.remote(it)) else {
+                            continue;
+                        };
+                        let written = &mut channels.entry(peer).or_default().written;
+                        let last = written.last().unwrap_or(&books.channel(peer).sent);
+                        written.push(last.then(&part, None));
+                    }
                 }
             }
         }

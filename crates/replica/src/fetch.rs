@@ -510,7 +510,7 @@ mod tests {
     /// Decides a key that is dated `date_ms`.
     fn decide(date_ms: u64) -> Op {
         let id = format!("1:00000000-{date_ms:04x}-7000-8000-000000000000").parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Issue, Amount(1));
         Op::Reject(transfer, Reason::InsufficientFunds, None)
     }
 
@@ -611,7 +611,7 @@ mod tests {
     fn lost_events_are_found_although_both_histories_have_the_same_one_at_the_seam() {
         let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
         let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Issue, Amount(1));
         let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
         let stale = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
         let donor = state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
@@ -689,7 +689,7 @@ mod tests {
     fn a_donor_that_has_gone_over_to_another_history_is_compared_again() {
         let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
         let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Issue, Amount(1));
         let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
         let before = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
         let after = state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
@@ -750,7 +750,7 @@ mod tests {
     fn a_piece_that_outlasts_its_stream_has_no_events_of_later_books() {
         let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
         let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Issue, Amount(1));
         let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
         let (before, _) = state_after(std::slice::from_ref(&shared));
         let stale = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);

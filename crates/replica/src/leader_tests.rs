@@ -152,7 +152,7 @@ impl TestCluster {
         self.requests += 1;
         let request = |&wallet: &WalletId| {
             let id = TransferId { wallet, key: self.requests.to_string().parse().unwrap() };
-            let transfer = Transfer { id, kind: Kind::Redemption, amount: Amount(1) };
+            let transfer = Transfer::new(id, Kind::Redemption, Amount(1));
             let (tier, after) = (Tier::Safe, Vec::new());
             (wallet.shard(self.shards), Request::Submit { transfer, tier, downgrade: false, after })
         };
@@ -167,7 +167,7 @@ impl TestCluster {
     /// Has an empty wallet redeem something, and does not wait for the answer.
     fn send_overdraft(&mut self, wallet: WalletId, number: u64) {
         let id = TransferId { wallet, key: format!("lone-{number}").parse().unwrap() };
-        let transfer = Transfer { id, kind: Kind::Redemption, amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Redemption, Amount(1));
         let (tier, after, now) = (Tier::Safe, Vec::new(), self.now);
         let request = Request::Submit { transfer, tier, downgrade: false, after };
         self.leader(wallet.shard(self.shards)).handle_call(now, 0, Call::Request(number, request));
@@ -410,7 +410,7 @@ fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
     let (payer, payee) = (cluster.open(0, 1)[0], cluster.open(1, 1)[0]);
     let submit = |key: u64, kind, amount| {
         let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
-        let transfer = Transfer { id, kind, amount: Amount(amount) };
+        let transfer = Transfer::new(id, kind, Amount(amount));
         Request::Submit { transfer, tier: Tier::Instant, downgrade: false, after: Vec::new() }
     };
     cluster.ask(vec![(0, submit(0, Kind::Issue, 100))]).remove(0).unwrap();

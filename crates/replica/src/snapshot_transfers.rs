@@ -422,7 +422,7 @@ mod tests {
         let issue = |books: &mut Books, archive: &mut MemoryArchive, count| {
             for _ in 0..count {
                 let id = format!("1:{}", books.last_event()).parse().unwrap();
-                let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+                let transfer = Transfer::new(id, Kind::Issue, Amount(1));
                 books.apply(&Op::Post(transfer, Acceptance::Durable), 0, archive).unwrap();
             }
         };

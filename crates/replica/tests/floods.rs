@@ -274,7 +274,7 @@ fn id(key: &str) -> TransferId {
 }
 
 fn submit(key: &str, kind: Kind, amount: u64, tier: Tier) -> Request {
-    let transfer = Transfer { id: id(key), kind, amount: Amount(amount) };
+    let transfer = Transfer::new(id(key), kind, Amount(amount));
     Request::Submit { transfer, tier, downgrade: false, after: Vec::new() }
 }
 

@@ -111,7 +111,7 @@ impl Machine {
 
 fn fund(wallet: WalletId) -> Request {
     let id = TransferId { wallet, key: "funding".parse().unwrap() };
-    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    let transfer = Transfer::new(id, Kind::Issue, Amount(1));
     Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
 }
 

@@ -55,7 +55,7 @@ fn id(key: &str) -> TransferId {
 }
 
 fn submit(key: &str, kind: Kind, amount: u64, tier: Tier) -> Request {
-    let transfer = Transfer { id: id(key), kind, amount: Amount(amount) };
+    let transfer = Transfer::new(id(key), kind, Amount(amount));
     Request::Submit { transfer, tier, downgrade: true, after: Vec::new() }
 }
 
@@ -223,7 +223,7 @@ fn requests() -> Vec<Request> {
         submit("instant", Kind::Payment(wallet(2)), 1, Tier::Instant),
         submit("safe", Kind::Issue, 1, Tier::Safe),
         Request::Lookup { id: id("funds"), ticket: None, wait: Tier::Instant },
-        Request::Cancel(Transfer { id: id("funds"), kind: Kind::Issue, amount: Amount(1) }),
+        Request::Cancel(Transfer::new(id("funds"), Kind::Issue, Amount(1))),
         Request::Open(vec![wallet(4)]),
         Request::Close(wallet(3)),
         Request::Balances(vec![wallet(1)]),
@@ -375,8 +375,7 @@ fn a_replaced_leader_tells_a_revoked_token_nothing_by_how_it_treats_a_payment() 
         (shard.cut_off, shard.is_paused) = (Some(paused), true);
         shard.revoke_root();
         shard.answers.clear();
-        let transfer =
-            Transfer { id: id("probe"), kind: Kind::Payment(wallet(2)), amount: Amount(150) };
+        let transfer = Transfer::new(id("probe"), Kind::Payment(wallet(2)), Amount(150));
         let (tier, after) = (Tier::Instant, Vec::new());
         shard.send(paused, THIEF, Request::Submit { transfer, tier, downgrade: false, after });
         shard.is_paused = false;

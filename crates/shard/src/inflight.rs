@@ -9,7 +9,8 @@ use foldhash::{HashSet, fast::RandomState};
 use indexmap::{IndexMap, map};
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Account, Amount, Op, Reason, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket};
@@ -19,6 +20,7 @@ use crate::{
     budgets::Permit,
     peer::{Peer, Peers, Receipts},
     retention::KeyRules,
+    split::SplitProgress,
     watcher::{Inquiry, Interest, Submission, Wait, Watcher},
 };
 
@@ -38,8 +40,10 @@ pub(crate) struct InFlightTable {
 struct Entry {
     /// Set while it is tentative: what it depends on.
     tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
-    /// Set while its debit is accepted and uncommitted: whom it pays, and how much.
+    /// Set while its debit is accepted and uncommitted: whom it pays first, and how much.
     credit: Option<(WalletId, Amount)>,
+    /// Set once a split is accepted.
+    split: Option<Box<SplitProgress>>,
     /// Whether a transfer of its payee is waiting for that money.
     awaited: bool,
     /// Whether the books have its debit.
@@ -48,6 +52,11 @@ struct Entry {
 }
 
 impl Entry {
+    fn accept(&mut self, transfer: &Transfer) {
+        self.credit = transfer.postings().next().and_then(|it| Some((it.to.wallet()?, it.amount)));
+        self.split = SplitProgress::of(transfer);
+    }
+
     /// The books have decided it.
     fn commit(&mut self) {
         self.tentative = None;
@@ -127,6 +136,7 @@ impl InFlightTable {
         let new = || Entry {
             tentative: None,
             credit: None,
+            split: None,
             awaited: false,
             debited,
             watchers: SmallVec::new(),
@@ -147,7 +157,7 @@ impl InFlightTable {
         let news = self.tentative(&transfer, depends_on);
         let entry = self.attach(transfer.id.clone(), false, Some(sender));
         entry.tell(cx, &transfer, &news);
-        entry.credit = credit_of(&transfer);
+        entry.accept(&transfer);
         entry.tentative = Some(Box::new((transfer, news.depends_on)));
     }
 
@@ -162,8 +172,7 @@ impl InFlightTable {
 
     /// Takes the ID for a transfer whose debit has been proposed.
     pub fn open_posted(&mut self, transfer: Transfer, sender: Watcher) {
-        let credit = credit_of(&transfer);
-        self.attach(transfer.id, false, Some(sender)).credit = credit;
+        self.attach(transfer.id.clone(), false, Some(sender)).accept(&transfer);
     }
 
     /// Takes the ID for a transfer that must wait, or whose end has been proposed.
@@ -195,7 +204,11 @@ impl InFlightTable {
         payee: WalletId,
     ) -> Option<(Amount, Vec<TransferId>)> {
         let entry = self.entries.get_mut(id)?;
-        let (_, amount) = entry.credit.filter(|&(to, _)| to == payee)?;
+        let (to, amount) = entry.credit?;
+        let amount = match &entry.split {
+            Some(split) => split.paid_to(payee)?,
+            None => (to == payee).then_some(amount)?,
+        };
         let was_awaited = std::mem::replace(&mut entry.awaited, true);
         Some(match entry.tentative.as_deref() {
             Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
@@ -215,17 +228,25 @@ impl InFlightTable {
         }
     }
 
-    /// Tells a committed status to those waiting. Says whether somebody awaits its credit.
+    /// Tells those waiting the committed status of a transfer, or what that of a leg means for its
+    /// split. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
         let map::Entry::Occupied(mut slot) = self.entries.entry(transfer.id.clone()) else {
             return false;
         };
         let entry = slot.get_mut();
         entry.commit();
-        entry.tell(cx, transfer, &status.into());
+        let mut is_told = true;
+        if transfer.leg().is_none() {
+            entry.tell(cx, transfer, &status.into());
+        } else if let Some(mut split) = entry.split.take() {
+            let news = split.advance(transfer, status);
+            is_told = news.inspect(|news| entry.tell(cx, split.transfer(), news)).is_some();
+            entry.split = Some(split);
+        }
         let awaited =
             entry.awaited || entry.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
-        if entry.watchers.is_empty() {
+        if is_told && entry.watchers.is_empty() {
             slot.swap_remove();
         }
         awaited
@@ -363,8 +384,10 @@ impl InFlightTable {
     ) -> Need {
         let Inquiry { id, mut watcher } = inquiry;
         if let Some(outcome) = cx.books.outcome(&id, cx.archive) {
-            if tell_outcome(cx, peers, &mut watcher, outcome) == Wait::Keep {
-                self.attach(id, true, Some(watcher));
+            if tell_outcome(cx, peers, &mut watcher, &outcome) == Wait::Keep {
+                let legs = outcome.2.iter().map(|part| known_status(peers, part).ok());
+                self.attach(id, true, Some(watcher)).split =
+                    SplitProgress::resume(&outcome.0, legs);
             }
             return Need::Nothing;
         }
@@ -421,29 +444,35 @@ impl InFlightTable {
     }
 }
 
-/// Tells what the books record of a transfer. One in escrow has the `sequence` of its receipt.
+/// The status of a part that the books record, or else the shard that must be heard from first.
+fn known_status(peers: &Peers, part: &PartOutcome) -> Result<Status, ShardId> {
+    match part.receipt.filter(|_| !part.status.is_terminal()) {
+        None => Ok(part.status.clone()),
+        Some((peer, sequence)) => peers.get(peer).channel.status(sequence).ok_or(peer),
+    }
+}
+
+/// Tells what the books record of a transfer.
 fn tell_outcome(
     cx: &mut Context,
     peers: &Peers,
     watcher: &mut Watcher,
-    (transfer, status, sequence): (Transfer, Status, Option<u64>),
+    (transfer, _, parts): &Outcome,
 ) -> Wait {
     watcher.recall_downgrade(cx, &transfer.id);
-    let [posting] = transfer.postings();
-    let peer = posting.to.wallet().and_then(|payee| cx.books.remote(payee));
-    let status = match peer.zip(sequence).filter(|_| !status.is_terminal()) {
-        None => status,
-        Some((peer, sequence)) => match peers.get(peer).channel.status(sequence) {
-            Some(status) => status,
-            // Only the payee's shard can end this doubt, and the caller did not ask to wait for it.
-            None if watcher.awaits_only_debit_of(&transfer) && peers.is_absent(cx.now, peer) => {
-                cx.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
-                return Wait::Done;
-            }
-            None => return Wait::Keep,
-        },
-    };
-    let wait = watcher.tell(cx, &transfer, &status.into());
+    let known = parts.iter().map(|part| known_status(peers, part));
+    let mut doubted = known.clone().filter_map(Result::err).peekable();
+    if doubted.peek().is_some() {
+        // Only a payee's shard can end this doubt, and the caller did not ask to wait for it.
+        if watcher.awaits_only_debit_of(transfer)
+            && let Some(peer) = doubted.find(|&peer| peers.is_absent(cx.now, peer))
+        {
+            cx.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
+            return Wait::Done;
+        }
+        return Wait::Keep;
+    }
+    let wait = watcher.tell(cx, transfer, &Answer::of_parts(known.flatten()));
     if wait == Wait::Keep && watcher.is_told() {
         // A resend has what it asked for. If it stayed, the retries of payments to a dead
         // shard would use up the budget that every ticket needs.
@@ -465,15 +494,6 @@ fn answer_superseded(cx: &mut Context, caller: Caller, transfer: Transfer) -> Ne
     Need::Nothing
 }
 
-/// The wallet that a transfer pays, and how much.
-fn credit_of(transfer: &Transfer) -> Option<(WalletId, Amount)> {
-    let [posting] = transfer.postings();
-    match posting.to {
-        Account::Wallet(payee) => Some((payee, posting.amount)),
-        Account::Supply => None,
-    }
-}
-
 fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
     counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
     if matches!(reason, Reason::LeaderLost | Reason::Superseded) {
@@ -489,7 +509,11 @@ fn is_lost(cx: &Context, id: &TransferId) -> bool {
         Some((_, Status::Reverted { .. } | Status::Rejected(_), _)) => true,
         Some((
             _,
-            Status::Tentative | Status::Debited | Status::Completed | Status::Refunded(_),
+            Status::Tentative
+            | Status::Debited
+            | Status::Completed
+            | Status::Refunded(_)
+            | Status::PartlyRefunded(_),
             _,
         )) => false,
         None => !cx.books.horizon().bars(id),

@@ -821,14 +821,20 @@ impl Leader {
         match op {
             Op::Post(transfer, acceptance) => {
                 self.inflight.note_downgrade(&transfer.id, acceptance.downgraded());
-                let [posting] = transfer.postings();
-                match cx.books.destination(posting) {
-                    Destination::Remote(peer, _) => {
-                        let is_awaited = self.inflight.debited(cx, transfer, self.peers.get(peer));
-                        self.peers.get_mut(peer).debited(cx, acceptance.attempt(), is_awaited);
-                    }
-                    Destination::Local(_) | Destination::Supply => {
-                        self.inflight.tell(cx, transfer, Status::Completed);
+                for (index, part) in transfer.parts().enumerate() {
+                    match cx.books.destination(part.carried()) {
+                        Destination::Remote(peer, _) => {
+                            let attempt = acceptance.attempt().map(|it| it.of_part(index));
+                            let is_awaited = self.inflight.debited(cx, &part, self.peers.get(peer));
+                            self.peers.get_mut(peer).debited(cx, attempt, is_awaited);
+                        }
+                        Destination::Local(payee) => {
+                            let returned = cx.books.returns_leg(transfer, payee);
+                            cx.counters.refunded += u64::from(returned.is_some());
+                            let status = returned.map_or(Status::Completed, Status::Refunded);
+                            self.inflight.tell(cx, &part, status);
+                        }
+                        Destination::Supply => _ = self.inflight.tell(cx, &part, Status::Completed),
                     }
                 }
             }

@@ -40,6 +40,7 @@ mod request;
 mod retention;
 mod roll;
 mod scheduler;
+mod split;
 mod strain;
 mod subscriptions;
 mod tokens;

@@ -34,7 +34,7 @@ pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
 
 /// The other shards that a transfer pays.
 pub fn peers_paid(books: &Books, transfer: &Transfer) -> impl Iterator<Item = ShardId> {
-    transfer.postings().into_iter().filter_map(|posting| match books.destination(posting) {
+    transfer.postings().filter_map(|posting| match books.destination(posting) {
         Destination::Remote(peer, _) => Some(peer),
         Destination::Local(_) | Destination::Supply => None,
     })

@@ -160,7 +160,7 @@ mod tests {
 
     fn books_with_one_id() -> Books {
         let id = format!("1:{:08x}-{:04x}-7000-8000-000000000000", NOW >> 16, NOW & 0xffff);
-        let issue = Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        let issue = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
         let mut books = Books::new(0, 1);
         books
             .apply(

@@ -327,7 +327,7 @@ impl Subscriptions {
             let concerns = |wallet| match notice {
                 Notice::Tentative => transfer.source() == wallet,
                 Notice::Pending | Notice::Withdrawn => {
-                    transfer.postings().iter().any(|posting| posting.to == wallet)
+                    transfer.postings().any(|posting| posting.to == wallet)
                 }
             };
             if wallet.map(Account::Wallet).is_none_or(concerns) {

@@ -25,7 +25,7 @@ impl Submission {
     /// Only a payment has a tier below safe.
     pub fn tier(transfer: &Transfer, asked: Tier) -> Tier {
         match transfer.kind {
-            Kind::Payment(_) => asked,
+            Kind::Payment(_) | Kind::Split => asked,
             Kind::Issue | Kind::Redemption => Tier::Safe,
         }
     }
@@ -51,11 +51,12 @@ impl Inquiry {
     /// Answers at once if the answer can never change. Otherwise it must wait for a read index.
     pub fn answer_if_terminal(&mut self, cx: &mut Context) -> Wait {
         match cx.books.outcome(&self.id, cx.archive) {
-            Some((transfer, status, _))
+            Some((transfer, status, parts))
                 if status.is_terminal() || self.watcher.conflicts(&transfer) =>
             {
                 self.watcher.recall_downgrade(cx, &self.id);
-                self.watcher.tell(cx, &transfer, &status.into());
+                let answer = Answer::of_parts(parts.into_iter().map(|part| part.status));
+                self.watcher.tell(cx, &transfer, &answer);
                 Wait::Done
             }
             Some(_) | None => Wait::Keep,

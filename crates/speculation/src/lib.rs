@@ -25,7 +25,7 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Acceptance, Account, Amount, Attempt, Books, Destination, Op, Posting, Reason, Receipt,
+    Acceptance, Account, Amount, Attempt, Books, Destination, Kind, Op, Posting, Reason, Receipt,
     ShardId, Term, Transfer, TransferId, WalletId,
 };
 
@@ -44,6 +44,7 @@ use self::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub attempt: Attempt,
+    /// A payment, or one leg of a split.
     pub transfer: Transfer,
     /// The length of the longest chain of tentative transfers that ends with this one.
     pub depth: u8,
@@ -52,8 +53,7 @@ pub struct Offer {
 impl Offer {
     /// The one posting that it announces.
     pub fn posting(&self) -> Posting {
-        let [posting] = self.transfer.postings();
-        posting
+        self.transfer.carried()
     }
 }
 
@@ -91,7 +91,7 @@ struct Effects {
 impl Effects {
     fn notice(&mut self, notice: Notice, transfer: &Transfer) {
         if let Some(notices) = &mut self.notices {
-            notices.push((notice, transfer.clone()));
+            notices.extend(transfer.parts().map(|part| (notice, part.into_owned())));
         }
     }
 }
@@ -118,8 +118,8 @@ pub struct Exposure {
 
 /// What speculation needs to know about the other shards.
 pub trait OtherShards {
-    /// Whether the channel to `shard` has room for one more receipt.
-    fn has_window(&self, books: &Books, shard: ShardId) -> bool;
+    /// Whether the channel to `shard` has room for so many more receipts, all of one transfer.
+    fn has_window(&self, books: &Books, shard: ShardId, receipts: u64) -> bool;
     /// The value that may still be offered to `shard`.
     fn allowance_left(&self, shard: ShardId) -> Amount;
     /// Whether there is a live link to `shard`.
@@ -359,6 +359,9 @@ impl Speculation {
         }
         for posting in transfer.postings() {
             match books.destination(posting) {
+                Destination::Local(payee) if books.returns_leg(transfer, payee).is_some() => {
+                    self.overlays.credited(books, transfer.id.wallet);
+                }
                 Destination::Local(payee) => self.overlays.credited(books, payee),
                 Destination::Remote(..) | Destination::Supply => {}
             }
@@ -392,7 +395,9 @@ impl Speculation {
         for posting in transfer.postings() {
             match books.destination(posting) {
                 Destination::Local(payee) => {
-                    self.overlays.credit(books, payee, &transfer.id, posting.amount, depth);
+                    let comes_back = self.returns_leg(books, transfer, payee);
+                    let wallet = if comes_back { transfer.id.wallet } else { payee };
+                    self.overlays.credit(books, wallet, &transfer.id, posting.amount, depth);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {
@@ -416,17 +421,19 @@ impl Speculation {
         }
     }
 
-    /// Why money cannot go there, as far as this shard can tell.
-    fn unpayable(&self, books: &Books, to: Destination) -> Option<Reason> {
-        let payee = match to {
-            Destination::Local(payee) => payee,
-            Destination::Remote(..) | Destination::Supply => return None,
-        };
+    /// Why a transfer cannot be paid, as far as this shard can tell. A split always can.
+    fn unpayable(&self, books: &Books, transfer: &Transfer) -> Option<Reason> {
+        let payee = transfer.payee().filter(|&payee| books.remote(payee).is_none())?;
         match self.standing(books, payee) {
             Standing::Open => None,
             Standing::Closed => Some(Reason::PayeeClosed),
             Standing::Unknown => Some(Reason::UnknownPayee),
         }
+    }
+
+    /// What [`Books::returns_leg`] will say once everything proposed has committed.
+    fn returns_leg(&self, books: &Books, transfer: &Transfer, payee: WalletId) -> bool {
+        transfer.kind == Kind::Split && self.standing(books, payee) != Standing::Open
     }
 }
 

@@ -69,14 +69,9 @@ pub(crate) struct Dependent {
 }
 
 impl Dependent {
-    /// The posting that its offer or lot stands for.
-    fn posting(&self) -> Posting {
-        let [posting] = self.transfer.postings();
-        posting
-    }
-
-    fn destination(&self, books: &Books) -> Destination {
-        books.destination(self.posting())
+    /// Each posting with the attempt that names its offer or lot, given the attempt at the whole.
+    fn postings(&self, attempt: Attempt) -> impl Iterator<Item = (Attempt, Posting)> {
+        self.transfer.postings().enumerate().map(move |(index, it)| (attempt.of_part(index), it))
     }
 
     fn take_draw(&mut self, lot: LotId) -> Pending {
@@ -125,9 +120,10 @@ impl Speculation {
         &self,
         books: &Books,
     ) -> impl Iterator<Item = (Attempt, Posting)> {
-        let is_here = |it: &Dependent| matches!(it.destination(books), Destination::Local(_));
-        let here = BTreeMap::from_iter(self.dependents.iter().filter(|(_, it)| is_here(it)));
-        here.into_iter().map(|(&number, it)| (Attempt { term: self.term, number }, it.posting()))
+        let is_here = |posting| matches!(books.destination(posting), Destination::Local(_));
+        let all = self.dependents.iter();
+        let all = all.flat_map(|(&number, it)| it.postings(Attempt { term: self.term, number }));
+        BTreeMap::from_iter(all.filter(|&(_, posting)| is_here(posting))).into_iter()
     }
 
     /// How long a lot is shown without its receipt.
@@ -322,15 +318,16 @@ impl Speculation {
         number: u64,
         dependent: Dependent,
     ) {
-        let to = dependent.destination(books);
-        if let Some(reason) = self.unpayable(books, to) {
+        if let Some(reason) = self.unpayable(books, &dependent.transfer) {
             return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };
         self.release(books, &dependent);
         self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
-        if let Destination::Local(_) = to {
-            self.promote(now, books, LotId { source: books.shard(), attempt });
+        for (attempt, posting) in dependent.postings(attempt) {
+            if let Destination::Local(_) = books.destination(posting) {
+                self.promote(now, books, LotId { source: books.shard(), attempt });
+            }
         }
     }
 
@@ -361,14 +358,17 @@ impl Speculation {
         dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
         self.release(books, &dependent);
         let attempt = Attempt { term: self.term, number };
-        match dependent.destination(books) {
-            Destination::Remote(peer, _) => {
-                self.effects.peer_updates.push((peer, PeerUpdate::Withdrawal(attempt)));
+        let taken = if planted::bug("revert-takes-one-leg") { 1 } else { usize::MAX };
+        for (attempt, posting) in dependent.postings(attempt).take(taken) {
+            match books.destination(posting) {
+                Destination::Remote(peer, _) => {
+                    self.effects.peer_updates.push((peer, PeerUpdate::Withdrawal(attempt)));
+                }
+                Destination::Local(_) => {
+                    self.withdraw_lot(books, LotId { source: books.shard(), attempt });
+                }
+                Destination::Supply => unreachable!("only payments go instant"),
             }
-            Destination::Local(_) => {
-                self.withdraw_lot(books, LotId { source: books.shard(), attempt });
-            }
-            Destination::Supply => unreachable!("only payments go instant"),
         }
         self.effects.ops.push(Op::Revert(dependent.transfer, reason, cause.map(Box::new)));
     }

@@ -23,7 +23,7 @@ fn speculation() -> Speculation {
 
 fn payment(id: &str, payee: &str, amount: u64) -> Transfer {
     let kind = Kind::Payment(payee.parse().unwrap());
-    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+    Transfer::new(id.parse().unwrap(), kind, Amount(amount))
 }
 
 fn first_receipt(transfer: Transfer, attempt: Option<Attempt>) -> Receipt {
@@ -34,7 +34,7 @@ fn first_receipt(transfer: Transfer, attempt: Option<Attempt>) -> Receipt {
 struct Linked;
 
 impl OtherShards for Linked {
-    fn has_window(&self, _: &Books, _: ShardId) -> bool {
+    fn has_window(&self, _: &Books, _: ShardId, _: u64) -> bool {
         true
     }
 

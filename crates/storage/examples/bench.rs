@@ -255,7 +255,7 @@ fn event(number: u64, keys: Keys) -> Event {
     let [wallet, payee] = [(); 2].map(|()| WalletId::new(rng.random_range(1..40_000_000)).unwrap());
     let [payer_earlier, payee_earlier] = [(); 2].map(|()| rng.random_range(0..number));
     let (id, amount) = (TransferId { wallet, key }, Amount(rng.random_range(1..200)));
-    let transfer = Transfer { id, kind: Kind::Payment(payee), amount };
+    let transfer = Transfer::new(id, Kind::Payment(payee), amount);
     let fact = Fact::Transfer {
         transfer,
         step: Step::Completed,

@@ -64,11 +64,34 @@ pub struct Answer {
     pub depends_on: Vec<TransferId>,
     /// The transfer itself, in the answer to a lookup.
     pub transfer: Option<Box<Transfer>>,
+    /// The status of each leg of a split. If there are none here, each has that of the whole.
+    pub legs: Box<[Status]>,
+}
+
+impl Answer {
+    /// The answer for a transfer whose [parts](Transfer::parts) have these statuses.
+    pub fn of_parts(parts: impl IntoIterator<Item = Status>) -> Self {
+        let mut parts = parts.into_iter().peekable();
+        let first = parts.next().expect("a transfer has a part");
+        if parts.peek().is_none() {
+            return first.into();
+        }
+        let legs: Box<[_]> = [first].into_iter().chain(parts).collect();
+        let status = Status::of_parts(&legs);
+        Self { legs, ..status.into() }
+    }
 }
 
 impl From<Status> for Answer {
     fn from(status: Status) -> Self {
-        Self { status, downgraded: None, seal: None, depends_on: Vec::new(), transfer: None }
+        Self {
+            status,
+            downgraded: None,
+            seal: None,
+            depends_on: Vec::new(),
+            transfer: None,
+            legs: Box::default(),
+        }
     }
 }
 
@@ -206,8 +229,9 @@ pub enum Refusal {
     #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]
     Capped(Cap),
     #[error(
-        "that key already belongs to a transfer with another payee or amount, which may have been \
-         paid; look that transfer up first, and use a new key only if you mean to make a second"
+        "that key already belongs to a transfer with another payee, amount or reference, which may \
+         have been paid; look that transfer up first, and use a new key only if you mean to \
+         make a second"
     )]
     Conflict,
     #[error("there is no such transfer or wallet")]

@@ -90,7 +90,7 @@ mod tests {
             "yAEBCG9yZGVyLTE3AKwCkAP0AwFkAAGJCl2slndLvM6zAgmagFfQsVWmc2CGEnsmmmWhHaIm";
         let kind = tollgate_ledger::Kind::Payment("300".parse().unwrap());
         let amount = tollgate_ledger::Amount(400);
-        let transfer = Transfer { id: "200:order-17".parse().unwrap(), kind, amount };
+        let transfer = Transfer::new("200:order-17".parse().unwrap(), kind, amount);
         let funder = "100:01890a5d-ac96-774b-bcce-b302099a8057".parse().unwrap();
         let ticket = Ticket { seal: Seal::new(&[7; 32], 500, &transfer, Some(&funder)), transfer };
         assert_eq!(ticket.to_string(), TEXT);

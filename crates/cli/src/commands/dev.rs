@@ -159,7 +159,7 @@ async fn fund(client: &Client) -> Result<()> {
     client.open(wallets).await?;
     let fund = async |wallet| {
         let id = TransferId { wallet, key: new_key() };
-        let issue = Transfer { id, kind: Kind::Issue, amount: FUNDS };
+        let issue = Transfer::new(id, Kind::Issue, FUNDS);
         let status = client.submit(issue, Tier::Safe, false).settled().await?.status;
         ensure!(status == Status::Completed, "funding wallet {wallet} was {status}");
         Ok(())

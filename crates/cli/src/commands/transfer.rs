@@ -122,7 +122,7 @@ pub fn print_new_key() -> Result<Exit> {
 impl Common {
     fn transfer(&self, wallet: WalletId, kind: Kind) -> Transfer {
         let id = TransferId { wallet, key: self.key.clone() };
-        Transfer { id, kind, amount: self.amount }
+        Transfer::new(id, kind, self.amount)
     }
 
     async fn cancel(&self, transfer: Transfer) -> Result<Exit> {

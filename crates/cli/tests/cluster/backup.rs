@@ -53,11 +53,7 @@ fn transfer(row: &Row) -> Transfer {
         "issue" => Kind::Issue,
         _ => Kind::Payment(row["to"].parse().unwrap()),
     };
-    Transfer {
-        id: row["id"].parse().unwrap(),
-        kind,
-        amount: Amount(row["amount"].parse().unwrap()),
-    }
+    Transfer::new(row["id"].parse().unwrap(), kind, Amount(row["amount"].parse().unwrap()))
 }
 
 async fn run(dir: &Path, line: &str) -> Ran {

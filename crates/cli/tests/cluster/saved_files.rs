@@ -60,7 +60,7 @@ async fn funding_that_the_first_release_began_is_finished_and_not_repeated() {
     let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
     dev.client.open(wallets()).await.unwrap();
     let id = format!("9002:{FORMER_KEY}").parse().unwrap();
-    let issue = Transfer { id, kind: Kind::Issue, amount: Amount(7) };
+    let issue = Transfer::new(id, Kind::Issue, Amount(7));
     dev.client.submit(issue, Tier::Safe, false).settled().await.unwrap();
     replay_in_every_way(&dev).await;
 }

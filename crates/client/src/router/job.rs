@@ -143,8 +143,8 @@ impl Job {
         let Some(told) = &mut self.told else {
             let tier = match transfer.kind {
                 Kind::Issue | Kind::Redemption => Tier::Safe,
-                Kind::Payment(_) if answer.downgraded.is_some() => Tier::Fast,
-                Kind::Payment(_) => *tier,
+                Kind::Payment(_) | Kind::Split if answer.downgraded.is_some() => Tier::Fast,
+                Kind::Payment(_) | Kind::Split => *tier,
             };
             let seal = answer.seal.clone().filter(|_| !debited);
             if !debited && seal.is_none() {

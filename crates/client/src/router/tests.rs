@@ -36,7 +36,7 @@ fn led_by(leader: Seat, term: Term) -> Leadership {
 
 fn transfer(key: u64) -> Transfer {
     let id = format!("1:{key}").parse().unwrap();
-    Transfer { id, kind: Kind::Payment("2".parse().unwrap()), amount: Amount(5) }
+    Transfer::new(id, Kind::Payment("2".parse().unwrap()), Amount(5))
 }
 
 fn tentative(key: u64) -> Answer {

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Change, ShardId, Step, Transfer, TransferId, WalletId};
+use tollgate_ledger::{ShardId, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::Notice;
 use utoipa::ToSchema;
 
@@ -111,7 +111,8 @@ impl Event {
     /// A committed step, as `reader` sees it. Within one shard a single step pays and is paid: it
     /// is `credited` to the payee, and `completed` to anyone else.
     pub fn committed(at: Place, transfer: Transfer, step: Step, reader: Option<WalletId>) -> Self {
-        let [Change { debit, credit, amount: _ }] = step.changes(&transfer);
+        let (debit, credit) =
+            step.changes(&transfer).next().map_or((None, None), |it| (it.debit, it.credit));
         let r#type = match step {
             Step::Completed if reader.is_some() && reader == credit => EventType::Credited,
             Step::Completed | Step::Settled => EventType::Completed,

@@ -101,7 +101,7 @@ impl RedemptionRequest {
 }
 
 fn transfer(wallet: Positive, key: Key, kind: Kind, amount: Positive) -> Transfer {
-    Transfer { id: TransferId { wallet: wallet.into(), key }, kind, amount: amount.into() }
+    Transfer::new(TransferId { wallet: wallet.into(), key }, kind, amount.into())
 }
 
 /// Up to 10,000 payments, each decided by itself. A bare array is taken too.
@@ -161,15 +161,14 @@ pub struct Movement {
 
 impl From<Transfer> for Movement {
     fn from(transfer: Transfer) -> Self {
-        let [posting] = transfer.postings();
         Self {
             kind: match transfer.kind {
-                Kind::Payment(_) => TransferKind::Payment,
+                Kind::Payment(_) | Kind::Split => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,
                 Kind::Redemption => TransferKind::Redemption,
             },
-            from: posting.from.wallet().map(Positive::from),
-            to: posting.to.wallet().map(Positive::from),
+            from: transfer.payer().map(Positive::from),
+            to: transfer.payee().map(Positive::from),
             amount: transfer.amount.into(),
             key: Text(transfer.id.key.clone()),
             id: Text(transfer.id),
@@ -187,6 +186,8 @@ pub enum Status {
     Refunded,
     Reverted,
     Rejected,
+    /// Some legs were paid, and the others have come back.
+    PartlyRefunded,
 }
 
 impl From<&ledger::Status> for Status {
@@ -196,6 +197,7 @@ impl From<&ledger::Status> for Status {
             ledger::Status::Debited => Self::Debited,
             ledger::Status::Completed => Self::Completed,
             ledger::Status::Refunded(_) => Self::Refunded,
+            ledger::Status::PartlyRefunded(_) => Self::PartlyRefunded,
             ledger::Status::Reverted { .. } => Self::Reverted,
             ledger::Status::Rejected(_) => Self::Rejected,
         }
@@ -305,7 +307,7 @@ mod tests {
         let ids = ids.map(|id| id.parse::<TransferId>().unwrap());
         let kinds = [Kind::Payment(ids[0].wallet), Kind::Issue, Kind::Redemption];
         for (id, kind) in ids.iter().flat_map(|id| kinds.map(|kind| (id.clone(), kind))) {
-            let transfer = Transfer { amount: Amount(id.wallet.get()), id, kind };
+            let transfer = Transfer::new(id.clone(), kind, Amount(id.wallet.get()));
             let seal = Seal::new(&[7; 32], 3, &transfer, Some(&ids[0]));
             let plain = tollgate_client::Outcome {
                 transfer: transfer.clone(),
@@ -315,6 +317,7 @@ mod tests {
                 ticket: None,
                 depends_on: Vec::new(),
                 resent: false,
+                leg_statuses: Box::default(),
             };
             let cause = Some(ids[1].clone().into());
             let full = tollgate_client::Outcome {

@@ -4,8 +4,8 @@
 
 use super::{Books, Breach, require};
 use crate::{
-    Account, Amount, Archive, Attempt, Destination, Reason, Receipt, Report, Return, ShardId, Step,
-    Term, Transfer, Wallet, WalletId,
+    Acceptance, Account, Amount, Archive, Attempt, Destination, Receipt, Report, Return, ShardId,
+    Step, Term, Transfer, Wallet, WalletId,
 };
 
 const NOT_OPEN: Breach = Breach("no such open wallet");
@@ -16,36 +16,54 @@ impl Books {
     pub(super) fn post(
         &mut self,
         transfer: &Transfer,
-        attempt: Option<Attempt>,
+        acceptance: Acceptance,
         at_ms: u64,
-    ) -> Result<Step, Breach> {
-        let legs = transfer.postings().map(|posting| (self.destination(posting), posting.amount));
-        for (destination, amount) in legs {
-            match destination {
-                Destination::Local(id) => {
-                    let wallet = self.wallet(id).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
-                    wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
-                }
-                Destination::Remote(..) | Destination::Supply => {}
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        for payee in transfer.payees() {
+            if self.remote(payee).is_none() && self.returns_leg(transfer, payee).is_none() {
+                let wallet = self.wallet(payee).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
+                // All the legs may pay one wallet.
+                wallet.balance.checked_add(transfer.amount).ok_or(OVERFLOW)?;
             }
         }
         self.withdraw(transfer.source(), transfer.amount)?;
-        // A receipt and an event each hold a whole transfer, so each can stand for only one posting.
-        let [(destination, amount)] = legs;
-        Ok(match destination {
+        self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
+        for (index, part) in transfer.parts().enumerate() {
+            let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
+            let step = self.deliver(&part, attempt, at_ms);
+            self.record(&part, step, acceptance.downgraded(), archive);
+        }
+        // These come last, because the events that decide a split must stand in a row.
+        for (index, leg) in transfer.legs().iter().enumerate() {
+            if self.remote(leg.to).is_none()
+                && let Some(reason) = self.unpayable(leg.to)
+            {
+                if !planted::bug("returned-leg-vanishes") {
+                    self.deposit(transfer.id.wallet, leg.amount).expect("it was just taken");
+                }
+                self.record(&transfer.part(index), Step::Refunded(reason), None, archive);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the money of one part, which has left its source, as far as this shard can.
+    fn deliver(&mut self, part: &Transfer, attempt: Option<Attempt>, at_ms: u64) -> Step {
+        match self.destination(part.carried()) {
+            // Only a leg that comes back can fail here.
             Destination::Local(id) => {
-                self.deposit(id, amount).expect("the wallet was checked");
-                Step::Completed
+                self.deposit(id, part.amount).map_or(Step::Debited(0), |()| Step::Completed)
             }
             Destination::Remote(peer, _) => {
                 let channel = &mut self.front.channels[usize::from(peer)];
-                Step::Debited(channel.emit(transfer, attempt, None, at_ms))
+                Step::Debited(channel.emit(part, attempt, None, at_ms))
             }
             Destination::Supply => {
-                self.front.issued -= i128::from(amount.0);
+                self.front.issued -= i128::from(part.amount.0);
                 Step::Completed
             }
-        })
+        }
     }
 
     pub(super) fn credit(
@@ -74,7 +92,7 @@ impl Books {
             self.deposit(wallet, posting.amount)?;
             self.front.channels[peer].outbox[slot].refunded = true;
             self.record(transfer, Step::Refunded(reason), None, archive);
-        } else if let Some(reason) = unpayable(self.wallet(wallet)) {
+        } else if let Some(reason) = self.unpayable(wallet) {
             let returned = Return { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);
         } else {
@@ -130,13 +148,5 @@ impl Books {
         let wallet = self.open_wallet(id)?;
         wallet.balance = wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
         Ok(())
-    }
-}
-
-/// Why a wallet cannot be credited.
-fn unpayable(wallet: Option<&Wallet>) -> Option<Reason> {
-    match wallet {
-        None => Some(Reason::UnknownPayee),
-        Some(wallet) => wallet.closed.then_some(Reason::PayeeClosed),
     }
 }

@@ -1,17 +1,22 @@
 //! A transfer and its names. A channel's hash, a ticket's seal and an archive's index are made of these
 //! bytes, so a plain transfer keeps them for good.
 
-use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use crate::{
-    Amount, Attempt, BadName, Cap, Key, Kind, Reason, Transfer, TransferId, WalletId,
-    names::Spelling,
+    Amount, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, Reason, Reference,
+    Transfer, TransferId, WalletId, details::Fields, names::Spelling,
 };
 
 stored_as! {
-    Transfer => StoredTransfer,
     Kind => StoredKind,
+    Leg => StoredLeg,
+    LegPlace => StoredLegPlace,
+    Capture => StoredCapture,
     TransferId => StoredId,
     Key => StoredKey,
     Attempt => StoredAttempt,
@@ -19,21 +24,122 @@ stored_as! {
     Cap => StoredCap,
 }
 
+/// A transfer is stored as its ID, this, and its amount. The first three variants are the plain transfers.
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Transfer")]
-struct StoredTransfer {
-    id: TransferId,
-    kind: Kind,
-    amount: Amount,
+enum StoredShape<D> {
+    Payment(WalletId),
+    Issue,
+    Redemption,
+    Detailed(Kind, D),
 }
 
-/// Whatever else a transfer may come to have, such as legs or a reference, goes in a new variant.
+/// A new kind goes at the end.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Kind")]
 enum StoredKind {
     Payment(WalletId),
     Issue,
     Redemption,
+    Split,
+}
+
+/// Details are stored as a list of those that are set, in this order. A new one goes at the end, and
+/// changes the bytes of no transfer that lacks it.
+#[derive(Serialize, Deserialize)]
+enum StoredDetail<'a> {
+    Reference(Cow<'a, Reference>),
+    Legs(Cow<'a, [Leg]>),
+    Leg(LegPlace),
+    Capture(Cow<'a, Capture>),
+}
+
+type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
+
+impl Serialize for Transfer {
+    #[inline]
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let shape = match (self.kind, self.details.is_empty()) {
+            (Kind::Payment(payee), true) => StoredShape::Payment(payee),
+            (Kind::Issue, true) => StoredShape::Issue,
+            (Kind::Redemption, true) => StoredShape::Redemption,
+            (kind, _) => StoredShape::Detailed(kind, &self.details),
+        };
+        (&self.id, shape, self.amount).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Transfer {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (id, shape, amount) = Deserialize::deserialize(from)?;
+        Ok(match shape {
+            StoredShape::Payment(payee) => Self::new(id, Kind::Payment(payee), amount),
+            StoredShape::Issue => Self::new(id, Kind::Issue, amount),
+            StoredShape::Redemption => Self::new(id, Kind::Redemption, amount),
+            StoredShape::Detailed(kind, details) => Self { id, kind, amount, details },
+        })
+    }
+}
+
+impl Serialize for Details {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let mut list = StoredDetails::new();
+        if let Some(Fields { reference, legs, leg, capture }) = self.fields() {
+            list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
+            list.extend((!legs.is_empty()).then(|| StoredDetail::Legs(legs.into())));
+            list.extend(leg.map(StoredDetail::Leg));
+            list.extend(capture.as_ref().map(Cow::Borrowed).map(StoredDetail::Capture));
+        }
+        list.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Details {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let mut fields = Fields::default();
+        for detail in StoredDetails::deserialize(from)? {
+            match detail {
+                StoredDetail::Reference(text) => fields.reference = Some(text.into_owned()),
+                StoredDetail::Legs(legs) => fields.legs = legs.into_owned(),
+                StoredDetail::Leg(place) => fields.leg = Some(place),
+                StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
+            }
+        }
+        Ok(fields.into())
+    }
+}
+
+impl Serialize for Reference {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Reference {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        SmolStr::deserialize(from)?.try_into().map_err(D::Error::custom)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Leg")]
+struct StoredLeg {
+    to: WalletId,
+    amount: Amount,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "LegPlace")]
+struct StoredLegPlace {
+    index: u8,
+    count: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Capture")]
+struct StoredCapture {
+    hold: Key,
+    keep: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -14,7 +14,7 @@ fn wallet(number: u64) -> WalletId {
 }
 
 fn transfer(id: &str, kind: Kind, amount: u64) -> Transfer {
-    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+    Transfer::new(id.parse().unwrap(), kind, Amount(amount))
 }
 
 fn pay(id: &str, to: u64, amount: u64) -> Transfer {

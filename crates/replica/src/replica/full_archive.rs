@@ -51,7 +51,7 @@ fn funding(number: u64) -> Vec<Op> {
     let id = TransferId { wallet, key: "funding".parse().unwrap() };
     vec![
         Op::Open(vec![wallet]),
-        Op::Post(Transfer { id, kind: Kind::Issue, amount: Amount(1) }, Acceptance::Durable),
+        Op::Post(Transfer::new(id, Kind::Issue, Amount(1)), Acceptance::Durable),
     ]
 }
 

@@ -363,7 +363,7 @@ impl<'a> Storm<'a> {
             let key = format!("1:{high:08x}-{low:04x}-7000-8000-{:012x}", self.keys.len());
             self.keys.push(key.parse().unwrap());
             let id = self.keys[self.keys.len().saturating_sub(60)..].choose(&mut self.rng).unwrap();
-            let transfer = Transfer { id: id.clone(), kind: Kind::Issue, amount: Amount(1) };
+            let transfer = Transfer::new(id.clone(), Kind::Issue, Amount(1));
             ops.push(Op::Reject(transfer, Reason::InsufficientFunds, None));
         }
         ops.extend(self.rng.random_bool(0.3).then_some(Op::Forget(at_ms - self.retention_ms)));
@@ -383,7 +383,7 @@ impl<'a> Storm<'a> {
             let date_ms = START_MS + key.saturating_sub(20) * EVENT_MS;
             let (high, low, kind) = (date_ms >> 16, date_ms & 0xffff, u8::from(is_late));
             let id = format!("1:{high:08x}-{low:04x}-7000-8000-{kind:012x}").parse().unwrap();
-            let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+            let transfer = Transfer::new(id, Kind::Issue, Amount(1));
             ops.push(Op::Reject(transfer, Reason::InsufficientFunds, None));
         } else {
             ops.push(Op::Begin(term, [0; 32], nonce));

@@ -84,7 +84,7 @@ struct Shard {
 
 fn decide(key: u64) -> Op {
     let id = format!("2:{key}").parse().unwrap();
-    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    let transfer = Transfer::new(id, Kind::Issue, Amount(1));
     Op::Reject(transfer, Reason::InsufficientFunds, None)
 }
 

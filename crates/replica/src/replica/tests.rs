@@ -98,7 +98,7 @@ fn a_replica_whose_archive_followed_the_horizon_of_a_lost_history_does_not_lead(
 fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica<MemoryArchive> {
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     let id = TransferId { wallet: "1".parse().unwrap(), key: key.parse().unwrap() };
-    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    let transfer = Transfer::new(id, Kind::Issue, Amount(1));
     books.apply(&Op::Reject(transfer, Reason::InsufficientFunds, None), 0, &mut archive).unwrap();
     let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index, nonce: 0 });
     let recovered = Recovered::new(Disk::Founding, snapshot);
@@ -141,7 +141,7 @@ fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
 #[test]
 fn so_does_one_whose_books_have_such_an_event_before_a_seam_that_fits() {
     let reject = |id: &str| {
-        let transfer = Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
         Op::Reject(transfer, Reason::InsufficientFunds, None)
     };
     let [first, second] = [1, 2].map(|term| Op::Begin(term, [0; 32], 7));

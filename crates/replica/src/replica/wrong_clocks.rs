@@ -69,7 +69,7 @@ impl Shard {
         let date_ms = (START_MS + self.elapsed_ms).saturating_add_signed(lead_ms);
         let id = format!("1:{:08x}-{:04x}-7000-8000-000000000000", date_ms >> 16, date_ms & 0xffff);
         let id: TransferId = id.parse().unwrap();
-        let transfer = Transfer { id: id.clone(), kind: Kind::Issue, amount: Amount(1) };
+        let transfer = Transfer::new(id.clone(), Kind::Issue, Amount(1));
         self.send(Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: vec![] });
         self.replicas[0].books().knows(&id, self.replicas[0].archive())
     }

@@ -49,7 +49,7 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         for request in 0..100_000 {
             let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
-            let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+            let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
             leader.submit(cx, caller(request), transfer, Tier::Safe, false, Vec::new()).unwrap();
             if !cx.responses.is_empty() {
                 break;
@@ -65,7 +65,7 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
 fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_the_credit() {
     lead(&Op::Forget(1), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(0), Tier::Safe, Interest::Sender);
         leader.inflight.open_posted(transfer.clone(), sender);
         leader.inflight.tell(cx, &transfer, tollgate_ledger::Status::Debited);
@@ -86,8 +86,7 @@ fn a_new_transfer_is_refused_while_200_000_are_under_way() {
             leader.inflight.open(format!("2:{number}").parse().unwrap(), None);
         }
         let mut issue = |id: &str| {
-            let transfer =
-                Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+            let transfer = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
             leader.submit(cx, caller(0), transfer, Tier::Safe, false, Vec::new())
         };
         assert_eq!(issue("2:last"), Ok(()));
@@ -99,8 +98,7 @@ fn a_new_transfer_is_refused_while_200_000_are_under_way() {
 #[test]
 fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begun() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
-        let issue =
-            |id: &str| Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        let issue = |id: &str| Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
         let (early, late) = (issue("2:early"), issue("2:late"));
         leader.submit(cx, caller(0), early.clone(), Tier::Safe, false, Vec::new()).unwrap();
         for transfer in [&early, &late, &late] {
@@ -118,7 +116,7 @@ fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begu
 fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
-        let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let rent = Transfer::new(id, Kind::Payment(payee), Amount(1));
         leader.submit(cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
         let claim = Interest::Resender(Box::new(rent.clone()), false, Box::default());
         let resender = Watcher::new(cx.now, caller(1), Tier::Safe, claim);
@@ -145,7 +143,7 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
 fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_gets_a_conflict() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
-        let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let rent = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let other = Transfer { amount: Amount(2), ..rent.clone() };
         leader.submit(cx, caller(0), rent, Tier::Safe, false, Vec::new()).unwrap();
         assert_eq!(leader.cancel(cx, caller(1), other.clone()), Err(Refusal::Undecided));
@@ -164,7 +162,7 @@ fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_get
 fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64) {
     for number in 0..count {
         let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(number), tier, Interest::Sender);
         leader.inflight.open_posted(transfer.clone(), sender);
         leader.inflight.debited(cx, &transfer, leader.peers.get(1));
@@ -224,7 +222,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
         let mut head = Head::default();
         let receipt = |number| {
             let (id, payee) = (format!("1:{number}").parse().unwrap(), "2".parse().unwrap());
-            let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+            let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
             head = head.then(&transfer, None);
             ChannelItem::Receipt(Receipt { head, transfer, attempt: None, returned: None }, false)
                 .into()
@@ -274,10 +272,12 @@ fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
 /// A client follows each debit until it is credited, by a resend or by its ticket.
 #[test]
 fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
-    let pay = |number: u64, payee: &str| Transfer {
-        id: format!("2:{number}").parse().unwrap(),
-        kind: Kind::Payment(payee.parse().unwrap()),
-        amount: Amount(1),
+    let pay = |number: u64, payee: &str| {
+        Transfer::new(
+            format!("2:{number}").parse().unwrap(),
+            Kind::Payment(payee.parse().unwrap()),
+            Amount(1),
+        )
     };
     for (by_ticket, is_halted) in [(false, false), (true, false), (false, true), (true, true)] {
         lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
@@ -317,8 +317,7 @@ fn flood(
 ) -> usize {
     let waits = |(request, payer): &(u64, u64)| {
         let id = format!("{payer}:{token}-{}-{request}", cx.counters.refused).parse().unwrap();
-        let transfer =
-            Transfer { id, kind: Kind::Payment("1".parse().unwrap()), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment("1".parse().unwrap()), Amount(1));
         let caller = Caller { token: TokenId::of(&[token; 32]), ..caller(*request) };
         leader.submit(cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
         cx.responses.pop().is_none()
@@ -337,7 +336,7 @@ fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_paym
         assert_eq!(flood(leader, cx, 2, [6]), 1);
 
         let (id, payee) = ("1:salary".parse().unwrap(), "8".parse().unwrap());
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 1 };
         leader.speculation.show(cx.now, cx.books, 1, offer);
         assert_eq!(flood(leader, cx, 1, [8]), 1);
@@ -346,10 +345,8 @@ fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_paym
 
 #[test]
 fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
-    let payment = |id: &str, to: &str, amount| Transfer {
-        id: id.parse().unwrap(),
-        kind: Kind::Payment(to.parse().unwrap()),
-        amount: Amount(amount),
+    let payment = |id: &str, to: &str, amount| {
+        Transfer::new(id.parse().unwrap(), Kind::Payment(to.parse().unwrap()), Amount(amount))
     };
     lead(&Op::Open(vec!["2".parse().unwrap(), "4".parse().unwrap()]), |leader, cx| {
         let pay = |leader: &mut Leader, cx: &mut Context, transfer: &Transfer| {
@@ -423,7 +420,7 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
     lead(&Op::Open(vec![payee]), |leader, cx| {
         for number in 1..2_000 {
             let id = format!("1:{number}").parse().unwrap();
-            let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+            let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
             let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
             leader.speculation.show(cx.now, cx.books, 1, offer);
         }
@@ -444,7 +441,7 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
         let mut list_after = |numbers, read_index| {
             for number in numbers {
                 let id = format!("1:{number:064}").parse().unwrap();
-                let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+                let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
                 let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
                 leader.speculation.show(cx.now, cx.books, 1, offer);
             }
@@ -476,7 +473,7 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     for number in 0..=100_000 {
         let id = format!("1:{number}").parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
         leader.speculation.show(now, &books, 1, offer);
     }
@@ -519,7 +516,7 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
     assert!(!is_allowed(window + 1, offers) && !is_allowed(window, offers + 1));
 
     let id: TransferId = format!("{}:{}", u64::MAX, "k".repeat(64)).parse().unwrap();
-    let transfer = Transfer { kind: Kind::Payment(id.wallet), id, amount: Amount(u64::MAX) };
+    let transfer = Transfer::new(id.clone(), Kind::Payment(id.wallet), Amount(u64::MAX));
     let attempt = Attempt { term: u64::MAX, number: u64::MAX };
     let head = Head { sequence: u64::MAX, hash: 0 };
     let receipt =
@@ -568,7 +565,7 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
 #[test]
 fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_shown() {
     let (id, payee) = ("2:k".parse().unwrap(), "1".parse().unwrap());
-    let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(80) };
+    let transfer = Transfer::new(id, Kind::Payment(payee), Amount(80));
     lead(&Op::Reject(transfer.clone(), Reason::InsufficientFunds, None), |leader, cx| {
         let seal = Seal::new(cx.books.secret().unwrap(), 0, &transfer, None);
         let ticket = Ticket { transfer: transfer.clone(), seal };

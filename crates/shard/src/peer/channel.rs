@@ -239,7 +239,7 @@ mod tests {
     fn the_return_of_a_receipt_that_was_never_sent_is_not_taken() {
         let books = Books::new(0, 2);
         let (id, payee) = ("2:a".parse().unwrap(), "1".parse().unwrap());
-        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(5) };
+        let transfer = Transfer::new(id, Kind::Payment(payee), Amount(5));
         let returned = Some(Return { of: 1, reason: Reason::UnknownPayee });
         let head = Head::default().then(&transfer, returned);
         let receipt = Receipt { head, transfer, attempt: None, returned };

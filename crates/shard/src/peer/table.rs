@@ -301,10 +301,12 @@ impl Peers {
 }
 
 impl OtherShards for Peers {
-    fn has_window(&self, books: &Books, shard: ShardId) -> bool {
+    fn has_window(&self, books: &Books, shard: ShardId, receipts: u64) -> bool {
         let peer = self.get(shard);
+        // A split with more receipts than the whole window goes alone.
+        let room = u64::from(self.window).saturating_sub(receipts);
         // Nothing leaves the escrow of a channel that has halted.
-        !peer.link.is_halted() && peer.channel.backlog(books.channel(shard)) < self.window.into()
+        !peer.link.is_halted() && peer.channel.backlog(books.channel(shard)) <= room
     }
 
     fn allowance_left(&self, shard: ShardId) -> Amount {

@@ -108,10 +108,12 @@ mod tests {
     #[test]
     fn a_history_has_the_events_from_before_its_wallet_was_opened_and_no_others() {
         let wallet = |number| WalletId::new(number).unwrap();
-        let pay = |number, (payer, payee)| Transfer {
-            id: format!("{payer}:{number}").parse().unwrap(),
-            kind: Kind::Payment(wallet(payee)),
-            amount: Amount(5),
+        let pay = |number, (payer, payee)| {
+            Transfer::new(
+                format!("{payer}:{number}").parse().unwrap(),
+                Kind::Payment(wallet(payee)),
+                Amount(5),
+            )
         };
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         let mut pairs = vec![(1, 2), (2, 1), (1, 1022), (1022, 1), (2043, 1022), (2, 2043)];

@@ -10,7 +10,7 @@ fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
     let (mut sinks, now) = (Sinks::default(), Instant::now());
     let cx = &mut sinks.at(now, &books, &archive);
     let (id, payee) = ("1:gift".parse().unwrap(), "2".parse().unwrap());
-    let gift = Transfer { id, kind: Kind::Payment(payee), amount: Amount(5) };
+    let gift = Transfer::new(id, Kind::Payment(payee), Amount(5));
 
     let mut shown_after = |event, term| {
         let (mut feeds, caller) = (
@@ -30,7 +30,7 @@ fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
 fn a_cursor_is_refused_just_if_its_event_is_of_another_history() {
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     let (id, wallet, payee) = ("1:a".parse(), "1".parse().unwrap(), "2".parse().unwrap());
-    let transfer = Transfer { id: id.unwrap(), kind: Kind::Payment(payee), amount: Amount(5) };
+    let transfer = Transfer::new(id.unwrap(), Kind::Payment(payee), Amount(5));
     let rejection = Op::Reject(transfer, tollgate_ledger::Reason::UnknownPayer, None);
     let begin = |term| Op::Begin(term, [0; 32], 0);
     for op in [begin(3), Op::Open(vec![wallet]), rejection, begin(6), begin(8)] {
@@ -89,7 +89,7 @@ fn history(secret: u8, terms: impl Iterator<Item = Term>) -> Shard {
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     let reject = |key| {
         let id = format!("1:{secret}-{key}").parse().unwrap();
-        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(5) };
+        let transfer = Transfer::new(id, Kind::Issue, Amount(5));
         Op::Reject(transfer, tollgate_ledger::Reason::UnknownPayer, None)
     };
     for op in
@@ -244,7 +244,7 @@ fn the_check_agrees_with_a_list_of_every_events_leader() {
             } else {
                 let id = format!("1:00000000-{at_ms:04x}-7000-8000-000000000000");
                 let id = id.parse().unwrap();
-                let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(5) };
+                let transfer = Transfer::new(id, Kind::Issue, Amount(5));
                 Op::Reject(transfer, tollgate_ledger::Reason::UnknownPayer, None)
             };
             books.apply(&op, at_ms, &mut archive).unwrap();
@@ -302,7 +302,7 @@ fn a_cursor_is_refused_if_its_shard_has_given_its_term_again() {
 fn a_wallets_feed_skips_no_event_from_before_it_was_opened() {
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     let (id, payer, payee) = ("1:early".parse(), "1".parse().unwrap(), "2".parse().unwrap());
-    let early = Transfer { id: id.unwrap(), kind: Kind::Payment(payee), amount: Amount(5) };
+    let early = Transfer::new(id.unwrap(), Kind::Payment(payee), Amount(5));
     let rejection = Op::Reject(early, tollgate_ledger::Reason::UnknownPayer, None);
     for op in [Op::Begin(6, [0; 32], 0), rejection, Op::Open(vec![payer])] {
         books.apply(&op, 0, &mut archive).unwrap();

@@ -30,7 +30,7 @@ impl Submissions {
     pub fn check_acceptance(&self, transfer: &Transfer, acceptance: Acceptance) -> Check {
         let is_requested = match acceptance {
             Acceptance::Durable => {
-                !matches!(transfer.kind, Kind::Payment(_))
+                !matches!(transfer.kind, Kind::Payment(_) | Kind::Split)
                     || self.any(transfer, |(tier, _)| tier != Tier::Instant)
             }
             Acceptance::Instant(_) => self.any(transfer, |(tier, _)| tier == Tier::Instant),
@@ -54,8 +54,8 @@ impl Oracle {
         ensure!(named == due, "P9", "{transfer:?} was told the cap {named:?}, and not {due:?}");
         let given = match (transfer.kind, named) {
             (Kind::Issue | Kind::Redemption, _) => Tier::Safe,
-            (Kind::Payment(_), None) => asked.0,
-            (Kind::Payment(_), Some(cap)) => {
+            (Kind::Payment(_) | Kind::Split, None) => asked.0,
+            (Kind::Payment(_) | Kind::Split, Some(cap)) => {
                 self.paths.hit(Counted::Capped(cap));
                 Tier::Fast
             }

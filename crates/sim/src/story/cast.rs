@@ -85,7 +85,7 @@ impl Cast {
             Step::Reverted(..) => "reverted",
             Step::Rejected(_) => "rejected",
         };
-        let Transfer { id, kind, amount } = transfer;
+        let Transfer { id, kind, amount, .. } = transfer;
         matches!(kind, Kind::Payment(_)).then(|| format!("{} of {amount} {word}", self.spell(id)))
     }
 

@@ -359,7 +359,7 @@ impl Workload {
             true => keys::dated(&mut self.dice, world.now),
             false => self.sent.len().to_string().parse().expect("a number is a key"),
         };
-        Transfer { id: TransferId { wallet, key }, kind, amount: Amount(amount) }
+        Transfer::new(TransferId { wallet, key }, kind, Amount(amount))
     }
 
     fn spend_soon(&mut self, world: &World, funding: Transfer) {

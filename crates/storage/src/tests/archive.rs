@@ -41,7 +41,7 @@ fn event(number: u64) -> Event {
         4 => (number, Step::Reverted(Reason::FundsWithdrawn, Some(Box::new(id(4))))),
         _ => (number, Step::Debited(number)),
     };
-    let transfer = Transfer { id: id(of), kind: Kind::Redemption, amount: Amount(number) };
+    let transfer = Transfer::new(id(of), Kind::Redemption, Amount(number));
     let fact =
         Fact::Transfer { transfer, step, payer_earlier: of, payee_earlier: 0, downgraded: None };
     Event { at_ms: number, fact }

@@ -20,7 +20,7 @@ fn id(number: u64) -> TransferId {
 fn grow(books: &mut Books, archive: &mut impl Archive, count: u64) {
     books.apply(&Op::Open(vec![id(0).wallet]), 0, archive).unwrap();
     for number in books.last_event() + 1..=books.last_event() + count {
-        let issue = Transfer { id: id(number), kind: Kind::Issue, amount: Amount(1) };
+        let issue = Transfer::new(id(number), Kind::Issue, Amount(1));
         books.apply(&Op::Post(issue, Acceptance::Durable), KEPT + number, archive).unwrap();
     }
     books.apply(&Op::Forget(books.last_event()), KEPT + books.last_event(), archive).unwrap();

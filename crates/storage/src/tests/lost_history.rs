@@ -28,7 +28,7 @@ fn id(number: u64) -> TransferId {
 fn issue(books: &mut Books, archive: &mut impl Archive, keys: Range<u64>) {
     books.apply(&Op::Open(vec![id(0).wallet]), 0, archive).unwrap();
     for key in keys {
-        let issue = Transfer { id: id(key), kind: Kind::Issue, amount: Amount(1) };
+        let issue = Transfer::new(id(key), Kind::Issue, Amount(1));
         books.apply(&Op::Post(issue, Acceptance::Durable), 0, archive).unwrap();
     }
 }

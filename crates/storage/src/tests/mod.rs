@@ -112,7 +112,7 @@ fn fund(books: &mut Books, archive: &mut impl Archive, count: u64) {
     for _ in 0..count {
         let wallet = WalletId::new(books.last_event() + 1).unwrap();
         let id = TransferId { wallet, key: "funding".parse().unwrap() };
-        let issue = Transfer { id, kind: Kind::Issue, amount: Amount(100) };
+        let issue = Transfer::new(id, Kind::Issue, Amount(100));
         books.apply(&Op::Open(vec![wallet]), 0, archive).unwrap();
         books.apply(&Op::Post(issue, Acceptance::Durable), 0, archive).unwrap();
     }

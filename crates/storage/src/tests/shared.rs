@@ -81,7 +81,7 @@ impl Server {
             for number in 1..=5 {
                 let wallet = WalletId::new(number * u64::from(shards) + u64::from(shard)).unwrap();
                 let id = TransferId { wallet, key: "funding".parse().unwrap() };
-                let issue = Transfer { id, kind: Kind::Issue, amount: Amount(100) };
+                let issue = Transfer::new(id, Kind::Issue, Amount(100));
                 opened.books.apply(&Op::Open(vec![wallet]), 0, &mut opened.archive).unwrap();
                 opened
                     .books

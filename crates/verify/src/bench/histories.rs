@@ -72,7 +72,7 @@ mod tests {
         let [payer, payee] = ["1", "2"].map(|it| it.parse().unwrap());
         let header = Record::Header(Header::new(2, &Settings::default(), false));
         let (id, kind) = ("1:a".parse().unwrap(), Kind::Payment(payee));
-        let (transfer, tier) = (Transfer { id, kind, amount: Amount(5) }, Tier::Safe);
+        let (transfer, tier) = (Transfer::new(id, kind, Amount(5)), Tier::Safe);
         let paying = vec![
             header.clone(),
             Record::Opening { wallet: payer, balance: 5 },

@@ -200,6 +200,7 @@ fn movements(header: &Header, story: &Story) -> [Option<Movement>; 2] {
         Kind::Payment(payee) => [debit(wallet), credit(payee.get())],
         Kind::Issue => [credit(SUPPLY), credit(wallet)],
         Kind::Redemption => [debit(wallet), debit(SUPPLY)],
+        Kind::Split => unreachable!("each leg has a story of its own"),
     }
 }
 

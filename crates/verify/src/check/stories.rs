@@ -196,9 +196,10 @@ impl Story {
 
 impl fmt::Display for Story {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Transfer { id, kind, amount } = &self.transfer;
+        let (id, Transfer { kind, amount, .. }) = (self.transfer.part_id(), &self.transfer);
         match kind {
             Kind::Payment(payee) => write!(f, "{id} ({amount} to {payee})"),
+            Kind::Split => write!(f, "{id} (a split of {amount})"),
             Kind::Issue => write!(f, "{id} (an issue of {amount})"),
             Kind::Redemption => write!(f, "{id} (a redemption of {amount})"),
         }

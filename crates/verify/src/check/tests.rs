@@ -15,7 +15,7 @@ fn word<T: serde::de::DeserializeOwned>(text: &str) -> T {
 
 fn transfer(id: &str, to: &str, amount: &str) -> Transfer {
     let kind = if to == "issue" { Kind::Issue } else { Kind::Payment(to.parse().unwrap()) };
-    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount.parse().unwrap()) }
+    Transfer::new(id.parse().unwrap(), kind, Amount(amount.parse().unwrap()))
 }
 
 fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {

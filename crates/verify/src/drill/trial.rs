@@ -177,5 +177,5 @@ impl<'a> Trial<'a> {
 /// A payment with a new key.
 pub fn payment(from: WalletId, to: WalletId, amount: u64) -> Transfer {
     let id = TransferId { wallet: from, key: new_key() };
-    Transfer { id, kind: Kind::Payment(to), amount: Amount(amount) }
+    Transfer::new(id, Kind::Payment(to), Amount(amount))
 }

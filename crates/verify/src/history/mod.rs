@@ -303,6 +303,8 @@ pub enum Stage {
     Refunded,
     Reverted,
     Rejected,
+    /// Only a split as a whole can be this. The checker goes by its legs.
+    PartlyRefunded,
 }
 
 impl Stage {
@@ -339,6 +341,7 @@ impl From<&Status> for Outcome {
             Status::Debited => (Stage::Debited, None),
             Status::Completed => (Stage::Completed, None),
             Status::Refunded(_) => (Stage::Refunded, None),
+            Status::PartlyRefunded(_) => (Stage::PartlyRefunded, None),
             Status::Reverted { cause, .. } => (Stage::Reverted, cause.clone()),
             Status::Rejected(_) => (Stage::Rejected, None),
         };

@@ -66,6 +66,6 @@ pub mod transfer {
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Transfer, D::Error> {
         let Spelt { id: Id(id), issue, to, amount } = Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
-        Ok(Transfer { id, kind, amount })
+        Ok(Transfer::new(id, kind, amount))
     }
 }

@@ -112,7 +112,7 @@ impl Population for Grid {
         // Each funding has a new key, as a payment does. One UUIDv7 for millions of wallets is soon
         // older than the archive's filter of recent keys, and each is then looked for on the disk.
         let fund = |key, kind, amount| {
-            Provision::Fund(Transfer { id: TransferId { wallet, key }, kind, amount })
+            Provision::Fund(Transfer::new(TransferId { wallet, key }, kind, amount))
         };
         let is_low = |funds: Amount| balance.0 < funds.0 / 2;
         match self.row(wallet).checked_sub(SHARED_ROWS) {

@@ -212,7 +212,7 @@ impl Population for Listed {
             Some(Amount::ZERO) => Provision::Open,
             Some(amount) => {
                 let id = TransferId { wallet, key: self.key.clone() };
-                Provision::Fund(Transfer { id, kind: Kind::Issue, amount })
+                Provision::Fund(Transfer::new(id, Kind::Issue, amount))
             }
         }
     }

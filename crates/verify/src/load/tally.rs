@@ -431,7 +431,7 @@ mod tests {
     /// The counted and the on-time among one instant transfer, due at 1 s, that ended like this.
     fn scored(wait_us: u64, ending: &str, chain: Option<Chain>) -> (u64, u64) {
         let kind = Kind::Payment("2".parse().unwrap());
-        let transfer = Transfer { id: "1:a".parse().unwrap(), kind, amount: Amount(1) };
+        let transfer = Transfer::new("1:a".parse().unwrap(), kind, Amount(1));
         let order = Order { chain, ..Order::new(1_000_000, transfer, Tier::Instant) };
         let at_us = order.due_us + wait_us;
         let downgraded = (ending == "downgraded").then(|| "age".into());
@@ -469,7 +469,7 @@ mod tests {
 
     fn order(tier: Tier) -> Order {
         let kind = Kind::Payment("2".parse().unwrap());
-        Order::new(0, Transfer { id: "1:a".parse().unwrap(), kind, amount: Amount(1) }, tier)
+        Order::new(0, Transfer::new("1:a".parse().unwrap(), kind, Amount(1)), tier)
     }
 
     fn decided(order: &Order, at_us: u64, outcome: &Outcome, funded: bool) -> Tally {

@@ -201,7 +201,7 @@ async fn a_spend_from_another_client_does_not_hurry_its_funding() {
         let pair = |grid: &Grid, index: u64| {
             let pay = |wallet, payee| {
                 let id = TransferId { wallet, key: tollgate_client::new_key() };
-                let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+                let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
                 Order::new(index * 25_000, transfer, Tier::Instant)
             };
             let funding = pay(grid.customer(index, 0), grid.relay(index, 1));
@@ -239,7 +239,7 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
         });
     }
     let (id, kind) = ("1:a".parse().unwrap(), Kind::Payment("2".parse().unwrap()));
-    let (transfer, call) = (Transfer { id, kind, amount: Amount(5) }, context.recorder.next_call());
+    let (transfer, call) = (Transfer::new(id, kind, Amount(5)), context.recorder.next_call());
     let sent =
         Sent { at_us: 0, call, transfer, tier: Tier::Instant, downgrade: true, after: vec![] };
     context.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
@@ -284,7 +284,7 @@ async fn a_burst_through_http_takes_a_bounded_pool_and_leaves_a_bounded_backlog(
     let grid = Grid::new(SHARDS, 1, 100, (0, 1)).unwrap();
     let order = |due_us| {
         let id = TransferId { wallet: grid.customer(0, 0), key: tollgate_client::new_key() };
-        let transfer = Transfer { id, kind: Kind::Payment(grid.merchant()), amount: Amount(1) };
+        let transfer = Transfer::new(id, Kind::Payment(grid.merchant()), Amount(1));
         Order::new(due_us, transfer, Tier::Safe)
     };
     let lane = |_| {

@@ -291,7 +291,7 @@ impl Workload {
 
     fn order(&mut self, due_us: u64, ends: [WalletId; 2], amount: Amount, tier: Tier) -> Order {
         let id = TransferId { wallet: ends[0], key: self.key() };
-        let transfer = Transfer { id, kind: Kind::Payment(ends[1]), amount };
+        let transfer = Transfer::new(id, Kind::Payment(ends[1]), amount);
         Order { downgrade: self.mix.downgrade, ..Order::new(due_us, transfer, tier) }
     }
 

@@ -32,7 +32,7 @@ impl Deref for Dev {
 /// A payment under a new key.
 pub fn payment(from: WalletId, to: WalletId, amount: u64) -> Transfer {
     let id = TransferId { wallet: from, key: new_key() };
-    Transfer { id, kind: Kind::Payment(to), amount: Amount(amount) }
+    Transfer::new(id, Kind::Payment(to), Amount(amount))
 }
 
 impl Dev {

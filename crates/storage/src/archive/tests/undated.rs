@@ -44,7 +44,7 @@ impl Model {
     fn append(&mut self, count: u64) {
         for number in self.archive.last() + 1..=self.archive.last() + count {
             self.check([number]);
-            let transfer = Transfer { id: mixed_id(number), kind: Kind::Issue, amount: Amount(1) };
+            let transfer = Transfer::new(mixed_id(number), Kind::Issue, Amount(1));
             let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
             let fact =
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };

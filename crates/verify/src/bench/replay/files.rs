@@ -102,7 +102,7 @@ fn order(row: Row) -> Result<Order> {
     let (kind, amount) = (Kind::Payment(row.parse("to")?), Amount(row.number("amount")?));
     let tier = if row.has("tier") { row.keyword("tier")? } else { Tier::Safe };
     let after = if row.has("after") { Some(Box::new(row.parse("after")?)) } else { None };
-    Ok(Order { after, ..Order::new(due_us(row)?, Transfer { id, kind, amount }, tier) })
+    Ok(Order { after, ..Order::new(due_us(row)?, Transfer::new(id, kind, amount), tier) })
 }
 
 fn read(row: Row) -> Result<ReadOrder> {

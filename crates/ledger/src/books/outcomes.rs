@@ -1,0 +1,112 @@
+//! What has become of an ID, as the archive's events and the channels tell it.
+//!
+//! The op that decides a transfer writes one event for each of its parts, in a row. The index leads to
+//! the first, so a split is put together again from that run.
+
+use smallvec::SmallVec;
+
+use super::Books;
+use crate::{Archive, Cap, Fact, Leg, Mark, ShardId, Status, Step, Transfer, TransferId};
+
+/// How far one [part](Transfer::parts) of a decided transfer has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PartOutcome {
+    pub status: Status,
+    /// If it went into escrow: the payee's shard, and its receipt's sequence number.
+    pub receipt: Option<(ShardId, u64)>,
+}
+
+/// A decided transfer, its status, and that of each of its parts.
+pub type Outcome = (Transfer, Status, SmallVec<[PartOutcome; 1]>);
+
+impl Books {
+    /// Whether this ID has been decided, and not forgotten.
+    pub fn knows(&self, id: &TransferId, archive: &dyn Archive) -> bool {
+        self.find(Mark::Decision, id, archive).is_some()
+    }
+
+    /// What has become of the transfer that has this ID.
+    pub fn outcome(&self, id: &TransferId, archive: &dyn Archive) -> Option<Outcome> {
+        let first = self.find(Mark::Decision, id, archive)?;
+        let (mut transfer, step, _) = read(first, id, archive);
+        let mut parts = SmallVec::from([self.part_outcome(&transfer, step, archive)]);
+        if let Some(place) = transfer.leg() {
+            let as_leg = |it: &Transfer| it.payee().map(|to| Leg { to, amount: it.amount });
+            let mut legs = Vec::from_iter(as_leg(&transfer));
+            for number in first + 1..first + u64::from(place.count) {
+                let (leg, step, _) = read(number, id, archive);
+                legs.extend(as_leg(&leg));
+                parts.push(self.part_outcome(&leg, step, archive));
+            }
+            transfer = transfer.into_split(legs);
+        }
+        Some((transfer, Status::of_parts(parts.iter().map(|part| &part.status)), parts))
+    }
+
+    fn part_outcome(&self, part: &Transfer, decision: Step, archive: &dyn Archive) -> PartOutcome {
+        let status = match decision {
+            Step::Rejected(reason) => Status::Rejected(reason),
+            Step::Reverted(reason, cause) => Status::Reverted { reason, cause },
+            Step::Debited(sequence) => return self.debit_outcome(part, sequence, archive),
+            Step::Completed => Status::Completed,
+            Step::Credited | Step::Settled | Step::Refunded(_) => {
+                panic!("the archive leads from {} to {decision:?}, which decides nothing", part.id)
+            }
+        };
+        PartOutcome { status, receipt: None }
+    }
+
+    /// What has become of a payment that went into escrow as the receipt with this sequence number.
+    fn debit_outcome(&self, part: &Transfer, sequence: u64, archive: &dyn Archive) -> PartOutcome {
+        let peer = part.payee().and_then(|payee| self.remote(payee));
+        let returned = self.marked(Mark::returned(part), &part.id, archive);
+        let status = if let Some((_, Step::Refunded(reason), _)) = returned {
+            Status::Refunded(reason)
+        } else if peer.is_some_and(|peer| sequence <= self.channel(peer).settled()) {
+            Status::Completed
+        } else {
+            Status::Debited
+        };
+        PartOutcome { status, receipt: peer.map(|peer| (peer, sequence)) }
+    }
+
+    /// The cap that had downgraded the request which decided this ID.
+    pub fn downgraded(&self, id: &TransferId, archive: &dyn Archive) -> Option<Cap> {
+        self.marked(Mark::Decision, id, archive).and_then(|(_, _, downgraded)| downgraded)
+    }
+
+    /// Whether an attempt at `transfer` has lost its ID to a later request.
+    pub fn is_superseded(&self, transfer: &Transfer, archive: &dyn Archive) -> bool {
+        self.outcome(&transfer.id, archive)
+            .is_some_and(|(decided, status, _)| transfer.is_superseded_by(&decided, &status))
+    }
+
+    /// Whether an event says so, of each of its parts.
+    pub fn has_recorded_superseded(&self, transfer: &Transfer, archive: &dyn Archive) -> bool {
+        transfer.parts().all(|it| self.find(Mark::superseded(&it), &it.id, archive).is_some())
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
+        let (last, horizon) = (self.last_event(), self.horizon());
+        archive.find(mark, id).filter(|&number| number <= last && horizon.keeps(id, number))
+    }
+
+    pub(super) fn marked(
+        &self,
+        mark: Mark,
+        id: &TransferId,
+        archive: &dyn Archive,
+    ) -> Option<(Transfer, Step, Option<Cap>)> {
+        self.find(mark, id, archive).map(|number| read(number, id, archive))
+    }
+}
+
+/// The event with this number, which must be about `id`.
+fn read(number: u64, id: &TransferId, archive: &dyn Archive) -> (Transfer, Step, Option<Cap>) {
+    match archive.read(number, 1).pop().map(|event| event.fact) {
+        Some(Fact::Transfer { transfer, step, downgraded, .. }) if transfer.id == *id => {
+            (transfer, step, downgraded)
+        }
+        other => panic!("the archive's index leads from {id} to {other:?}"),
+    }
+}

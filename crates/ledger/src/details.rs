@@ -1,0 +1,125 @@
+//! What a transfer may carry beyond its ID, kind and amount.
+//!
+//! Most transfers carry nothing more, and pay one empty pointer for the chance. All of it is part of a
+//! transfer's identity, so a resend must repeat it.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use smol_str::SmolStr;
+
+use crate::{BadName, Key, Leg, LegPlace, Transfer};
+
+/// The rare parts of a [`Transfer`], which its methods read and set. The default is none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Details(Option<Arc<Fields>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Fields {
+    pub reference: Option<Reference>,
+    pub legs: Vec<Leg>,
+    pub leg: Option<LegPlace>,
+    pub capture: Option<Capture>,
+}
+
+impl Details {
+    /// Whether the transfer is a plain one.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    #[inline]
+    pub(crate) fn fields(&self) -> Option<&Fields> {
+        self.0.as_deref()
+    }
+}
+
+/// Nothing has only one form, so that equal transfers always compare equal.
+impl From<Fields> for Details {
+    fn from(mut fields: Fields) -> Self {
+        fields.reference.take_if(|reference| reference.0.is_empty());
+        Self((fields != Fields::default()).then(|| Arc::new(fields)))
+    }
+}
+
+/// The caller's own text on a transfer, such as an order number. The empty one counts as none.
+///
+/// It may hold any character, so whatever shows it must escape it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Reference(SmolStr);
+
+impl Reference {
+    /// Its greatest length in UTF-8.
+    pub const BYTES_MAX: usize = 128;
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<SmolStr> for Reference {
+    type Error = BadName;
+
+    fn try_from(text: SmolStr) -> Result<Self, BadName> {
+        if text.len() <= Self::BYTES_MAX { Ok(Self(text)) } else { Err(BadName::Reference) }
+    }
+}
+
+impl FromStr for Reference {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        SmolStr::new(text).try_into()
+    }
+}
+
+impl fmt::Display for Reference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+/// The hold that a payment draws on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Capture {
+    /// The hold's key in the payer's wallet.
+    pub hold: Key,
+    /// Whether the rest of the hold stays held.
+    pub keep: bool,
+}
+
+impl Transfer {
+    #[inline]
+    pub fn reference(&self) -> Option<&Reference> {
+        self.details.fields()?.reference.as_ref()
+    }
+
+    #[inline]
+    pub fn capture(&self) -> Option<&Capture> {
+        self.details.fields()?.capture.as_ref()
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn with_reference(self, reference: Option<Reference>) -> Self {
+        if self.reference() == reference.as_ref() {
+            return self;
+        }
+        self.with(|fields| fields.reference = reference)
+    }
+
+    #[inline]
+    #[must_use]
+    pub fn with_capture(self, capture: Option<Capture>) -> Self {
+        if self.capture() == capture.as_ref() {
+            return self;
+        }
+        self.with(|fields| fields.capture = capture)
+    }
+
+    pub(crate) fn with(self, change: impl FnOnce(&mut Fields)) -> Self {
+        let mut fields = self.details.0.map(Arc::unwrap_or_clone).unwrap_or_default();
+        change(&mut fields);
+        Self { details: fields.into(), ..self }
+    }
+}
