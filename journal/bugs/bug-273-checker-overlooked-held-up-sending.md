@@ -39,4 +39,4 @@ No planted bug is on record as first caught by either rule. So the old and the n
 | The router sends a payment again in place of showing its ticket. This was planted for the occasion. | The checker catches it at seed 6, and the oracle misses it. Both rules for cascades report the same 14 transfers. The new rule for terms reports 122 of the old one's 123. |
 
 **Since the fix of bug 274,** the library gives no ticket after a sending that is in doubt. So its resends excuse nothing any more, neither in these two rules nor in those of bug 50. Only a second call does.
-The first test is now `only_a_callers_resend_may_find_other_funds_under_a_later_leader`, and the seed is `a_sending_that_was_held_up_outlives_no_ticket`.
+The first test is now `only_a_callers_resend_may_find_other_funds_under_a_later_leader`, and the story `no_ticket_is_given_out_that_a_held_up_sending_could_outlive` has replaced the seed.

@@ -526,6 +526,37 @@ fn a_shard_that_has_a_joiner_borrows_to_keep_the_log_that_the_copy_will_need() {
     assert!(held[0] > 4 * share && held[1] <= share, "{held:?}");
 }
 
+/// One replica has made a piece for its shard's joiner. In the same poll another learns of the next joiner,
+/// which goes by the same name.
+#[test]
+fn a_snapshot_piece_for_one_joiner_does_not_go_to_the_next() {
+    let mut servers = Servers::with_machines_behind(3, 1);
+    servers.piece_steps = 10;
+    servers.run_until(|it| !it.pieces.is_empty());
+    let (_, piece) = servers.pieces.pop_front().unwrap();
+    let (shard, clock) = (piece.from.shard, Now(servers.now));
+    let is_for_joiner = |it: &Envelope| it.to.is_joiner() && it.message.is_snapshot_piece();
+    let mut file = Cluster::clone(&servers.cluster);
+    file.add_machine(Machine { name: "new".into(), ..file.machines[0].clone() });
+    file.begin_joining(Node { shard, seat: 2 }, "new", 1_000);
+    servers.hosts[0].handle_cluster(&file);
+    let mut out = Output::default();
+    out.peers.push(Envelope { to: Node::joiner(shard), ..piece });
+    servers.hosts[0].poll(&clock, &mut out, |_, _| {});
+    assert!(out.peers.iter().any(is_for_joiner));
+
+    file.begin_joining(Node { shard, seat: 0 }, "new", 1_001);
+    servers.hosts[1].handle_cluster(&file);
+    servers.are_files_lost = true;
+    let has_news = |it: &Envelope| it.message.cluster_file().is_some_and(|it| **it == file);
+    servers.run_until(|it| it.last_lost_file.as_ref().is_some_and(has_news));
+    let Envelope { from, message, .. } = servers.last_lost_file.take().unwrap();
+    servers.hosts[0].handle_peer(from, Node { seat: 0, ..from }, Box::new(message));
+    servers.hosts[0].poll(&Now(servers.now), &mut out, |_, _| {});
+    assert_eq!(servers.hosts[0].cluster().joining(shard), file.joining(shard));
+    assert!(!out.peers.iter().any(is_for_joiner));
+}
+
 /// As when a machine is started by mistake on an empty disk, and is soon stopped again.
 #[test]
 fn a_replica_whose_seat_was_claimed_by_a_dead_process_is_stopped_so_that_it_can_claim_again() {

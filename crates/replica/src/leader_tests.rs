@@ -456,3 +456,25 @@ fn a_status_claims_no_office_that_consensus_does_not_hold() {
     let status = linked_replica(now, &Token::from("root"), 1).status(now);
     assert!(status.leader.is_none() && status.role != tollgate_wire::Role::Leader);
 }
+
+/// The change may be the last thing that is applied in a turn, after the leader's own poll.
+#[test]
+fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
+    let mut cluster = TestCluster::start(2, 3, 5 * STEP);
+    let (payer, payee) = (cluster.open(0, 1)[0], cluster.open(1, 1)[0]);
+    for (key, kind, tier) in
+        [("fund", Kind::Issue, Tier::Safe), ("pay", Kind::Payment(payee), Tier::Instant)]
+    {
+        let id = TransferId { wallet: payer, key: key.parse().unwrap() };
+        let transfer = Transfer { id, kind, amount: Amount(1) };
+        cluster.ask(vec![(0, Request::Submit { transfer, tier, downgrade: false, after: vec![] })]);
+    }
+    cluster.run_until(|it| it.replicas.iter().any(|replica| !replica.lots().is_empty()));
+    cluster.away = Some(0);
+    cluster.wait(200 * STEP);
+    let (now, replica) = (cluster.now, cluster.leader(1));
+    assert_eq!(replica.lots().len(), 1);
+    let settings = Settings { pending_timeout_ms: 100, ..Settings::default() };
+    replica.leader.as_mut().unwrap().reconfigure(&mut replica.state.at(now), settings);
+    assert_eq!(replica.lots().len(), 0);
+}
