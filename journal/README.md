@@ -416,7 +416,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
 | [307](bugs/bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
-| [308](bugs/bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |
+| [308](bugs/bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved left a shard without a leader |
 | [310](bugs/bug-310-parameters-ignored.md) | `?dry_run=true` was ignored, and the payment was made |
 | [311](bugs/bug-311-first-leader-skipped-reconciliation.md) | A shard's first leader served without reconciling, and money was redeemed that no shard had issued |
 | [309](bugs/bug-309-python-takes-anothers-answer.md) | After a fork, Python clients read each other's answers |

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::record::{BySeat, Holder};
+use crate::record::{BySeat, Doubt, Holder};
 use crate::{Entry, Position, Record, Seat, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.
@@ -24,6 +24,8 @@ pub(crate) struct Writer {
     standing: Option<(Standing, Instant)>,
     /// Each seat's holder as last written, and the write that first held it.
     holders: BySeat<(Holder, u64)>,
+    /// The last write that took a doubt off the disk.
+    clearing_write: u64,
     commit: u64,
     /// The complete index that a restart would find, and one that is written as soon as it is reached.
     synced_complete: u64,
@@ -133,6 +135,9 @@ impl Writer {
                 *written = (holder, self.issued);
             }
         }
+        if self.has_written_doubt() && standing.doubt == Doubt::None {
+            self.clearing_write = self.issued;
+        }
         let mut records = std::mem::take(&mut self.records);
         if rides_along {
             // First, so that no crash keeps an entry without the term and holders it came with.
@@ -148,6 +153,15 @@ impl Writer {
         self.unsynced.push_back(Unsynced { index: last, complete, lineage, issued_at: now });
         self.busy_since.get_or_insert(now);
         Some(Write { number: self.issued, records })
+    }
+
+    /// Whether a restart would find evidence against the disk in what this process has written.
+    pub fn holds_doubt(&self) -> bool {
+        self.has_written_doubt() || self.synced < self.clearing_write
+    }
+
+    fn has_written_doubt(&self) -> bool {
+        self.standing.as_ref().is_some_and(|(written, _)| written.doubt != Doubt::None)
     }
 
     /// Whether the disk has been idle for as long as its last sync took.

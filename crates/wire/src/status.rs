@@ -49,7 +49,8 @@ pub struct ReplicaStatus {
     pub diverged: bool,
     /// Whether its server keeps a mark outside the volume. If not, each restart counts as a reboot.
     pub keeps_mark: bool,
-    /// False if it has rejoined, but gets no mark until it has a commit of a leader that serves.
+    /// False if it has rejoined, but a restart would undo that. It gets no mark until it has a commit
+    /// of a leader that serves, and a disk that was doubted needs one more sync to say that it is not.
     pub is_reconciled: bool,
     /// What it goes by: the cluster file's settings when it started, and its books' overrides.
     pub settings: Settings,

@@ -30,6 +30,30 @@ stories! {
         wait 10000ms
         redeem alice 1                 => completed
     "
+    a_shard_survives_a_restart_just_after_two_of_its_seats_have_moved: "
+        fund alice 100
+        move seat 2 of alice; wait for a move of alice; slow disks 2 of alice by 1000ms
+        wait for seat 2 of alice to rejoin
+        wait 100ms
+        # It has caught up, but its disk has yet to say that it is no longer a lost one.
+        move seat 1 of alice           => refused
+        launch seat 2 of alice
+        wait for seat 2 of alice to settle in
+        wait 100ms
+        move seat 1 of alice; wait for a move of alice; launch seat 2 of alice
+        wait 8000ms
+        generations of alice           => 0 1 1
+        redeem alice 1                 => completed
+    "
+    and_one_just_after_a_wiped_replica_has_settled_in_and_the_next_is_wiped: "
+        fund alice 100
+        slow disks 2 of alice by 1000ms; wipe seat 2 of alice
+        wait for seat 2 of alice to settle in; save seat 2 of alice
+        # A write that was under way is lost.
+        wipe seat 1 of alice; roll back seat 2 of alice
+        wait 8000ms
+        redeem alice 1                 => completed
+    "
     a_strict_shard_returns_from_a_power_cut_just_after_a_move_has_committed: "
         set strict true
         fund alice 100
