@@ -466,7 +466,7 @@ fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
         [("fund", Kind::Issue, Tier::Safe), ("pay", Kind::Payment(payee), Tier::Instant)]
     {
         let id = TransferId { wallet: payer, key: key.parse().unwrap() };
-        let transfer = Transfer { id, kind, amount: Amount(1) };
+        let transfer = Transfer::new(id, kind, Amount(1));
         cluster.ask(vec![(0, Request::Submit { transfer, tier, downgrade: false, after: vec![] })]);
     }
     cluster.run_until(|it| it.replicas.iter().any(|replica| !replica.lots().is_empty()));
