@@ -1,15 +1,18 @@
-//! Measures the log or the archive alone. The figures in `journal/` come from here:
+//! Measures the log, the archive or a follower's work alone. The figures in `journal/` come from here:
 //!
 //! ```text
 //! cargo run --release -p tollgate-storage --example bench -- log
 //! cargo run --release -p tollgate-storage --example bench -- archive --keys random
 //! cargo run --release -p tollgate-storage --example bench -- pool --archives 64
+//! cargo run --release -p tollgate-storage --example bench -- follower --shards 64 --entry 32
 //! ```
+
+mod follower;
 
 use std::{
     error::Error,
     fs, mem,
-    path::Path,
+    path::{Path, PathBuf},
     sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
@@ -20,7 +23,7 @@ use hdrhistogram::Histogram;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tollgate_consensus::{Entry, Position, Record, Write};
 use tollgate_ledger::{
-    Amount, Archive, Event, Fact, Kind, Mark, MemoryArchive, Op, Step, Transfer, TransferId,
+    Amount, Archive, Event, Fact, Key, Kind, Mark, MemoryArchive, Op, Step, Transfer, TransferId,
     WalletId,
 };
 use tollgate_storage::{DiskArchive, Log, Opened};
@@ -38,6 +41,10 @@ const START_MS: u64 = 1_800_000_000_000;
 const STRIDE: u64 = 100;
 /// The rate is also reported for each stretch of this many transfers.
 const LAP: u64 = 10_000_000;
+
+/// The server's own.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -81,6 +88,8 @@ enum Bench {
         #[arg(long)]
         rate: Option<u64>,
     },
+    /// Decodes and applies entries as a server's followers do, with their archives and snapshots.
+    Follower(follower::Follower),
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -91,6 +100,21 @@ enum Keys {
     Random,
     /// `order-` and 16 random hex digits.
     Text,
+}
+
+impl Keys {
+    fn draw(self, at_ms: u64, rng: &mut SmallRng) -> Key {
+        match self {
+            Self::Ordered => {
+                let at_ms = at_ms + rng.random_range(0..20);
+                Builder::from_unix_timestamp_millis(at_ms, &rng.random()).into_uuid().into()
+            }
+            Self::Random => Builder::from_random_bytes(rng.random()).into_uuid().into(),
+            Self::Text => {
+                format!("order-{:016x}", rng.random::<u64>()).parse().expect("it is a key")
+            }
+        }
+    }
 }
 
 fn main() -> Result {
@@ -107,14 +131,22 @@ fn main() -> Result {
             read_archive(&open(root.path(), memory_mib)?.0.archive, keys)
         }
         Bench::Pool { archives, memory_mib, transfers, keys, rate } => {
-            let (dir, mut cluster) = (root.path().join("shared"), CLUSTER.parse::<Cluster>()?);
-            cluster.shards = vec![cluster.shards[0].clone(); archives];
-            tollgate_storage::found(&dir, &cluster, &ServerId::Machine("m".into()))?;
+            let (dir, cluster, _) = found_shared(root.path(), archives)?;
             fill_archives(&mut open_pool(&dir, &cluster, memory_mib)?, transfers, keys, rate)?;
             println!("{:.0} MiB of memory at the most", figure("status", "VmHWM:")? / 1_024.0);
             open_pool(&dir, &cluster, memory_mib).map(drop)
         }
+        Bench::Follower(follower) => follower.run(root.path()),
     }
+}
+
+/// Makes the folder of a server that has a replica of each of so many shards.
+fn found_shared(root: &Path, shards: usize) -> Result<(PathBuf, Cluster, ServerId)> {
+    let (dir, mut cluster) = (root.join("shared"), CLUSTER.parse::<Cluster>()?);
+    let server = ServerId::Machine("m".into());
+    cluster.shards = vec![cluster.shards[0].clone(); shards];
+    tollgate_storage::found(&dir, &cluster, &server)?;
+    Ok((dir, cluster, server))
 }
 
 fn open(dir: &Path, memory_mib: u64) -> Result<(Opened<DiskArchive>, Log)> {
@@ -244,14 +276,7 @@ fn read_archive(archive: &DiskArchive, keys: Keys) -> Result {
 
 fn event(number: u64, keys: Keys) -> Event {
     let (mut rng, at_ms) = (SmallRng::seed_from_u64(number), START_MS + number / 400);
-    let key = match keys {
-        Keys::Ordered => {
-            let at_ms = at_ms + rng.random_range(0..20);
-            Builder::from_unix_timestamp_millis(at_ms, &rng.random()).into_uuid().into()
-        }
-        Keys::Random => Builder::from_random_bytes(rng.random()).into_uuid().into(),
-        Keys::Text => format!("order-{:016x}", rng.random::<u64>()).parse().expect("it is a key"),
-    };
+    let key = keys.draw(at_ms, &mut rng);
     let [wallet, payee] = [(); 2].map(|()| WalletId::new(rng.random_range(1..40_000_000)).unwrap());
     let [payer_earlier, payee_earlier] = [(); 2].map(|()| rng.random_range(0..number));
     let (id, amount) = (TransferId { wallet, key }, Amount(rng.random_range(1..200)));
