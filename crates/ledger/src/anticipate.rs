@@ -1,22 +1,26 @@
 //! Waiting for many pieces of memory at once.
 //!
 //! A transfer visits a few places in tables that are far larger than the processor's cache. Each
-//! such visit can take 200 ns, but the processor will wait for a dozen together if it can see them
-//! coming. So work is done in small groups, whose places are all read first.
-
-use std::hint::black_box;
-
-use smallvec::SmallVec;
+//! such visit can take 200 ns, but the processor will wait for dozens together if it is told of them.
+//! So work is done in small groups, whose places are all prefetched first.
 
 /// How many transfers make a group: enough to keep memory busy, and few enough that the first one's
 /// pages are still mapped when its turn comes.
 pub const ANTICIPATED_MAX: usize = 64;
 
-/// Places in memory that will be needed in a moment.
-pub type Places<'a, T> = SmallVec<[&'a T; 4 * ANTICIPATED_MAX]>;
-
-/// Brings `places` into the cache. Finding them first leaves a loop so short that many of its turns
-/// are under way at once.
-pub fn fetch<T, U>(places: &Places<T>, read: impl Fn(&T) -> U) {
-    places.iter().for_each(|place| _ = black_box(read(place)));
+/// Begins to bring the start of `place` into the cache, and does not wait for it.
+#[inline(always)]
+#[allow(unsafe_code, reason = "the standard library has no stable prefetch")]
+pub fn prefetch<T>(place: &T) {
+    let _address = std::ptr::from_ref(place);
+    // SAFETY: a prefetch has no effect that a program can see, and every such processor has SSE.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(_address.cast());
+    }
+    // SAFETY: as above.
+    #[cfg(target_arch = "aarch64")]
+    unsafe {
+        std::arch::asm!("prfm pldl1keep, [{}]", in(reg) _address, options(nostack, readonly, preserves_flags));
+    }
 }

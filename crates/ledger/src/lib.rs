@@ -16,6 +16,7 @@ mod archive;
 mod books;
 mod cap;
 mod channel;
+mod copy_on_write;
 mod cut;
 mod details;
 mod event;
@@ -32,7 +33,7 @@ mod transfer;
 mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
-pub use anticipate::{ANTICIPATED_MAX, Places, fetch};
+pub use anticipate::{ANTICIPATED_MAX, prefetch};
 pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach, Outcome, PartOutcome};
 pub use cap::Cap;

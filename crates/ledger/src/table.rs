@@ -2,18 +2,37 @@
 //!
 //! A shard's wallets are far larger than the processor's cache, so each visit waits for memory. The
 //! standard table reads a line of tags and only then the entry: two waits, one after the other.
-//! Here there is one, and it can be [fetched](crate::fetch) beforehand.
+//! Here there is one, and it can be [prefetched](prefetch).
 //!
 //! Probing is linear. No wallet is ever removed and some slot is always free, so a search ends at
 //! the first free slot.
 
-use std::hash::BuildHasher;
+use std::{hash::BuildHasher, iter};
 
 use foldhash::quality::RandomState;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Wallet, WalletId};
+use crate::{Wallet, WalletId, copy_on_write::CopyOnWrite, prefetch};
 
 const SLOTS_MIN: usize = 4;
+
+/// Keys the hash of wallets' numbers. Clients pick those, and must not be able to pick ones that collide.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Seed(pub u64);
+
+impl Seed {
+    #[inline(always)]
+    pub fn hash(self, id: WalletId) -> Hashed {
+        Hashed { id, hash: xxh3_64_with_seed(&id.get().to_le_bytes(), self.0) }
+    }
+}
+
+/// A wallet's number and its hash, whose high half picks a table and whose low half a place in that.
+#[derive(Clone, Copy)]
+pub(crate) struct Hashed {
+    pub id: WalletId,
+    pub hash: u64,
+}
 
 /// Two fill a cache line.
 #[derive(Clone, Copy, Debug, Default)]
@@ -23,92 +42,107 @@ struct Slot {
     wallet: Wallet,
 }
 
+const _: () = assert!(size_of::<Slot>() == 32);
+
 #[derive(Clone, Debug)]
 pub(crate) struct Table {
-    slots: Box<[Slot]>,
-    len: usize,
-    /// Clients pick the numbers, and must not be able to pick ones that collide.
-    hasher: RandomState,
+    slots: CopyOnWrite<Slot>,
+    len: u32,
+    random: u32,
 }
 
 impl Default for Table {
     fn default() -> Self {
-        Self::with_slots(SLOTS_MIN)
+        Self::with_slots(SLOTS_MIN, 0)
     }
 }
 
 impl Table {
-    fn with_slots(count: usize) -> Self {
-        Self { slots: vec![Slot::default(); count].into(), len: 0, hasher: RandomState::default() }
+    /// It has `least` slots and up to `spread` more. Tables fill evenly, and must not all grow at the same moment.
+    fn with_slots(least: usize, spread: usize) -> Self {
+        let random = RandomState::default().hash_one(least) as u32;
+        let count = least + random as usize % (spread + 1);
+        Self { slots: iter::repeat_n(Slot::default(), count).collect(), len: 0, random }
     }
 
     /// A table that takes so many wallets without growing, and is then as full as one that has grown.
     pub fn with_room_for(wallets: usize) -> Self {
         let least = SLOTS_MIN + wallets * 4 / 3;
-        Self::with_slots(least + Self::default().jitter(least / 2))
+        Self::with_slots(least, least / 2)
     }
 
     pub fn len(&self) -> usize {
-        self.len
+        self.len as usize
     }
 
-    pub fn get(&self, id: WalletId) -> Option<&Wallet> {
-        let slot = &self.slots[self.place(id)];
-        slot.id.map(|_| &slot.wallet)
+    /// Whether a write would copy it.
+    #[inline]
+    pub fn is_shared(&self) -> bool {
+        self.slots.is_shared()
     }
 
-    pub fn get_mut(&mut self, id: WalletId) -> Option<&mut Wallet> {
-        let slot = &mut self.slots[self.place(id)];
-        slot.id.map(|_| &mut slot.wallet)
+    #[inline]
+    pub fn get(&self, key: Hashed) -> Option<&Wallet> {
+        self.search(key).ok().map(|place| &self.slots[place].wallet)
     }
 
-    /// Adds a wallet, or replaces it.
-    pub fn put(&mut self, id: WalletId, wallet: Wallet) {
-        let slot = &mut self.slots[self.place(id)];
-        self.len += usize::from(slot.id.is_none());
-        *slot = Slot { id: Some(id), wallet };
+    #[inline]
+    pub fn get_mut(&mut self, key: Hashed) -> Option<&mut Wallet> {
+        self.search(key).ok().map(|place| &mut self.slots.make_mut()[place].wallet)
+    }
+
+    /// Adds a wallet, or replaces it. All keys of a table have one `seed`.
+    pub fn put(&mut self, key: Hashed, wallet: Wallet, seed: Seed) {
+        let found @ (Ok(place) | Err(place)) = self.search(key);
+        self.len += u32::from(found.is_err());
+        self.slots.make_mut()[place] = Slot { id: Some(key.id), wallet };
         // Beyond three quarters, searches get long quickly.
-        if self.len * 4 >= self.slots.len() * 3 {
-            self.grow();
+        if self.len() * 4 >= self.slots.len() * 3 {
+            self.grow(seed);
         }
     }
 
     /// A number from 0 to `most` that differs from table to table.
     pub fn jitter(&self, most: usize) -> usize {
-        self.hasher.hash_one(self.slots.len()) as usize % (most + 1)
+        ((u64::from(self.random) * (most as u64 + 1)) >> u32::BITS) as usize
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
         self.slots.iter().filter_map(|slot| Some((slot.id?, &slot.wallet)))
     }
 
-    /// A place in each of the two cache lines in which the search for `id` most likely ends.
+    /// Prefetches the two cache lines in which the search for a wallet most likely ends.
     #[inline]
-    pub fn likely_places(&self, id: WalletId) -> [&Option<WalletId>; 2] {
-        let home = self.home(id);
-        let next_line = (home + 2).min(self.slots.len() - 1);
-        [&self.slots[home].id, &self.slots[next_line].id]
+    pub fn anticipate(&self, key: Hashed) {
+        let home = self.home(key);
+        prefetch(&self.slots[home]);
+        prefetch(&self.slots[(home + 2).min(self.slots.len() - 1)]);
     }
 
-    /// The slot at which the search for `id` starts.
-    fn home(&self, id: WalletId) -> usize {
-        ((u128::from(self.hasher.hash_one(id)) * self.slots.len() as u128) >> u64::BITS) as usize
+    /// The slot at which the search for a wallet starts.
+    #[inline]
+    fn home(&self, key: Hashed) -> usize {
+        (u64::from(key.hash as u32).wrapping_mul(self.slots.len() as u64) >> u32::BITS) as usize
     }
 
-    /// The slot that holds `id`, or else the free one that would.
-    fn place(&self, id: WalletId) -> usize {
-        let mut place = self.home(id);
-        while self.slots[place].id.is_some_and(|other| other != id) {
-            place = if place + 1 < self.slots.len() { place + 1 } else { 0 };
+    /// The slot that holds a wallet, or else the free one that would.
+    #[inline]
+    fn search(&self, key: Hashed) -> Result<usize, usize> {
+        let mut place = self.home(key);
+        loop {
+            match self.slots[place].id {
+                id if id == Some(key.id) => return Ok(place),
+                None => return Err(place),
+                Some(_) => place = if place + 1 < self.slots.len() { place + 1 } else { 0 },
+            }
         }
-        place
     }
 
-    fn grow(&mut self) {
-        // By a half on average. Tables fill evenly, and must not all grow at the same moment.
-        let slots = self.slots.len();
-        let mut grown = Self::with_slots(slots * 11 / 8 + self.jitter(slots / 4));
-        self.iter().for_each(|(id, wallet)| grown.put(id, *wallet));
+    /// By a half on average.
+    #[cold]
+    fn grow(&mut self, seed: Seed) {
+        let mut grown = Self::with_slots(self.slots.len() * 11 / 8, self.slots.len() / 4);
+        self.iter().for_each(|(id, wallet)| grown.put(seed.hash(id), *wallet, seed));
         *self = grown;
     }
 }

@@ -5,7 +5,7 @@
 
 use std::{hash::BuildHasher, ops::Range};
 
-use tollgate_ledger::Event;
+use tollgate_ledger::{Event, prefetch};
 
 use super::{key::IndexKey, store::BLOCK_EVENTS};
 
@@ -37,7 +37,6 @@ pub(super) struct Batch {
     /// A hash table of the marked events, probed linearly, so that it is known beforehand what to fetch.
     /// It is empty until the first event, so that an idle archive takes no memory.
     slots: Box<[u32]>,
-    /// The highest date of any key.
     high: Option<u128>,
 }
 
@@ -73,7 +72,7 @@ impl Batch {
 
     /// Adds an event, with its key if it has one.
     pub fn push(&mut self, event: &Event, key: Option<&IndexKey>) {
-        if self.slots.is_empty() {
+        if !self.has_memory() {
             self.allocate();
         }
         if let Some(key) = key {
@@ -98,14 +97,19 @@ impl Batch {
             .max()
     }
 
-    /// The slot at which the search for a key with this hash starts.
-    pub fn home(&self, hash: u64) -> Option<&u32> {
-        self.probes(hash).next().map(|place| &self.slots[place])
+    /// Prefetches the slot at which the search for a key starts.
+    #[inline]
+    pub fn anticipate(&self, key: &IndexKey) {
+        self.probes(key.hash()).take(1).for_each(|place| prefetch(&self.slots[place]));
     }
 
-    /// The memory just before that of the next event.
-    pub fn tail(&self) -> (Option<&u8>, Option<&u32>) {
-        (self.encoded.last(), self.ends.last())
+    /// The highest date of any key.
+    pub fn high(&self) -> Option<u128> {
+        self.high
+    }
+
+    pub fn has_memory(&self) -> bool {
+        !self.slots.is_empty()
     }
 
     /// The encoding of the event with this number.

@@ -14,6 +14,8 @@ use std::{
     },
 };
 
+use tollgate_ledger::prefetch;
+
 use super::key::IndexKey;
 
 /// The most in one generation. At 16 bits a key that is 2 MiB, and about one new key in 250 passes
@@ -66,6 +68,17 @@ impl Filter {
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.generations.iter().map(|generation| size_of_val(&*generation.words)).sum()
+    }
+
+    /// No key on disk is above this.
+    pub fn high(&self) -> Option<u128> {
+        self.generations.iter().map(|it| it.high).fold(self.unfiltered, Ord::max)
+    }
+
+    /// Prefetches the memory that speaks for a key.
+    pub fn anticipate(&self, key: &IndexKey) {
+        let asked = self.generations.iter().filter(|it| key.date <= it.high);
+        asked.for_each(|it| prefetch(it.word(key.hash())));
     }
 
     pub fn may_hold(&self, key: &IndexKey) -> bool {

@@ -2,9 +2,9 @@
 //! written, since the newest events are the most read. That last is kept only within the archive's
 //! own share of memory.
 
-use std::{collections::VecDeque, hint::black_box, iter, mem, ops::Range, sync::Arc};
+use std::{collections::VecDeque, iter, mem, ops::Range, sync::Arc};
 
-use tollgate_ledger::{Event, Mark, Places, Query, TransferId, fetch};
+use tollgate_ledger::{Event, Mark, Query, TransferId};
 
 use super::{
     batch::Batch,
@@ -76,7 +76,7 @@ impl Recent {
     /// How many batches have memory.
     #[cfg(test)]
     pub fn allocated(&self) -> usize {
-        self.batches().chain(&self.retired).filter(|batch| batch.home(0).is_some()).count()
+        self.batches().chain(&self.retired).filter(|batch| batch.has_memory()).count()
     }
 
     pub fn is_unsealed(&self, number: u64) -> bool {
@@ -151,19 +151,18 @@ impl Recent {
     }
 
     pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>, secret: &Secret) {
-        let (mut slots, mut blocks) = (Places::new(), Places::new());
-        // Nearly every new key is ruled out before any batch but the open one is asked.
+        let earlier = || self.batches().skip(1);
+        let earlier_high = earlier().map(Batch::high).fold(self.filter.high(), Ord::max);
         for key in ids.map(|id| IndexKey::new(Mark::Decision, id, secret)) {
-            slots.extend(self.open.home(key.hash()));
+            self.open.anticipate(&key);
             if key.date.is_none() {
-                blocks.extend(self.undated.block(&key));
+                // Nearly every new key is ruled out before any batch is asked.
+                self.undated.anticipate(&key);
+            } else if key.date <= earlier_high {
+                earlier().filter(|it| key.date <= it.high()).for_each(|it| it.anticipate(&key));
+                self.filter.anticipate(&key);
             }
         }
-        let (last_byte, last_end) = self.open.tail();
-        slots.extend(last_end);
-        fetch(&slots, |slot| *slot);
-        fetch(&blocks, |block| block[0] | block[3]);
-        black_box(last_byte.copied());
     }
 
     /// Adds the first of `wanted` to `events`, and perhaps more, unless it is only on disk.

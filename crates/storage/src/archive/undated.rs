@@ -11,6 +11,8 @@
 
 use std::iter;
 
+use tollgate_ledger::prefetch;
+
 use super::key::IndexKey;
 
 /// A filter is replaced when it has less than this for each key. That is one mistake in 300.
@@ -96,9 +98,10 @@ impl Undated {
         }
     }
 
-    /// The memory that speaks for a key.
-    pub fn block(&self, key: &IndexKey) -> Option<&Block> {
-        self.filter.as_ref().map(|filter| filter.block(key.hash()))
+    /// Prefetches the memory that speaks for a key.
+    #[inline]
+    pub fn anticipate(&self, key: &IndexKey) {
+        self.filter.iter().for_each(|filter| prefetch(filter.block(key.hash())));
     }
 
     /// Whether there is no filter, or there is room for a larger one and need of it.
@@ -155,7 +158,7 @@ impl Undated {
 /// mistakes once they are down to five bits for each key.
 pub(super) struct Bloom(Vec<Block>);
 
-pub(super) type Block = [u64; 4];
+type Block = [u64; 4];
 
 impl Bloom {
     pub fn new(bytes: usize) -> Self {
