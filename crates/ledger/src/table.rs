@@ -157,7 +157,9 @@ mod tests {
     fn tables_that_fill_alike_do_not_grow_together() {
         let slots = |_| {
             let mut table = Table::default();
-            (1..1_000).filter_map(WalletId::new).for_each(|id| table.put(id, Wallet::default()));
+            (1..1_000)
+                .filter_map(WalletId::new)
+                .for_each(|id| table.put(Seed(7).hash(id), Wallet::default(), Seed(7)));
             table.slots.len()
         };
         assert!((0..100).map(slots).collect::<BTreeSet<_>>().len() > 20);
