@@ -41,7 +41,7 @@ pub use channel::{Channel, Escrowed, Head, Receipt, Report, Return};
 pub use cut::{ChannelCut, Cut, Torn, Totals};
 pub use details::{Capture, Details, Reference};
 pub use event::{Event, Fact, Step};
-pub use format::{BadPage, Binder, Digest, PAGES, encode, with_encoding};
+pub use format::{BadPage, Binder, Digest, PAGES, encode, plain, with_encoding};
 pub use horizon::Horizon;
 pub use legs::{LEGS_MAX, Leg, LegPlace, PartId};
 pub use money::Amount;

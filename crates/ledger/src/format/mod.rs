@@ -34,6 +34,7 @@ mod encode;
 mod event;
 mod op;
 mod pages;
+pub mod plain;
 mod receipt;
 mod released;
 mod sections;

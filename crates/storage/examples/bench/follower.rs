@@ -65,7 +65,7 @@ impl Follower {
         let mut rng = SmallRng::seed_from_u64(rand::random());
         for wallet in (0..self.wallets).map(|row| self.wallet(row)) {
             let id = TransferId { wallet, key: self.keys.draw(START_MS, &mut rng) };
-            let issue = Transfer { id, kind: Kind::Issue, amount: Amount(1 << 24) };
+            let issue = Transfer::new(id, Kind::Issue, Amount(1 << 24));
             let ops = vec![Op::Open(vec![wallet]), Op::Post(issue, Acceptance::Durable)];
             let shard = usize::from(wallet.shard(self.shards));
             apply(&Batch { at_ms: START_MS, ops }.encode(), &mut all[shard], &mut archives[shard])?;
@@ -120,7 +120,7 @@ impl Follower {
             let id = TransferId { wallet, key: self.keys.draw(at_ms, rng) };
             let (kind, amount) = (Kind::Payment(payee), Amount(rng.random_range(1..200)));
             if wallet != payee {
-                ops.push(Op::Post(Transfer { id, kind, amount }, Acceptance::Durable));
+                ops.push(Op::Post(Transfer::new(id, kind, amount), Acceptance::Durable));
             }
         }
         for theirs in all {

@@ -81,7 +81,7 @@ impl Batch {
                 tag(key.hash()) | self.ends.len() as u32;
             self.high = self.high.max(key.date);
         }
-        tollgate_ledger::encode(event, &mut self.encoded);
+        event.encode(&mut self.encoded);
         self.ends.push(self.encoded.len() as u32);
     }
 
@@ -120,7 +120,7 @@ impl Batch {
     }
 
     pub fn decode(&self, number: u64) -> Event {
-        postcard::from_bytes(self.event(number)).expect("it was encoded here")
+        Event::decode(self.event(number)).expect("it was encoded here")
     }
 
     /// Growing would stall the caller, and room that is never touched costs nothing.

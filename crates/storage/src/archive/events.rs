@@ -135,8 +135,8 @@ impl Events {
             ((wanted.start - 1) / BLOCK_EVENTS, (wanted.start - 1) % BLOCK_EVENTS);
         let (block, before) = (self.block(&self.head.get(), number)?, events.len());
         for event in Encoded(&block).skip(skipped as usize).take(wanted.count()) {
-            let undecodable = |_| Error::Undecodable("an event cannot be decoded".into());
-            events.push(postcard::from_bytes(event).map_err(undecodable)?);
+            let undecodable = || Error::Undecodable("an event cannot be decoded".into());
+            events.push(Event::decode(event).ok_or_else(undecodable)?);
         }
         if events.len() > before { Ok(()) } else { damaged("a block of events is short") }
     }
