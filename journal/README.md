@@ -55,7 +55,7 @@ in the repository.
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |
-| [echo](echo.md) | One ping and echo between event loops halves a decline's wait. It is built as a patch, and has not been merged |
+| [echo](echo.md) | One ping and echo between event loops halves a decline's wait |
 | [declines-on-a-tick](declines-on-a-tick.md) | On a few shared servers the roll was called on a tick of 5 ms, until a hub replaced that |
 | [roll-call-hub](roll-call-hub.md) | One leader polls all the others for every wallet that is short, so a roll call's cost is linear in the shards |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |

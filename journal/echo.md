@@ -1,8 +1,5 @@
 # One echo for a host's reads and declines
 
-**Nothing here is in the product yet.** [`patches/echo.patch`](patches/echo.patch) has the working code, and applies to `7cf1face` with `git apply`.
-[What is left](#what-is-left) lists the steps to land it.
-
 ## The problem
 
 Declines and reads are the latest classes on 64 shards and five servers. At `d3b4137` and 25,000/s, 39-49% of declines and 94-96% of reads were on time, and at 50,000/s no decline was.

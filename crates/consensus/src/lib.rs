@@ -15,6 +15,7 @@
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `consensus::twins` | a twin of the leader does not help to replace it within its lease |
 //! | `consensus::vacancy` | the seat of a lost machine counts as an empty disk |
+//! | `consensus::view` | a third party can tell that a leader has no successor |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `backfill` | a leader whose log begins at a fetched snapshot gets the part before from a peer |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
@@ -49,7 +50,7 @@ mod sync_delay;
 mod writer;
 
 pub use config::{Config, Limits};
-pub use consensus::{Consensus, Objection, Output, Role, WaitingFor};
+pub use consensus::{Consensus, Objection, Output, Role, View, WaitingFor};
 pub use message::Message;
 pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};

@@ -11,6 +11,7 @@
 //! other. The replicas do not know that they have neighbours.
 
 mod budget;
+mod echo;
 mod file_check;
 mod gossip;
 mod group_commit;

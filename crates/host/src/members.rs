@@ -10,6 +10,7 @@ use std::{
 };
 
 use tollgate_ledger::Archive;
+use tollgate_replica::echo::{Serial, Views};
 use tollgate_wire::Node;
 
 use crate::member::{Input, Member};
@@ -22,6 +23,9 @@ pub(crate) struct Members<A> {
     ready: VecDeque<Node>,
     timers: BTreeSet<(Instant, Node)>,
     waiting_calls: usize,
+    /// It rises with each change of the [views](Self::views).
+    pub version: Serial,
+    views: Option<Views>,
 }
 
 struct Slot<A> {
@@ -41,6 +45,8 @@ impl<A: Archive> Members<A> {
             ready: VecDeque::new(),
             timers: BTreeSet::new(),
             waiting_calls: 0,
+            version: Serial::default(),
+            views: None,
         }
     }
 
@@ -60,6 +66,7 @@ impl<A: Archive> Members<A> {
         self.ready.retain(|it| *it != node);
         self.timers.retain(|(_, it)| *it != node);
         self.count -= 1;
+        self.note_new_views();
         self.waiting_calls -= slot.member.calls;
         slot.member
     }
@@ -154,12 +161,28 @@ impl<A: Archive> Members<A> {
         Some(&mut slot.member)
     }
 
-    /// Takes note of the wake that `node` has after its turn.
+    /// Takes note of the wake and the view that `node` has after its turn.
     pub fn end_turn(&mut self, node: Node) {
         let slot = find_slot(&mut self.by_shard, node).expect("it has just had a turn");
         if slot.timer.is_none_or(|timer| slot.member.wake < timer) {
             slot.file_timer(&mut self.timers);
         }
+        if slot.member.update_view() {
+            self.note_new_views();
+        }
+    }
+
+    fn note_new_views(&mut self) {
+        self.version.number += 1;
+        self.views = None;
+    }
+
+    /// The views of those that hold seats, each as of its last turn. Nothing that a replica has
+    /// done since has left it.
+    pub fn views(&mut self) -> Views {
+        let slots = self.by_shard.iter().flatten();
+        let views = slots.filter_map(|slot| Some((slot.node, slot.member.view?)));
+        self.views.get_or_insert_with(|| views.collect()).clone()
     }
 
     /// How many calls wait for a turn.

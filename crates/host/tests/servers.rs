@@ -238,6 +238,38 @@ impl Servers {
     }
 }
 
+/// Heartbeats and the hub would hide an echo that never succeeds.
+#[test]
+fn echoes_serve_the_reads_and_declines_of_a_healthy_cluster() {
+    let mut servers = Servers::new(4, 3, Pools::default());
+    let wallets: Vec<_> = servers.new_wallets(2).take(2).collect();
+    servers.ask(2, 1, Request::Open(wallets.clone()));
+    let mut read_and_overdraw = || {
+        for _ in 0..10 {
+            let id = TransferId {
+                wallet: wallets[0],
+                key: format!("k{}", servers.requests).parse().unwrap(),
+            };
+            let kind = Kind::Payment(wallets[1]);
+            let transfer = Transfer::new(id, kind, Amount(1));
+            let after = Vec::new();
+            servers.ask(
+                2,
+                1,
+                Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after },
+            );
+            servers.run(20);
+            servers.ask(2, 1, Request::Balances(wallets.clone()));
+            servers.run(20);
+        }
+        let leader = servers.hosts[0].replica(Node { shard: 2, seat: 0 }).unwrap();
+        let it = leader.status(servers.now).counters;
+        [it.rejected, it.echoed_read_indexes, it.echoed_roll_calls, it.linked_roll_calls]
+    };
+    let (first, second) = (read_and_overdraw(), read_and_overdraw());
+    assert_eq!([0, 1, 2, 3].map(|it| second[it] - first[it]), [10, 10, 10, 0]);
+}
+
 fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
     let machine = |number: u8| Machine {
         name: format!("m{number}"),

@@ -8,6 +8,7 @@ use tollgate_shard::LinkMessage;
 use tollgate_wire::{Cluster, Node, Seat};
 
 use crate::{
+    echo::EchoMessage,
     fetch::CatchUp,
     joiner::CopyReport,
     routing::RoutingMessage,
@@ -52,6 +53,8 @@ pub(crate) enum Body {
     FileCheck { number: u64, digest: u64 },
     /// The answer to that host, with the file if it differs.
     FileCheckAnswer { number: u64, file: Option<Arc<Cluster>> },
+    /// Between two hosts, whichever of their replicas it names.
+    Echo(EchoMessage),
 }
 
 impl PeerMessage {
@@ -88,6 +91,11 @@ impl PeerMessage {
         }
     }
 
+    /// The message inside, if it is for the host and belongs to an echo.
+    pub fn echo(&self) -> Option<&EchoMessage> {
+        if let Body::Echo(message) = &self.0 { Some(message) } else { None }
+    }
+
     /// The message inside, if it belongs to consensus.
     pub fn consensus(&self) -> Option<&tollgate_consensus::Message> {
         match &self.0 {
@@ -100,6 +108,12 @@ impl PeerMessage {
 impl From<Body> for PeerMessage {
     fn from(body: Body) -> Self {
         Self(body)
+    }
+}
+
+impl From<EchoMessage> for PeerMessage {
+    fn from(message: EchoMessage) -> Self {
+        Self(Body::Echo(message))
     }
 }
 

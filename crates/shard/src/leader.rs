@@ -19,7 +19,7 @@ use tollgate_wire::{
 };
 
 use crate::{
-    Caller, Context, Log, Sums,
+    Caller, Context, EchoResult, LeaderId, Log, Poll, PollRequest, RollCall, Sums,
     admin::{self, Admin, OPENING_BYTES, Opening},
     admission::{Admission, Decision, Delay, Review},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
@@ -35,7 +35,7 @@ use crate::{
     reads::{BalancesRead, HistoryRead, Reads, Step, Task},
     request::{check_overrides, check_transfer, check_wallets, follow_up_bytes, needs_to_confirm},
     retention::Retention,
-    roll::RollCalls,
+    roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     subscriptions::Subscriptions,
     tokens::{Tokens, check_grant},
@@ -807,6 +807,33 @@ impl Leader {
     }
 }
 
+/// The echo, by which its host serves the read indexes and roll calls of all its leaders at once.
+impl Leader {
+    /// For how long a roll call is left to the echo alone, if the host makes any.
+    pub fn set_echo_patience(&mut self, patience: Option<Duration>) {
+        self.roll.set_echo_patience(patience);
+    }
+
+    /// The latest read index and the latest roll call, if they are new.
+    pub fn take_echo_ask(&mut self) -> (Option<u64>, Option<PollRequest>) {
+        (self.read_index.take_new(), self.roll.take_echo_request())
+    }
+
+    /// The calls in a poll to whose wallets it may have money on its way.
+    pub fn calls_paid(&self, books: &Books, poll: &Poll) -> Vec<(ShardId, RollCall)> {
+        roll::calls_paid(books, &self.peers, poll).collect()
+    }
+
+    /// Flushes its links to the shards that made those calls.
+    pub fn flush_for(&mut self, now: Instant, process: u64, calls: &[(ShardId, RollCall)]) {
+        roll::flush(now, &mut self.peers, LeaderId { term: self.term, process }, calls);
+    }
+
+    pub fn handle_echo_result(&mut self, now: Instant, result: EchoResult) {
+        self.roll.take_echo(now, &mut self.peers, result);
+    }
+}
+
 /// Ops that have committed.
 impl Leader {
     /// The entry with this index, which has committed. Keeping it spares decoding it.
@@ -1035,7 +1062,7 @@ impl Leader {
         if cx.now >= self.tick_at {
             self.tick(cx);
         }
-        self.roll.poll(cx.now, &mut self.peers);
+        cx.counters.linked_roll_calls += u64::from(self.roll.poll(cx.now, &mut self.peers));
         self.serve_reads(cx, sums);
         if let Some(more_at) = self.speculation.next_reverts(cx.now) {
             self.peers.hold_withdrawals(more_at);

@@ -50,5 +50,10 @@ pub use self::{
     context::{Caller, Context, Haste, Log, Network, Session, Sums, TokenId},
     fair_queue::FairQueue,
     leader::Leader,
-    peer::{LinkMessage, Peers, Record, seal_key},
+    peer::{
+        LinkMessage, Peers, Record,
+        message::{Poll, PollRequest, RollCall},
+        seal_key,
+    },
+    roll::{EchoResult, LeaderId, Word},
 };

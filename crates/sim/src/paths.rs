@@ -19,6 +19,7 @@ pub enum Path {
     SpentOnwardAndCommitted,
     Refunded,
     RejectedForFunds,
+    EchoFoundPayer,
     RevertedOnTicket,
     RevertedInCascade,
     RevertedInDeepCascade,

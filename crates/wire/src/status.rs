@@ -160,6 +160,12 @@ pub struct Counters {
     pub last_revert_ms: u64,
     /// Snapshots fetched from a peer.
     pub snapshots_fetched: u64,
+    /// Rounds of the echo that confirmed a read index.
+    pub echoed_read_indexes: u64,
+    /// Rounds of the echo that answered a roll call.
+    pub echoed_roll_calls: u64,
+    /// Roll calls that it made on its links, to a hub or directly.
+    pub linked_roll_calls: u64,
 }
 
 /// The upper bounds of [`Latency`]'s buckets. One more bucket has none.

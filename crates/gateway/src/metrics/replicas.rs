@@ -72,6 +72,9 @@ const COUNTERS: Table<Counters, u64> = &[
     ("link_frames", "Frames sent to other shards' leaders", |of| of.link_frames),
     ("rounds", "Log entries proposed", |of| of.rounds),
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
+    ("echoed_read_indexes", "Echoes that confirmed reads", |of| of.echoed_read_indexes),
+    ("echoed_roll_calls", "Echoes that answered a roll call", |of| of.echoed_roll_calls),
+    ("linked_roll_calls", "Roll calls made on links between leaders", |of| of.linked_roll_calls),
 ];
 
 /// Tells what a machine's replicas said.

@@ -5,7 +5,7 @@
 //! So the first time that a process calls with a replica of one of our shards, we dial it back, and
 //! read nothing from the caller until the same process has answered. That costs one dial for each
 //! start of a server, however many replicas it runs. Replicas of other shards are not checked, since
-//! only their own can make them lead.
+//! only their own can make them lead, until they send a message that speaks for their shard.
 
 use std::time::Instant;
 

@@ -16,12 +16,19 @@ use tollgate_wire::{
 
 use super::{limits::*, *};
 
+mod echoes;
 mod loops;
 mod overload;
 mod shared;
 mod unauthenticated;
 
 const PATIENCE: Duration = Duration::from_secs(30);
+
+impl Message for String {
+    fn speaks_for_shard(&self) -> bool {
+        false
+    }
+}
 
 fn node(seat: u8) -> Node {
     Node { shard: 0, seat }

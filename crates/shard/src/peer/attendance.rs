@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::ShardId;
 
+use crate::LeaderId;
+
 /// When a hub stops waiting for a reply, and when a direct call is repeated. Nothing else would
 /// show a lost frame soon.
 pub const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
@@ -24,6 +26,10 @@ pub struct Attendance {
     called_at: Instant,
     /// The latest call that it has answered, directly or through a hub.
     answered: u64,
+    /// The two halves of the word of a leader that is paying us, which may come in either order: the
+    /// latest call for which it has flushed its link, and the latest for which an echo has proven it.
+    flushed: Option<(LeaderId, u64)>,
+    proven: Option<(LeaderId, u64)>,
     /// Since when it has owed a direct answer, or had no link.
     silent_since: Option<Instant>,
     /// The last hub that brought its word in this silence, unless it has failed to since.
@@ -52,6 +58,8 @@ impl Attendance {
             called: 0,
             called_at: now,
             answered: 0,
+            flushed: None,
+            proven: None,
             silent_since: Some(now),
             proven_hub: None,
             search: Search::NotYet,
@@ -115,6 +123,28 @@ impl Attendance {
     /// A hub has brought its word. A silence goes on, since our link to it may still be dead.
     pub fn take_word(&mut self, number: u64) {
         self.answered = self.answered.max(number);
+    }
+
+    pub fn take_flush(&mut self, leader: LeaderId, number: u64) {
+        self.flushed = Some((leader, number));
+        self.join_halves();
+    }
+
+    pub fn take_proof(&mut self, leader: LeaderId, number: u64) {
+        self.proven = Some((leader, number));
+        self.join_halves();
+    }
+
+    fn join_halves(&mut self) {
+        if let Some(((flusher, flushed), (leader, proven))) = self.flushed.zip(self.proven)
+            && flusher == leader
+        {
+            self.take_word(if planted::bug("any-flush-counts") {
+                proven
+            } else {
+                flushed.min(proven)
+            });
+        }
     }
 
     /// It has a new leader, which has as long to answer as if its shard had never been away.

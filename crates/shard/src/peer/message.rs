@@ -10,6 +10,7 @@ use tollgate_ledger::{
 use tollgate_speculation::Offer;
 
 use super::{commits::Commits, record::Record};
+use crate::LeaderId;
 
 /// Declares [`Item`], into which each protocol's items convert.
 macro_rules! protocols {
@@ -80,6 +81,8 @@ pub(crate) enum RollItem {
     Poll(Arc<Poll>),
     PollReply(PollReply),
     PollResult(PollResult),
+    /// As `Present`, but without a read index. It counts once an echo has proven this leader.
+    Flushed(RollCall, LeaderId),
 }
 
 /// [Queries](super::queries) about one transfer that a payment is waiting for.
@@ -118,21 +121,21 @@ pub(crate) enum SeatItem {
 
 /// Names a call. An answer may come by way of a hub, and then find the caller's successor.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct RollCall {
+pub struct RollCall {
     pub term: Term,
     pub number: u64,
 }
 
 /// A call by way of the hub.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PollRequest {
+pub struct PollRequest {
     pub call: RollCall,
     pub wallets: Vec<WalletId>,
 }
 
 /// The hub's question: is any of your money on its way to one of these wallets?
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Poll {
+pub struct Poll {
     pub number: u64,
     /// The calls that it serves, by the caller's shard.
     pub calls: Vec<(ShardId, RollCall)>,
@@ -141,6 +144,17 @@ pub(crate) struct Poll {
 }
 
 impl Poll {
+    /// The poll that serves these callers' requests.
+    pub fn of<'a>(
+        number: u64,
+        requests: impl Iterator<Item = (ShardId, &'a PollRequest)> + Clone,
+    ) -> Self {
+        let calls = requests.clone().map(|(caller, it)| (caller, it.call)).collect();
+        let mut wallets: Vec<_> = requests.flat_map(|(_, it)| &it.wallets).copied().collect();
+        wallets.sort_unstable();
+        Self { number, calls, wallets }
+    }
+
     pub fn names(&self, wallet: WalletId) -> bool {
         self.wallets.binary_search(&wallet).is_ok()
     }

@@ -7,6 +7,7 @@ use std::{
 
 use tollgate_ledger::{ShardId, Term, WalletId};
 
+use super::echo::{EchoCalls, EchoResult, LeaderId, Word};
 use crate::peer::{
     Peers,
     attendance::HUB_TIMEOUT,
@@ -22,6 +23,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 const OTHER_HUB_GAP: Duration = Duration::from_millis(200);
 /// The most wallets that a call names, when a hub is the only way to a silent shard.
 const WALLETS_MAX: usize = 1_024;
+/// The most that a call by the echo names. Each names all that are waiting, so a flood calls directly.
+const ECHO_WALLETS_MAX: usize = 64;
 
 /// One leader's calls. They are numbered from 1, and an answer to one covers all before it.
 pub(super) struct Roll {
@@ -34,6 +37,7 @@ pub(super) struct Roll {
     over: u64,
     /// What `over` was when the waiting transfers were last woken.
     announced: u64,
+    pub echo: EchoCalls,
     /// The calls that a hub has yet to answer, oldest first.
     at_hub: VecDeque<HubCall>,
     /// The hub to be called at once, for a silent shard's word on the call with this number.
@@ -88,6 +92,7 @@ impl Roll {
             wanted: 0,
             over: if peers.shard_count() > 1 { 0 } else { u64::MAX },
             announced: 0,
+            echo: EchoCalls::default(),
             at_hub: VecDeque::new(),
             detour: None,
             other_hub: peers.own(),
@@ -189,8 +194,14 @@ impl Roll {
                 self.end_hub_call(serves);
             }
         }
-        if self.wanted > self.at_hub.iter().map(|it| it.serves).fold(self.direct_through, u64::max)
-        {
+        if self.echo.begin(now, self.wanted, self.wallets.len() <= ECHO_WALLETS_MAX) {
+            let call = self.next_call();
+            self.echo.request = Some(self.request(call));
+        }
+        let unserved = self.echo.expire(now, over);
+        due = self.echo.next_deadline().map_or(due, |deadline| due.min(deadline));
+        let served = self.at_hub.iter().map(|it| it.serves).fold(self.direct_through, u64::max);
+        if unserved > served.max(over) {
             if !can_use_hub {
                 self.direct_through = self.wanted;
             } else if now >= self.next_hub_call {
@@ -241,14 +252,23 @@ impl Roll {
         let (number, serves) = (call.number, serves.unwrap_or(call.number));
         self.at_hub.push_back(HubCall { number, serves, hub, deadline: now + HUB_TIMEOUT });
         self.next_hub_call = now + PAUSE_EACH * self.wallets.len() as u32;
-        (hub, PollRequest { call, wallets: self.wallets.iter().copied().collect() })
+        (hub, self.request(call))
+    }
+
+    fn request(&self, call: RollCall) -> PollRequest {
+        PollRequest { call, wallets: self.wallets.iter().copied().collect() }
+    }
+
+    fn next_call(&mut self) -> RollCall {
+        self.last_number += 1;
+        RollCall { term: self.term, number: self.last_number }
     }
 
     /// A call for `peer`, which owes a direct answer from now on.
     pub fn call(&mut self, now: Instant, peers: &mut Peers, peer: ShardId) -> RollCall {
-        self.last_number += 1;
-        peers.get_mut(peer).attendance.note_call(now, self.last_number);
-        RollCall { term: self.term, number: self.last_number }
+        let call = self.next_call();
+        peers.get_mut(peer).attendance.note_call(now, call.number);
+        call
     }
 
     /// `peer` has a new leader.
@@ -293,6 +313,38 @@ impl Roll {
             }
         }
         self.due = Some(now);
+    }
+
+    /// Takes what an echo has found out.
+    pub fn take_echo(&mut self, now: Instant, peers: &mut Peers, result: EchoResult) {
+        let Some(number) = self.number_of(result.call) else { return };
+        for shard in peers.ids() {
+            let Word { leader, is_paying } = result.words[usize::from(shard)];
+            let mut peer = peers.get_mut(shard);
+            if leader.term < peer.link.peer_term() {
+                continue;
+            }
+            if is_paying {
+                peer.attendance.take_proof(leader, number);
+            } else {
+                peer.attendance.take_word(number);
+            }
+        }
+        self.due = Some(now);
+    }
+
+    /// All that this leader of `peer` had acknowledged when it heard the call has come.
+    pub fn take_flush(
+        &mut self,
+        now: Instant,
+        peers: &mut Peers,
+        (peer, leader): (ShardId, LeaderId),
+        call: RollCall,
+    ) {
+        if let Some(number) = self.number_of(call) {
+            peers.get_mut(peer).attendance.take_flush(leader, number);
+            self.due = Some(now);
+        }
     }
 
     fn end_hub_call(&mut self, number: u64) {

@@ -87,10 +87,8 @@ impl Hub {
         self.last_number += 1;
         self.next_poll = now + self.gap;
         let requests = std::mem::take(&mut self.requests);
-        let calls = requests.iter().map(|(&caller, it)| (caller, it.call)).collect();
-        let mut wallets: Vec<_> = requests.values().flat_map(|it| &it.wallets).copied().collect();
-        wallets.sort_unstable();
-        let poll = Arc::new(Poll { number: self.last_number, calls, wallets });
+        let requests = requests.iter().map(|(&caller, request)| (caller, request));
+        let poll = Arc::new(Poll::of(self.last_number, requests));
 
         let replies = (0..peers.shard_count()).map(|shard| {
             let peer = peers.get(shard);

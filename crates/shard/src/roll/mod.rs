@@ -1,9 +1,11 @@
 //! The roll call: evidence that no money is on its way, before a transfer is rejected for lack of it.
 //!
 //! After the transfer has arrived, its leader makes a numbered call. Every other shard's leader must
-//! then give its word, in one of two ways. Either waits for a read index, since a successor may have
+//! then give its word, in one of three ways. Each needs a majority behind that leader, since a successor may have
 //! acknowledged more. A lease would not do, for it rests on clocks and a rejection is for good.
 //!
+//! - **By an [echo].** The call names the wallets that are short, and the caller's host asks every
+//!   other host. This is tried first where the hosts are few.
 //! - **Through the [hub](Hub).** The call names the wallets that are short. One leader gathers the
 //!   calls of the whole cluster, and polls all leaders once for all of them. Nearly always a leader
 //!   has no live offer and no unreported receipt for those wallets, and says so. That costs two
@@ -22,6 +24,7 @@
 //! path is looked for. Each silent shard is then asked through the hub that last brought its word.
 
 mod caller;
+mod echo;
 mod hub;
 #[cfg(test)]
 mod tests;
@@ -34,12 +37,13 @@ use std::{
 use tollgate_ledger::{Books, ShardId, Term, WalletId};
 
 pub(crate) use self::caller::Progress;
+pub use self::echo::{EchoResult, LeaderId, Word};
 use self::{caller::Roll, hub::Hub};
 use crate::{
     Context,
     peer::{
         Peer, Peers, Priority,
-        message::{Poll, PollReply, RollCall, RollItem},
+        message::{Poll, PollReply, PollRequest, RollCall, RollItem},
     },
 };
 
@@ -70,6 +74,18 @@ impl RollCalls {
 
     pub fn set_read_index_time(&mut self, time: Duration) {
         self.hub.set_read_index_time(time);
+    }
+
+    pub fn set_echo_patience(&mut self, patience: Option<Duration>) {
+        self.roll.echo.patience = patience;
+    }
+
+    pub fn take_echo_request(&mut self) -> Option<PollRequest> {
+        self.roll.echo.request.take()
+    }
+
+    pub fn take_echo(&mut self, now: Instant, peers: &mut Peers, result: EchoResult) {
+        self.roll.take_echo(now, peers, result);
     }
 
     /// Works out who is absent, and which calls are over.
@@ -140,6 +156,9 @@ impl RollCalls {
                 return Some(Question::Poll((peer, term), poll));
             }
             RollItem::Present(call) => self.roll.take_answer(now, peers, peer, call),
+            RollItem::Flushed(call, leader) => {
+                self.roll.take_flush(now, peers, (peer, leader), call)
+            }
             RollItem::PollReply(reply) => self.hub.take_reply(peers, (peer, term), reply),
             RollItem::PollResult(result) => self.roll.take_result(now, peers, result),
         }
@@ -147,8 +166,10 @@ impl RollCalls {
     }
 
     /// Makes the roll calls that are due, and does a hub's work for those who have asked for it.
-    pub fn poll(&mut self, now: Instant, peers: &mut Peers) {
+    /// Says whether it has called on a link.
+    pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> bool {
         let calls = self.roll.poll(now, peers);
+        let has_called = calls.to_hub.is_some() || !calls.direct.is_empty();
         calls.direct.into_iter().for_each(|peer| self.call(now, peers, peer));
         match calls.to_hub {
             Some((hub, request)) if hub == peers.own() => self.hub.request(hub, request),
@@ -167,6 +188,7 @@ impl RollCalls {
                 send(now, peers, caller, RollItem::PollResult(result));
             }
         }
+        has_called
     }
 
     /// When one of our own calls may need attention.
@@ -188,18 +210,36 @@ impl Question {
             Self::Poll((hub, term), _) if peers.get(hub).link.peer_term() != term => {}
             Self::Poll((hub, _), poll) => {
                 let mut except = Vec::new();
-                for &(caller, call) in &poll.calls {
-                    if caller < peers.shard_count()
-                        && may_be_paying(cx.books, peers.get(caller), &poll)
-                    {
-                        send(cx.now, peers, caller, RollItem::Present(call));
-                        except.push(caller);
-                    }
+                for (caller, call) in Vec::from_iter(calls_paid(cx.books, peers, &poll)) {
+                    send(cx.now, peers, caller, RollItem::Present(call));
+                    except.push(caller);
                 }
                 let reply = PollReply { number: poll.number, except };
                 send(cx.now, peers, hub, RollItem::PollReply(reply));
             }
         }
+    }
+}
+
+/// The calls in a poll to whose wallets we may have money on its way.
+pub(crate) fn calls_paid(
+    books: &Books,
+    peers: &Peers,
+    poll: &Poll,
+) -> impl Iterator<Item = (ShardId, RollCall)> {
+    let calls = poll.calls.iter().copied().filter(|&(caller, _)| caller < peers.shard_count());
+    calls.filter(|&(caller, _)| may_be_paying(books, peers.get(caller), poll))
+}
+
+/// Sends these callers all that has gathered for them, with word that it is all.
+pub(crate) fn flush(
+    now: Instant,
+    peers: &mut Peers,
+    leader: LeaderId,
+    calls: &[(ShardId, RollCall)],
+) {
+    for &(caller, call) in calls {
+        send(now, peers, caller, RollItem::Flushed(call, leader));
     }
 }
 

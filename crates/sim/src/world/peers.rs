@@ -4,6 +4,7 @@
 //! only while its replica runs, so a refused dial means that this one replica is dead.
 
 use tollgate_host::Envelope;
+use tollgate_replica::echo::EchoMessage;
 use tollgate_wire::{Cluster, Node, Recognition, frame};
 
 use super::{Event, Holder, HolderId, ServerIndex, World, process::Input, server::ServerEvent};
@@ -53,6 +54,9 @@ impl World {
         let process = self.servers[index].process.as_mut().expect("it is running");
         if !process.gossip.allows(now, &envelope.message, || peer) {
             return;
+        }
+        if matches!(envelope.message.echo(), Some(EchoMessage::Echo(it)) if !it.paying.is_empty()) {
+            self.oracle.paths.hit(Path::EchoFoundPayer);
         }
         let mut frame = self.encode(&envelope.message);
         self.network.garble(self.now, &mut frame);
