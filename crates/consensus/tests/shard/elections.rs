@@ -334,6 +334,7 @@ fn nor_does_one_that_has_lost_its_disk_just_after_a_move() {
 
 /// Seats 0 and 1 are cloned, and the clones meet only each other and seat 2. Returns the new leader.
 fn clone_a_majority(shard: &mut Shard) -> Id {
+    shard.oracle.has_two_majorities = true;
     shard.cut(&[0, 1], &[2]);
     let clones = [0, 1].map(|id| shard.twin(id, shard.machines[id].drive.clone()));
     shard.cut(&[0, 1], &clones);

@@ -27,6 +27,10 @@ pub struct Oracle {
     history: BTreeMap<u64, State>,
     pub leaders: BTreeMap<u64, u64>,
     pub read_indexes: u64,
+    /// The highest index that a leader has committed. A replay of a lost history does not raise it.
+    pub leaders_commit: u64,
+    /// A majority has been cloned, so that two leaders can each prove that they are the only one.
+    pub has_two_majorities: bool,
 }
 
 impl Oracle {

@@ -137,3 +137,19 @@ fn the_heartbeats_for_reads_leave_on_the_tick_that_was_given() {
     shard.run(2 * STEP);
     assert_eq!(shard.machines[0].sent, sent + 2);
 }
+
+#[test]
+fn views_confirm_only_the_read_indexes_that_they_were_gathered_for() {
+    let mut shard = five(ms(5));
+    let passed = |shard: &Shard| shard.process(0).read_index_passed;
+    shard.act(0, |process, _| process.consensus.set_read_patience(Some(ms(10))));
+    shard.read_index(0);
+    let (first, sent) = (shard.process(0).read_indexes_set, shard.machines[0].sent);
+    shard.read_index(0);
+    shard.act(0, |process, _| process.consensus.confirm_read_index(first));
+    shard.run(ms(9));
+    assert_eq!((passed(&shard), shard.machines[0].sent), (first, sent));
+    // The second is left to a heartbeat.
+    shard.run(ms(6));
+    assert_eq!(passed(&shard), first + 1);
+}
