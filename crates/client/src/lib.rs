@@ -55,7 +55,6 @@ mod pipeline;
 mod pool;
 pub mod router;
 mod shard;
-mod slots;
 mod socket;
 mod spacing;
 mod wallets;
@@ -73,5 +72,5 @@ pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gatew
 pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
-pub use slots::Slots;
+pub use tollgate_slots::Slots;
 pub use wallets::{History, Opened, furthest_event};

@@ -5,13 +5,13 @@
 //! it is, anyone but a transfer's first sender hears a status that could still change only after a
 //! read index.
 
-use foldhash::{HashSet, fast::RandomState};
-use indexmap::{IndexMap, map};
+use foldhash::HashSet;
 use smallvec::SmallVec;
 use tollgate_ledger::{
     Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier, Transfer, TransferId,
     WalletId,
 };
+use tollgate_slots::RingMap;
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket};
 
@@ -30,8 +30,7 @@ pub(crate) struct InFlightTable {
     secret: [u8; 32],
     /// The most transfers under way.
     capacity: usize,
-    /// Packed together, so that they stay in the processor's cache.
-    entries: IndexMap<TransferId, Entry, RandomState>,
+    entries: RingMap<TransferId, Entry>,
     /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
     superseding: HashSet<Transfer>,
 }
@@ -95,7 +94,7 @@ impl InFlightTable {
             term,
             secret,
             capacity,
-            entries: IndexMap::default(),
+            entries: RingMap::default(),
             superseding: HashSet::default(),
         }
     }
@@ -141,8 +140,11 @@ impl InFlightTable {
             debited,
             watchers: SmallVec::new(),
         };
-        let entry = self.entries.entry(id).or_insert_with(new);
-        entry.watchers.extend(watcher);
+        let slot = self.entries.slot_or_insert_with(id, new);
+        let entry = &mut self.entries[slot];
+        if let Some(watcher) = watcher {
+            entry.watchers.push(watcher);
+        }
         entry
     }
 
@@ -182,7 +184,7 @@ impl InFlightTable {
 
     /// Drops a transfer that waited in vain, or whose debit is in the books. Hands back its watchers.
     pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
-        self.entries.swap_remove(id).into_iter().flat_map(|entry| entry.watchers)
+        self.entries.remove(id).into_iter().flat_map(|entry| entry.watchers)
     }
 
     /// Whether a resend that has joined this transfer names a funding which the transfer does not.
@@ -231,10 +233,8 @@ impl InFlightTable {
     /// Tells those waiting the committed status of a transfer, or what that of a leg means for its
     /// split. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
-        let map::Entry::Occupied(mut slot) = self.entries.entry(transfer.id.clone()) else {
-            return false;
-        };
-        let entry = slot.get_mut();
+        let Some(slot) = self.entries.slot(&transfer.id) else { return false };
+        let entry = &mut self.entries[slot];
         entry.commit();
         let mut is_told = true;
         if transfer.leg().is_none() {
@@ -247,7 +247,7 @@ impl InFlightTable {
         let awaited =
             entry.awaited || entry.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
         if is_told && entry.watchers.is_empty() {
-            slot.swap_remove();
+            self.entries.free(slot);
         }
         awaited
     }
@@ -327,7 +327,7 @@ impl InFlightTable {
             !entry.debited || !entry.watchers.is_empty()
         });
         // A burst must not leave a table that outgrows the cache.
-        self.entries.shrink_to(2 * self.entries.len() + 256);
+        self.entries.trim();
         expired.sort_unstable();
         expired.into_iter().for_each(|caller| cx.answer(caller, Err(Refusal::Undecided)));
     }

@@ -1,7 +1,7 @@
 //! Wallets that have something under way. A wallet at rest has no wallet overlay.
 //!
 //! Nearly every transfer makes two wallet overlays and ends them a moment later, so that must be cheap. They
-//! are packed together, to stay in the processor's cache, and an ordinary one allocates nothing:
+//! live in a ring, and an ordinary one allocates nothing:
 //! the credits of all wallet overlays share one queue, since they commit in the order proposed.
 
 use std::{
@@ -9,15 +9,14 @@ use std::{
     iter, ops,
 };
 
-use foldhash::fast::RandomState;
-use indexmap::{IndexMap, map::Entry};
 use tollgate_ledger::{Amount, Books, TransferId, WalletId};
+use tollgate_slots::RingMap;
 
 use crate::{Speculation, lots::LotId};
 
 /// The most transfers named in one `depends_on`.
 pub const DEPENDS_ON_MAX: usize = 64;
-/// Room for this many wallet overlays and credits is never given back.
+/// Room for this many credits is never given back.
 const ROOM_KEPT: usize = 256;
 
 /// Value that may still be withdrawn. It does not add to an [`Amount`].
@@ -92,7 +91,7 @@ pub(crate) struct Credit {
 
 #[derive(Debug, Default)]
 pub(crate) struct WalletOverlays {
-    by_wallet: IndexMap<WalletId, WalletOverlay, RandomState>,
+    by_wallet: RingMap<WalletId, WalletOverlay>,
     /// In log order.
     credits: VecDeque<Credit>,
     /// How many credits have committed, which is the number of the first that has not.
@@ -105,7 +104,7 @@ impl WalletOverlays {
     }
 
     pub fn trim(&mut self) {
-        self.by_wallet.shrink_to(2 * self.by_wallet.len() + ROOM_KEPT);
+        self.by_wallet.trim();
         self.credits.shrink_to(4 * self.credits.len() + ROOM_KEPT);
     }
 
@@ -118,17 +117,14 @@ impl WalletOverlays {
 
     /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
     pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
-        match self.by_wallet.entry(id) {
-            Entry::Occupied(mut overlay) => {
-                change(overlay.get_mut());
-                if overlay.get().only_shows_lots() && overlay.get().lots.is_empty() {
-                    overlay.swap_remove();
-                }
-            }
-            Entry::Vacant(place) => {
-                let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
-                change(place.insert(WalletOverlay { ahead, ..WalletOverlay::default() }));
-            }
+        let slot = self.by_wallet.slot_or_insert_with(id, || {
+            let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
+            WalletOverlay { ahead, ..WalletOverlay::default() }
+        });
+        let overlay = &mut self.by_wallet[slot];
+        change(overlay);
+        if overlay.only_shows_lots() && overlay.lots.is_empty() {
+            self.by_wallet.free(slot);
         }
     }
 

@@ -32,9 +32,20 @@ impl<T> Slots<T> {
         self.len == 0
     }
 
+    /// How many slots it has.
+    pub fn capacity(&self) -> usize {
+        self.slots.len()
+    }
+
     /// Puts a value in the next free slot, and gives its number.
     #[inline]
     pub fn insert(&mut self, value: T) -> usize {
+        self.insert_with(|| value)
+    }
+
+    /// The same for a large value, which can then be made in its place.
+    #[inline]
+    pub fn insert_with(&mut self, value: impl FnOnce() -> T) -> usize {
         loop {
             // A third of the slots up to there are free, so on average the search is short.
             let slot = if self.next > self.len + self.len / 2 { 0 } else { self.next };
@@ -43,7 +54,7 @@ impl<T> Slots<T> {
                 self.slots.push(None);
             }
             if self.slots[slot].is_none() {
-                self.slots[slot] = Some(value);
+                self.slots[slot] = Some(value());
                 self.len += 1;
                 return slot;
             }
@@ -57,9 +68,21 @@ impl<T> Slots<T> {
         self.slots[slot].take().expect("it is in use")
     }
 
+    /// Frees a slot, and drops its value.
+    #[inline]
+    pub fn free(&mut self, slot: usize) {
+        assert!(self.slots[slot].is_some(), "it is in use");
+        self.len -= 1;
+        self.slots[slot] = None;
+    }
+
     /// A slot's value, if it is in use.
     pub fn get(&self, slot: usize) -> Option<&T> {
         self.slots.get(slot)?.as_ref()
+    }
+
+    pub fn get_mut(&mut self, slot: usize) -> Option<&mut T> {
+        self.slots.get_mut(slot)?.as_mut()
     }
 
     /// The slots in use, with their values.
@@ -83,7 +106,7 @@ impl<T> Index<usize> for Slots<T> {
 
 impl<T> IndexMut<usize> for Slots<T> {
     fn index_mut(&mut self, slot: usize) -> &mut T {
-        self.slots[slot].as_mut().expect("it is in use")
+        self.get_mut(slot).expect("it is in use")
     }
 }
 

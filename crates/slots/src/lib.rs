@@ -1,0 +1,6 @@
+//! Tables for what is in flight: entries that leave in about the order in which they came.
+
+mod map;
+mod slots;
+
+pub use self::{map::RingMap, slots::Slots};
