@@ -103,7 +103,7 @@ impl<A: Archive> Members<A> {
     /// Queues input for `to`, if that is a member. The start of a sync is not worth a turn of its own.
     pub fn deliver(&mut self, to: Node, input: Input) {
         let Some(slot) = find_slot(&mut self.by_shard, to) else { return };
-        let calls = usize::from(matches!(input, Input::Call(..)));
+        let calls = input.calls().len();
         slot.member.calls += calls;
         self.waiting_calls += calls;
         if !matches!(input, Input::SyncBegan(..)) {

@@ -262,7 +262,7 @@ impl EventLoop {
                 Incoming::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
                 Incoming::Cluster(node, cluster) => host.handle_refusal(node, *cluster),
                 Incoming::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
-                Incoming::Call(to, session, call) => host.handle_call(to, session, call),
+                Incoming::Calls(to, session, calls) => host.handle_calls(to, session, calls),
                 Incoming::ClientGone(to, session) => host.handle_session_closed(to, session),
             }
         }
@@ -297,17 +297,19 @@ impl EventLoop {
             }
         }
         let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
-        for (session, response, haste) in output.clients.drain(..) {
+        for block in output.clients.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
+            let ((session, _, haste), responses) = (&block[0], block.iter().map(|(_, it, _)| it));
             let patience = match haste {
                 Haste::Now => Duration::ZERO,
                 Haste::Soon => ride_along,
                 Haste::OnceClusterIsSaved => {
-                    self.cluster_writer.hold(session, response);
+                    responses.for_each(|it| self.cluster_writer.hold(*session, it.clone()));
                     continue;
                 }
             };
-            self.network.respond(now, session, &response, patience);
+            self.network.respond(now, *session, responses, patience);
         }
+        output.clients.clear();
         output
             .tokens
             .drain(..)

@@ -627,6 +627,10 @@ impl Leader {
         let caller = permit.caller;
         // A resend needs its room again.
         drop(permit);
+        self.serve_or_refuse(cx, caller, request);
+    }
+
+    pub fn serve_or_refuse(&mut self, cx: &mut Context, caller: Caller, request: Request) {
         let result = self.check_unrevoked(caller).and_then(|()| self.serve(cx, caller, request));
         if let Err(refusal) = result {
             cx.answer(caller, Err(refusal));

@@ -6,7 +6,8 @@
 //!
 //! A client needs one connection for each of a server's event loops. On it, the client opens a
 //! *stream* to each replica that it talks to. A stream behaves like a connection of its own: it is
-//! ordered, it has its own token, and either end may close it.
+//! ordered, it has its own token, and either end may close it. Calls that follow each other on one
+//! stream are a *block*, which a server queues, refuses or hands to the replica as one.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -109,16 +110,38 @@ pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Op
     Ok(Some(message))
 }
 
-/// The first of a client's frames, if it is all there, without decoding its call. With its length.
-pub fn peek_client(bytes: &[u8]) -> Result<Option<(ClientFrame<()>, usize)>, BadFrame> {
-    let Some((frame, _)) = split(bytes, CALL_BYTES_MAX)? else { return Ok(None) };
-    let (head, _) = postcard::take_from_bytes(frame).map_err(|_| BadFrame::Malformed)?;
-    Ok(Some((head, HEADER_BYTES + frame.len())))
+/// The most calls in a block. All that they will need is fetched into the cache together.
+pub const BLOCK_CALLS_MAX: usize = tollgate_ledger::ANTICIPATED_MAX;
+
+/// How much of a client's bytes a block takes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Block {
+    pub calls: usize,
+    pub bytes: usize,
+}
+
+/// The block that a client's bytes begin with, and its stream. It decodes no call, and ends before
+/// a frame that is not whole or not sound.
+pub fn peek_block(bytes: &[u8]) -> Option<(StreamId, Block)> {
+    let (first, mut rest) = split(bytes, CALL_BYTES_MAX).ok()??;
+    let Ok((ClientFrame::Call(stream, ()), call)) = postcard::take_from_bytes(first) else {
+        return None;
+    };
+    let (head, mut calls) = (&first[..first.len() - call.len()], 1);
+    while calls < BLOCK_CALLS_MAX
+        && let Ok(Some((frame, after))) = split(rest, CALL_BYTES_MAX)
+        && frame.iter().take(head.len()).eq(head)
+    {
+        calls += 1;
+        rest = after;
+    }
+    Some((stream, Block { calls, bytes: bytes.len() - rest.len() }))
 }
 
 /// The content of a frame, and what follows it.
 type Split<'a> = (&'a [u8], &'a [u8]);
 
+#[inline]
 fn split(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, BadFrame> {
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;

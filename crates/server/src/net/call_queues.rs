@@ -6,25 +6,29 @@
 use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
-use tollgate_wire::{
-    Buffer,
-    frame::{BadFrame, CALL_BYTES_MAX, ClientFrame, StreamId},
-};
+use tollgate_wire::{Buffer, frame::StreamId};
 
 use super::congestion::Congestion;
 
-/// How many calls a stream gives before the next has its turn. A leader is quicker with a batch.
-const RUN_CALLS: usize = 128;
+/// A queue is kept in chunks of about this size, so that none of it is moved again. A stream gives as
+/// much before the next has its turn.
+const CHUNK_BYTES: usize = 2 << 10;
 
 #[derive(Default)]
 pub struct CallQueues {
     /// None of them is empty.
-    queues: HashMap<StreamId, Buffer>,
+    queues: HashMap<StreamId, Queue>,
     turns: VecDeque<StreamId>,
-    /// How many calls the first of `turns` has given.
+    /// How many bytes the first of `turns` has given.
     run: usize,
     bytes: usize,
     congestion: Congestion,
+}
+
+#[derive(Default)]
+struct Queue {
+    chunks: VecDeque<Buffer>,
+    bytes: usize,
 }
 
 impl CallQueues {
@@ -35,37 +39,44 @@ impl CallQueues {
     /// False if the connection is overloaded, and this stream has its share of what may be queued.
     pub fn admits(&mut self, now: Instant, stream: StreamId) -> bool {
         let Some(limit) = self.congestion.limit(now, self.bytes) else { return true };
-        self.queues.get(&stream).is_none_or(|queue| queue.len() * self.queues.len() < limit)
+        self.queues.get(&stream).is_none_or(|queue| queue.bytes * self.queues.len() < limit)
     }
 
-    pub fn push(&mut self, stream: StreamId, frame: &[u8]) {
+    pub fn push(&mut self, stream: StreamId, frames: &[u8]) {
         let queue = self.queues.entry(stream).or_default();
-        if queue.is_empty() {
+        if queue.bytes == 0 {
             self.turns.push_back(stream);
         }
-        queue.extend(frame);
-        self.bytes += frame.len();
+        if queue.chunks.back().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
+            queue.chunks.push_back(Buffer::default());
+        }
+        queue.chunks.back_mut().expect("it has one").extend(frames);
+        queue.bytes += frames.len();
+        self.bytes += frames.len();
     }
 
-    /// The next call, and the length of its frame.
-    pub fn pop(&mut self) -> Result<Option<(ClientFrame, usize)>, BadFrame> {
-        let Some(&stream) = self.turns.front() else { return Ok(None) };
-        let frames = self.queues.get_mut(&stream).expect("it has a turn");
-        let before = frames.len();
-        let frame = frames.pop_frame(CALL_BYTES_MAX)?.expect("only whole frames are queued");
-        let length = before - frames.len();
+    /// Lets `take` consume some of the frames whose turn it is, if any are queued.
+    pub fn pop<T>(&mut self, take: impl FnOnce(&mut Buffer) -> T) -> Option<T> {
+        let &stream = self.turns.front()?;
+        let queue = self.queues.get_mut(&stream).expect("it has a turn");
+        let chunk = queue.chunks.front_mut().expect("no queue is empty");
+        let before = chunk.len();
+        let taken = take(chunk);
+        let length = before - chunk.len();
+        queue.chunks.pop_front_if(|chunk| chunk.is_empty());
+        queue.bytes -= length;
         self.bytes -= length;
         self.congestion.note_taken(length, self.bytes);
-        self.run += 1;
-        if frames.is_empty() {
+        self.run += length;
+        if queue.bytes == 0 {
             self.queues.remove(&stream);
             self.turns.pop_front();
             self.run = 0;
-        } else if self.run == RUN_CALLS {
+        } else if self.run >= CHUNK_BYTES {
             self.turns.rotate_left(1);
             self.run = 0;
         }
-        Ok(Some((frame, length)))
+        Some(taken)
     }
 }
 
@@ -73,7 +84,10 @@ impl CallQueues {
 mod tests {
     use std::time::Duration;
 
-    use tollgate_wire::{Call, Request, clock, frame};
+    use tollgate_wire::{
+        Call, Request, clock,
+        frame::{self, ClientFrame},
+    };
 
     use super::*;
 
@@ -95,7 +109,8 @@ mod tests {
                 }
             }
             for _ in 0..200 {
-                let Ok(Some((ClientFrame::Call(stream, _), _))) = queues.pop() else { panic!() };
+                let frame = queues.pop(|frames| frames.pop_frame::<ClientFrame>(usize::MAX));
+                let Some(Ok(Some(ClientFrame::Call(stream, _)))) = frame else { panic!() };
                 served[stream as usize] += 1;
             }
         }

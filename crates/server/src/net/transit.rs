@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use serde::Serialize;
 use tollgate_wire::{Buffer, Node};
 
 #[derive(Default)]
@@ -21,10 +20,17 @@ impl Transit {
         self.frames.front().map(|(arrival, ..)| *arrival)
     }
 
-    pub fn push(&mut self, arrival: Instant, sender: Option<Node>, message: &impl Serialize) {
+    /// All that `write` appends arrives together.
+    pub fn push<T>(
+        &mut self,
+        arrival: Instant,
+        sender: Option<Node>,
+        write: impl FnOnce(&mut Buffer) -> T,
+    ) -> T {
         let before = self.bytes.len();
-        self.bytes.push_frame(message);
+        let result = write(&mut self.bytes);
         self.frames.push_back((arrival, sender, self.bytes.len() - before));
+        result
     }
 
     /// Hands over each frame that has arrived by `now`.
