@@ -75,7 +75,7 @@ impl Shardlet {
     fn turn(&mut self, seat: usize) {
         let network = &mut self.networks[seat];
         network.wait(Instant::now() + Duration::from_micros(100)).unwrap();
-        self.received[seat].extend(network.receive(Instant::now(), 0));
+        self.received[seat].extend(network.receive(Instant::now(), 0).flat_map(in_blocks_of_one));
         network.flush(Instant::now());
     }
 
@@ -122,7 +122,7 @@ impl Shardlet {
         let socket = self.connect(&[framed(&hello()), open(), called(ping())].concat());
         self.received[0].clear();
         let call = |incoming: &Incoming<_>| match incoming {
-            Incoming::Call(_, session, _) => Some(streams::split(*session).0),
+            Incoming::Calls(_, session, _) => Some(streams::split(*session).0),
             _ => None,
         };
         self.run_until(|all| all.received[0].iter().any(|each| call(each).is_some()));
@@ -143,10 +143,16 @@ impl Shardlet {
         self.networks[0].respond(
             Instant::now(),
             session(id),
-            &Response { request: 1, result },
+            [&Response { request: 1, result }],
             patience,
         );
     }
+}
+
+/// How calls fall into blocks depends on when they are read.
+fn in_blocks_of_one(incoming: Incoming<String>) -> Vec<Incoming<String>> {
+    let Incoming::Calls(to, session, calls) = incoming else { return vec![incoming] };
+    calls.into_iter().map(|call| Incoming::Calls(to, session, vec![call])).collect()
 }
 
 /// A server that runs one seat of the shard.
@@ -458,7 +464,7 @@ fn our_own_stall_is_not_held_against_a_caller() {
     network.busy_since = Instant::now() - GREETING_TIMEOUT;
     network.flush(Instant::now() + GREETING_TIMEOUT);
     assert_eq!(network.unauthenticated_callers.len(), 1);
-    all.run_until(|all| all.received[0].iter().any(|each| matches!(each, Incoming::Call(..))));
+    all.run_until(|all| all.received[0].iter().any(|each| matches!(each, Incoming::Calls(..))));
 }
 
 #[test]
@@ -514,7 +520,7 @@ fn a_token_gets_no_more_turns_by_opening_many_connections() {
     }
     all.received[0].clear();
     all.turn(0);
-    assert!(all.received[0].contains(&Incoming::Call(node(0), session(id), ping())));
+    assert!(all.received[0].contains(&Incoming::Calls(node(0), session(id), vec![ping()])));
 }
 
 #[test]
@@ -630,7 +636,7 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     let start = [greeting(Purpose::Main(7)), open(), called(call(1))].concat();
     let mut main = all.connect(&start);
     all.run_until(|all| !all.received[0].is_empty());
-    let Incoming::Call(_, first, _) = all.received[0][0] else { panic!("it is a call") };
+    let Incoming::Calls(_, first, _) = all.received[0][0] else { panic!("it is a call") };
     let (id, _) = streams::split(first);
 
     // Neither a client that has shown no token, nor a wrong name, gets a spare.
@@ -646,10 +652,12 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     let spare = all.connect(&[greeting(Purpose::Spare(7)), framed(&patch)].concat());
     all.run_until(|all| all.received[0].len() == 2);
     main.write_all(&[called(call(2)), called(call(3))].concat()).unwrap();
-    all.run_until(|all| all.received[0].contains(&Incoming::Call(node(0), session(id), call(3))));
+    all.run_until(|all| {
+        all.received[0].contains(&Incoming::Calls(node(0), session(id), vec![call(3)]))
+    });
     assert_eq!(
         all.received[0],
-        [1, 2, 3].map(|number| Incoming::Call(node(0), session(id), call(number)))
+        [1, 2, 3].map(|number| Incoming::Calls(node(0), session(id), vec![call(number)]))
     );
 
     drop(main);
@@ -663,7 +671,7 @@ fn a_spare_gives_its_place_to_a_client() {
     let greeting = |purpose| framed(&Hello { purpose: Some(purpose), ..hello() });
     let _main = all.connect(&[greeting(Purpose::Main(7)), open(), called(ping())].concat());
     all.run_until(|all| !all.received[0].is_empty());
-    let Incoming::Call(_, first, _) = all.received[0][0] else { panic!("it is a call") };
+    let Incoming::Calls(_, first, _) = all.received[0][0] else { panic!("it is a call") };
     let (id, _) = streams::split(first);
     all.respond(id, Ok(Reply::Done), Duration::ZERO);
     let _spare = all.connect(&greeting(Purpose::Spare(7)));

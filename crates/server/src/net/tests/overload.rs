@@ -40,7 +40,9 @@ impl Load {
             let network = &mut self.all.networks[0];
             network.wait(Instant::now()).unwrap();
             for incoming in network.receive(self.now, 0) {
-                if let Incoming::Call(_, _, Call::Request(number, _)) = incoming {
+                let Incoming::Calls(.., calls) = incoming else { continue };
+                for call in calls {
+                    let Call::Request(number, _) = call else { panic!("{call:?}") };
                     self.served.push(waited(number));
                 }
             }

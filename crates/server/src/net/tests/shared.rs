@@ -242,9 +242,9 @@ fn a_client_reaches_every_replica_on_one_connection_and_hears_when_one_stops() {
     all.run_until(|all| all.received[0].len() == 3);
     let [first, second] = [1, 2].map(|stream| streams::session(1, stream));
     let expected = [
-        Incoming::Call(seat(1, 0), first, ping()),
+        Incoming::Calls(seat(1, 0), first, vec![ping()]),
         Incoming::ClientGone(seat(1, 0), first),
-        Incoming::Call(seat(2, 0), second, ping()),
+        Incoming::Calls(seat(2, 0), second, vec![ping()]),
     ];
     assert_eq!(all.received[0], expected);
 

@@ -152,7 +152,7 @@ fn a_newcomer_does_not_wait_for_every_flooder() {
             turns += 1;
             all.received[0]
                 .drain(..)
-                .any(|it| matches!(it, Incoming::Call(.., call) if call == ping()))
+                .any(|it| matches!(it, Incoming::Calls(.., calls) if calls.contains(&ping())))
         });
         assert!(turns < 20, "it waited for {turns} turns");
     }
