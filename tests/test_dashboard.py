@@ -118,3 +118,17 @@ def test_a_secure_cluster_shows_nothing_until_a_token_is_given(page):
         page.get_by_label("API token").fill((dev.dir / "secrets/root.token").read_text())
         page.get_by_role("button", name="Sign in").click()
         expect(page.locator("#health")).to_have_text("healthy")
+
+
+def test_a_split_shows_each_leg_and_its_reference_stays_text(dev, page):
+    alice, bob, nobody = dev.wallet(0, 100), dev.wallet(1), 2**62
+    reference = "<img src=x onerror=throw(1)> \u202e&amp;"
+    dev.client().transfer(key="k", payer=alice, legs=[(bob, 9), (nobody, 1)], reference=reference)
+    page.goto(f"{dev.url}/#{alice}:k")
+    expect(page.locator("#found h3 .pill")).to_have_text("partly_refunded")
+    expect(page.locator("#found bdi")).to_have_text(reference)
+    expect(page.locator("#found tr", has_text=":k~1")).to_contain_text("unknown payee")
+    page.locator("#found").get_by_role("link", name=":k~0").click()
+    expect(page.locator("#found td .pill")).to_have_text(["debited", "credited", "completed"])
+    page.locator("#found").get_by_role("link", name=str(bob)).click()
+    expect(page.locator("#found tr", has_text="+9")).to_contain_text(reference)

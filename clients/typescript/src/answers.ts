@@ -10,7 +10,8 @@ const count = z.int();
 const tier = z.enum(["instant", "fast", "safe"]);
 export type Tier = z.infer<typeof tier>;
 
-const status = z.enum(["tentative", "debited", "completed", "refunded", "reverted", "rejected"]);
+const legStatus = z.enum(["tentative", "debited", "completed", "refunded", "reverted", "rejected"]);
+const status = z.enum([...legStatus.options, "partly_refunded"]);
 export type Status = z.infer<typeof status>;
 
 const movement = {
@@ -20,7 +21,22 @@ const movement = {
   from: exact.nullable(),
   to: exact.nullable(),
   amount: exact,
+  reference: text.optional(),
+  /** For one leg of a payment: its index, how many legs there are, and the payment's ID. */
+  leg: count.optional(),
+  leg_count: count.optional(),
+  part_of: text.optional(),
 };
+
+const legOutcome = z.object({
+  id: text,
+  to: exact,
+  amount: exact,
+  status: legStatus,
+  reason: text.nullable(),
+});
+/** How far one leg of a payment has got. Its events have its `id`. */
+export type LegOutcome = z.infer<typeof legOutcome>;
 
 export const outcome = z.object({
   ...movement,
@@ -32,6 +48,8 @@ export const outcome = z.object({
   ticket: text.nullable(),
   term: count.nullable(),
   depends_on: z.array(text),
+  /** If it has legs, `to` is null and `amount` is their sum. */
+  legs: z.array(legOutcome).optional(),
 });
 /** How far a transfer has got. A rejection or a revert is an outcome, not an error. */
 export type Outcome = z.infer<typeof outcome>;
@@ -71,7 +89,7 @@ export const opened = z.object({ count, created_count: count });
 export const closed = z.object({ id: exact, closed: z.literal(true) });
 
 export const transferEvent = z.object({
-  type: z.enum([...status.options, "pending", "credited", "withdrawn"]),
+  type: z.enum([...legStatus.options, "pending", "credited", "withdrawn"]),
   ...movement,
   status: status.nullable(),
   reason: text.nullable(),

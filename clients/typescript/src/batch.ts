@@ -103,9 +103,10 @@ export async function sendBatch(
 function link(bodies: readonly PaymentBody[]): Row[] {
   const earlier = new Map<string, Row>();
   return bodies.map((body) => {
-    const fundings = (body.after ?? []).flatMap((id) => earlier.get(`${id} ${body.from}`) ?? []);
+    const named = (body.after ?? []).map((id) => id.replace(/~.*/, ""));
+    const fundings = named.flatMap((id) => earlier.get(`${id} ${body.from}`) ?? []);
     const row = new Row(body, fundings);
-    earlier.set(`${idOf(body)} ${body.to}`, row);
+    for (const { to = "" } of body.legs ?? [body]) earlier.set(`${idOf(body)} ${to}`, row);
     return row;
   });
 }

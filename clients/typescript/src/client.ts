@@ -24,6 +24,7 @@ import {
   type Issue,
   type Payment,
   type Redemption,
+  type Split,
   type Whole,
 } from "./requests.js";
 import { type Call, Router } from "./router.js";
@@ -166,7 +167,7 @@ export class Client {
   }
 
   /** Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal. */
-  async transfer(payment: Payment, options?: CallOptions): Promise<Outcome> {
+  async transfer(payment: Payment | Split, options?: CallOptions): Promise<Outcome> {
     const body = encode(requests.payment, payment, "payment");
     const deadline = this.#deadline(options);
     try {
@@ -182,7 +183,7 @@ export class Client {
    * Ends the doubt about a payment whose error had the effect `unknown`. If it was accepted, this
    * gives its status and undoes nothing. Otherwise it is rejected as `cancelled`, which uses up its key.
    */
-  cancel(payment: Payment, options?: CallOptions): Promise<Outcome> {
+  cancel(payment: Payment | Split, options?: CallOptions): Promise<Outcome> {
     return aboutAnEarlierCall(() => {
       const body = encode(requests.payment, payment, "payment");
       return this.#move("/v1/transfers/cancel", body, this.#deadline(options));
@@ -194,7 +195,7 @@ export class Client {
    * the deadline has passed with no row decided. If a row is malformed, it throws and sends none.
    */
   async batch(
-    payments: readonly Payment[],
+    payments: readonly (Payment | Split)[],
     options?: CallOptions,
   ): Promise<(Outcome | TollgateError)[]> {
     const bodies = encode(requests.payments, payments, "payments");
@@ -236,14 +237,14 @@ export class Client {
   /** Follows a payment until it is terminal. If that throws, call it again. */
   settle(outcome: Outcome, options?: CallOptions): Promise<Outcome> {
     return aboutAnEarlierCall(async () => {
-      const { id, key, from, to, amount, ticket } = outcome;
+      const { id, ticket } = outcome;
       if (answers.isTerminal(outcome)) return outcome;
       // To send a tentative payment again would be a new attempt after a failover. Once its debit is
       // committed a resend only waits, and unlike a lookup it needs no scope that paying did not.
-      const latest =
-        outcome.status === "debited" && from && to
-          ? await this.transfer({ key, from, to, amount }, options)
-          : await this.lookup(id, { ...options, ticket, wait: "safe" });
+      const resend = outcome.status === "debited" && paymentOf(outcome);
+      const latest = resend
+        ? await this.transfer(resend, options)
+        : await this.lookup(id, { ...options, ticket, wait: "safe" });
       if (answers.isTerminal(latest)) return latest;
       const detail = `${id} is still ${latest.status}`;
       throw new TollgateError({ code: "unavailable", detail, status: 503, id });
@@ -318,6 +319,14 @@ function aboutWallet(id: Whole): {
 } {
   const wallet = encode(requests.whole, id, "wallet");
   return { path: `/v1/wallets/${wallet}`, wallet, matches: (answer) => answer.id === BigInt(id) };
+}
+
+/** The request that an outcome answers. There is none for one leg alone. */
+function paymentOf(outcome: Outcome): Payment | Split | undefined {
+  const { key, from, to, amount, reference, part_of } = outcome;
+  if (!from || part_of) return undefined;
+  const legs = outcome.legs?.map((leg) => ({ to: leg.to, amount: leg.amount })) ?? [];
+  return to ? { key, from, to, amount, reference } : { key, from, legs, reference };
 }
 
 function satisfies(outcome: Outcome, tier: Tier): boolean {

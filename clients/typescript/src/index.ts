@@ -3,6 +3,7 @@ import { v7 } from "uuid";
 export type {
   Audit,
   ClusterStatus,
+  LegOutcome,
   Outcome,
   Readiness,
   Status,
@@ -15,7 +16,7 @@ export { isTerminal } from "./answers.js";
 export { type CallOptions, Client, type ClientOptions, type LookupOptions } from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
-export type { Issue, Payment, Redemption, Whole } from "./requests.js";
+export type { Issue, Leg, Payment, Redemption, Split, Whole } from "./requests.js";
 
 /** A fresh UUIDv7. Store it before you send it, so that a restart sends the same one. */
 export function newKey(): string {

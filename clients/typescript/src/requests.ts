@@ -13,6 +13,8 @@ export interface Issue {
   key: string;
   to: Whole;
   amount: Whole;
+  /** Up to 128 bytes of your own text, which both sides see. A retry must repeat it. */
+  reference?: string | undefined;
 }
 
 export interface Redemption {
@@ -20,6 +22,8 @@ export interface Redemption {
   key: string;
   from: Whole;
   amount: Whole;
+  /** Up to 128 bytes of your own text, which both sides see. A retry must repeat it. */
+  reference?: string | undefined;
   /** Up to 8 IDs of transfers whose money it may need. */
   after?: readonly string[] | undefined;
 }
@@ -32,6 +36,19 @@ export interface Payment extends Redemption {
   downgrade?: boolean | undefined;
 }
 
+export interface Leg {
+  to: Whole;
+  amount: Whole;
+}
+
+/**
+ * A payment to as many as 16 payees. The payer is debited their sum or nothing, and a leg whose payee
+ * is unknown or closed comes back alone.
+ */
+export interface Split extends Omit<Payment, "to" | "amount"> {
+  legs: readonly Leg[];
+}
+
 function isWhole(value: unknown): value is Whole {
   if (typeof value === "bigint") return value > 0n && value < 2n ** 64n;
   return typeof value === "number" && Number.isSafeInteger(value) && value > 0;
@@ -41,21 +58,37 @@ export const whole = z
   .custom<Whole>(isWhole, "must be a whole number from 1 to 2^64-1, and a bigint above 2^53-1")
   .transform(String);
 export const wholes = z.array(whole);
-export const transferId = z.string().regex(/^[1-9]\d*:[\w.-]{1,64}$/, "must be WALLET:KEY");
+export const transferId = z
+  .string()
+  .regex(/^[1-9]\d*:[\w.-]{1,64}(~\d{1,2})?$/, "must be WALLET:KEY");
 const key = z.string().regex(/^[\w.-]{1,64}$/, "must be 1 to 64 of A-Z a-z 0-9 _ . -");
+const reference = z
+  .string()
+  .refine((text) => !/\p{Surrogate}/u.test(text), "must not hold half of a character")
+  .refine((text) => Buffer.byteLength(text) <= 128, "must be at most 128 bytes of UTF-8")
+  .optional();
+const leg = z.strictObject({ to: whole, amount: whole });
 
-export const issue = z.strictObject({ key, to: whole, amount: whole });
+export const issue = leg.extend({ key, reference });
 export const redemption = z.strictObject({
   key,
   from: whole,
   amount: whole,
+  reference,
   after: z.array(transferId).optional(),
 });
-export const payment = redemption.extend({
-  to: whole,
-  tier: z.string().optional(),
-  downgrade: z.boolean().optional(),
-});
+export const payment = redemption
+  .extend({
+    to: whole.optional(),
+    amount: whole.optional(),
+    legs: z.array(leg).min(1).max(16).optional(),
+    tier: z.string().optional(),
+    downgrade: z.boolean().optional(),
+  })
+  .refine(
+    ({ to, amount, legs }) => (legs ? !to && !amount : to && amount),
+    "must have either `to` and `amount`, or `legs`",
+  );
 export type PaymentBody = z.infer<typeof payment>;
 export const payments = z.array(payment);
 
@@ -74,9 +107,8 @@ export const clientOptions = z
   .partial();
 
 /** Any request that moves money, as it is sent. */
-export type Body = { key: string; amount: string } & (
-  { from: string; to?: string } | { from?: undefined; to: string }
-);
+export type Body = Pick<PaymentBody, "key" | "to" | "amount" | "legs" | "reference"> &
+  ({ from: string } | { from?: undefined; to: string });
 
 export function encode<T>(schema: z.ZodType<T>, value: unknown, name: string): T {
   const result = schema.safeParse(value);
@@ -101,7 +133,13 @@ export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
   return (
     outcome.id === idOf(body) &&
     outcome.from?.toString() === body.from &&
-    outcome.to?.toString() === body.to &&
-    outcome.amount.toString() === body.amount
+    (outcome.reference ?? "") === (body.reference ?? "") &&
+    paid(outcome.legs ?? [outcome]) === paid(body.legs ?? [body])
   );
+}
+
+type Printable = bigint | string | null | undefined;
+
+function paid(legs: readonly { to?: Printable; amount?: Printable }[]): string {
+  return legs.flatMap((leg) => [leg.to, leg.amount]).join();
 }

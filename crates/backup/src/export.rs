@@ -2,11 +2,11 @@
 //! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued. What a
 //! retention has forgotten is brought forward, as one row for each wallet.
 //!
-//! No field can hold a comma, a quote or a line break, so none is ever quoted.
+//! Only a reference can hold a comma, a quote or a line break. It is the last column, and is quoted.
 
 use std::{
     collections::BTreeMap,
-    fmt::{self, Display},
+    fmt::{self, Display, Write as _},
     fs::File,
     io::{self, BufWriter, Write},
     os::unix::fs::OpenOptionsExt,
@@ -14,7 +14,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_ledger::{Books, Change, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer};
+use tollgate_ledger::{
+    Books, Change, Event, Fact, Kind, Reason, Receipt, Reference, ShardId, Step, Transfer,
+};
 use tollgate_wire::durable;
 
 use crate::{
@@ -39,8 +41,9 @@ impl Backup {
     /// Writes the files into `dir`.
     pub fn export(&self, dir: &Path) -> Result<Exported> {
         let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
-        let columns =
-            format_args!("wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event");
+        let columns = format_args!(
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,reference"
+        );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
         for shard in 0..self.shard_count() {
@@ -87,7 +90,7 @@ fn bring_forward(
     }
     let number = books.horizon().forgotten();
     balances.into_iter().filter(|&(_, balance)| balance != 0).try_for_each(|(wallet, balance)| {
-        table.row(format_args!("{wallet},{balance},brought_forward,,,,,,,,,{number}"))
+        table.row(format_args!("{wallet},{balance},brought_forward,,,,,,,,,{number},"))
     })
 }
 
@@ -96,7 +99,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return Ok(()) };
     let (name, (reason, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
-    let columns = Columns(transfer);
+    let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
@@ -104,7 +107,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
             continue;
         }
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{reference}"
         ))?;
     }
     Ok(())
@@ -141,11 +144,14 @@ impl Escrow {
     }
 
     fn write(self, dir: &Path) -> Result<Table> {
-        let mut table = Table::create(dir, "escrow", format_args!("{TRANSFER_COLUMNS},returning"))?;
+        let mut table =
+            Table::create(dir, "escrow", format_args!("{TRANSFER_COLUMNS},returning,reference"))?;
         for (from, to, receipt) in self.unsettled {
             if receipt.head.sequence > self.received[usize::from(to)][usize::from(from)] {
                 let returning = receipt.returned.is_some();
-                table.row(format_args!("{},{returning}", Columns(&receipt.transfer)))?;
+                let reference = Blank(receipt.transfer.reference().map(Quoted));
+                table
+                    .row(format_args!("{},{returning},{reference}", Columns(&receipt.transfer)))?;
             }
         }
         Ok(table)
@@ -200,6 +206,28 @@ impl Display for Columns<'_> {
             Kind::Redemption => "redemption",
         };
         write!(f, "{id},{kind},{from},{to},{}", self.0.amount)
+    }
+}
+
+/// A reference as a field that no spreadsheet runs, and no terminal obeys.
+struct Quoted<'a>(&'a Reference);
+
+impl Display for Quoted<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let text = self.0.as_str();
+        // One that begins with an apostrophe gets another too, so that a reader can always drop the first.
+        let needs_apostrophe = text.starts_with(['\'', '\t', '\r', '\n'])
+            || text.trim_start().starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        f.write_str(if needs_apostrophe { "\"'" } else { "\"" })?;
+        for character in text.chars() {
+            match character {
+                '"' => f.write_str("\"\"")?,
+                '\t' | '\r' | '\n' => f.write_char(character)?,
+                _ if character.is_control() => write!(f, "{}", character.escape_unicode())?,
+                _ => f.write_char(character)?,
+            }
+        }
+        f.write_char('"')
     }
 }
 

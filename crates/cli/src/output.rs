@@ -10,7 +10,7 @@ use anstyle::{AnsiColor, Style};
 use serde::Serialize;
 use tollgate_client::Outcome;
 use tollgate_gateway::api::{self, EventType};
-use tollgate_ledger::Status;
+use tollgate_ledger::{Leg, Status};
 
 use crate::exit::Exit;
 
@@ -84,13 +84,13 @@ pub fn steers_terminal(character: char) -> bool {
 
 fn describe(outcome: &Outcome) -> String {
     let Outcome { transfer, status, tier, .. } = outcome;
-    let style = match status {
-        Status::Completed => GREEN,
-        Status::Tentative | Status::Debited => YELLOW,
-        _ => RED,
-    };
+    let style = style_of(status);
     let movement = movement(&transfer.clone().into());
     let mut lines = vec![format!("{style}{status}{style:#}  {}  {movement}", transfer.id)];
+    lines.extend(outcome.legs().map(|(id, Leg { to, amount }, status)| {
+        let style = style_of(status);
+        format!("  {style}{status}{style:#}  {id}  {amount} to {to}")
+    }));
     lines.extend(
         outcome.downgraded.map(|cap| format!("  moved to {tier} by the {} cap", cap.name())),
     );
@@ -99,13 +99,41 @@ fn describe(outcome: &Outcome) -> String {
     lines.join("\n")
 }
 
+fn style_of(status: &Status) -> Style {
+    match status {
+        Status::Completed => GREEN,
+        Status::Tentative | Status::Debited => YELLOW,
+        _ => RED,
+    }
+}
+
+/// A user's text in quotes, with whatever could steer a terminal or end the quotes spelt out.
+fn quoted(text: &str) -> String {
+    let mut line = String::from('"');
+    for character in text.chars() {
+        if steers_terminal(character) || matches!(character, '"' | '\\') {
+            line.extend(character.escape_default());
+        } else {
+            line.push(character);
+        }
+    }
+    line + "\""
+}
+
 fn movement(movement: &api::Movement) -> String {
     let amount = movement.amount.0;
-    match (movement.from, movement.to) {
+    let money = match (movement.from, movement.to) {
         (Some(from), Some(to)) => format!("{amount} from {} to {}", from.0, to.0),
         (None, Some(to)) => format!("{amount} issued to {}", to.0),
+        (Some(from), None) if movement.kind == api::TransferKind::Payment => {
+            format!("{amount} from {}", from.0)
+        }
         (Some(from), None) => format!("{amount} redeemed from {}", from.0),
         (None, None) => amount.to_string(),
+    };
+    match &movement.reference {
+        Some(reference) => format!("{money}  {}", quoted(reference.0.as_str())),
+        None => money,
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a client is told about a transfer.
 
-use tollgate_ledger::{Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Leg, PartId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Answer, Cap, Ticket};
 
 use crate::Error;
@@ -36,10 +36,21 @@ impl Outcome {
         Self { transfer, status, tier, downgraded, ticket, depends_on, resent: false, leg_statuses }
     }
 
-    /// Each leg of a split as a payment of its own, with its status.
-    pub fn legs(&self) -> impl Iterator<Item = (Transfer, &Status)> {
-        (0..self.transfer.legs().len())
-            .map(|index| (self.transfer.part(index).into_owned(), self.status_of(index)))
+    /// Each leg of a split, with its ID and its status.
+    pub fn legs(&self) -> impl Iterator<Item = (PartId, Leg, &Status)> {
+        (0..).zip(self.transfer.legs()).map(|(index, &leg)| {
+            let id = PartId { transfer: self.transfer.id.clone(), leg: Some(index) };
+            (id, leg, self.status_of(index.into()))
+        })
+    }
+
+    /// The outcome of one leg alone, if there is such a leg. Given none, it is that of the whole.
+    pub fn into_part(self, leg: Option<u8>) -> Option<Self> {
+        let Some(index) = leg.map(usize::from) else { return Some(self) };
+        self.transfer.legs().get(index)?;
+        let (transfer, status) =
+            (self.transfer.part(index).into_owned(), self.status_of(index).clone());
+        Some(Self { transfer, status, leg_statuses: Box::default(), ..self })
     }
 
     /// The payees whose money is still on its way.

@@ -41,7 +41,10 @@ function read(cursor) {
 }
 
 function keep(event) {
-  reverts.set(event.id, event);
+  // Each leg has an event, and they are shown as the one payment that a cause names.
+  const id = event.part_of ?? event.id;
+  const legs = { ...reverts.get(id)?.legs, [event.id]: event.amount };
+  reverts.set(id, { ...event, id, legs, amount: total(Object.values(legs)) });
   if (reverts.size > KEPT_MAX) reverts.delete(reverts.keys().next().value);
   if (!drawing) setTimeout(draw, 200);
   drawing = true;

@@ -44,6 +44,9 @@ const dependencies = (ids) => ids.length > 0 && [
   ids.length > 20 && h("p.quiet", `and ${ids.length - 20} more`),
 ];
 
+/** Its own element keeps a reference's direction of writing from reaching the text around it. */
+const reference = (transfer) => transfer.reference && h("bdi.reference", transfer.reference);
+
 async function wallet(id) {
   const [found, events] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, HISTORY_SHOWN)]);
   const change = ({ debit, credit, amount }) =>
@@ -58,7 +61,7 @@ async function wallet(id) {
     dependencies(found.depends_on),
     events.length > 0 && [
       h("h3", "Latest events"),
-      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each)])),
+      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each), reference(each)])),
     ],
   ];
 }
@@ -68,7 +71,8 @@ async function transfer(id) {
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
   const steps = await timeline(found);
   // A safe transfer is answered a moment before its last step is committed.
-  const hasEnded = steps.length === 0 || steps.at(-1).type === found.status;
+  const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
+  const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);
   if (hasEnded && !["tentative", "debited"].includes(found.status)) settled = id;
   return [
     h("h3", `${found.id} `, pill(found.status)),
@@ -76,24 +80,34 @@ async function transfer(id) {
       found.from && ["From", link(found.from)],
       found.to && ["To", link(found.to)],
       [`Amount (${found.kind})`, h("b", whole(found.amount))],
+      found.reference && ["Reference", reference(found)],
+      found.part_of && ["Part of", link(found.part_of)],
       found.reason && ["Reason", words(found.reason)],
       found.caused_by && ["Caused by", link(found.caused_by)],
     ].filter(Boolean)),
+    found.legs && [
+      h("h3", "Legs"),
+      table(null, found.legs.map((leg) => [link(leg.id), link(leg.to), whole(leg.amount), pill(leg.status), words(leg.reason ?? "")])),
+    ],
     dependencies(found.depends_on),
     h("h3", "Timeline"),
     steps.length > 0
-      ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`]))
+      ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`, found.legs && `leg ${step.leg}`]))
       : h("p.quiet", found.status === "tentative"
         ? "Acknowledged, and not committed yet."
         : `Its steps are not among its wallets' last ${whole(HISTORY_SEARCHED)} events.`),
   ];
 }
 
+/** What events are about: each leg of a payment that has legs, or else the transfer itself. */
+const partsOf = (transfer) => transfer.legs ?? [transfer];
+
 /** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */
-async function timeline({ id, from, to }) {
-  const wallets = [from, to].filter(Boolean);
+async function timeline(transfer) {
+  const parts = partsOf(transfer);
+  const wallets = [...new Set([transfer.from, ...parts.map((part) => part.to)])].filter(Boolean);
   const pages = await Promise.all(wallets.map((each) => history(each, HISTORY_SEARCHED).catch(() => [])));
-  const steps = new Map(pages.reverse().flat().filter((each) => each.id === id).map((each) => [`${each.shard}.${each.number}`, each]));
+  const steps = new Map(pages.reverse().flat().filter((each) => [each.id, each.part_of].includes(transfer.id)).map((each) => [`${each.shard}.${each.number}`, each]));
   const rank = ({ type }) => ({ debited: 0, credited: 1 })[type] ?? 2;
   return [...steps.values()].sort((a, b) => rank(a) - rank(b));
 }

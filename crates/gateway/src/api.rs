@@ -16,11 +16,11 @@ pub use event::{Event, EventType, History, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
-pub use scalar::{Positive, Sum, Text};
+pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText};
 pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble};
 pub use transfer::{
-    Batch, BatchResult, BatchResults, IssueRequest, Movement, Outcome, RedemptionRequest, Status,
-    TransferKind, TransferRequest,
+    Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,
+    RedemptionRequest, Status, TransferKind, TransferRequest,
 };
 pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet, Wallets};

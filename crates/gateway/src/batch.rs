@@ -92,7 +92,7 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
     // Gives a future of the answer if another row may wait for it.
     let mut start = |row: Row, stages: &mut [Stage]| {
         let (index, transfer) = (row.index, &row.submission.transfer);
-        let funded = transfer.payee().filter(|_| named.contains(&transfer.id));
+        let funded = named.contains(&transfer.id).then(|| Vec::from_iter(transfer.payees()));
         let payer = transfer.id.wallet;
         let time_left = deadline.saturating_duration_since(Instant::now());
         let stage = match row.refusal(stages, unsent.get(&payer), time_left) {
@@ -127,10 +127,10 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
         };
         stages.push(Stage::Waiting);
         let (transfer, payer) = (&submission.transfer, submission.transfer.id.wallet);
-        let earlier = submission.after.iter().map(|id| indexes.get(&(id.clone(), Some(payer))));
+        let earlier = submission.after.iter().map(|id| indexes.get(&(id.clone(), payer)));
         let fundings: Vec<usize> = earlier.flatten().copied().collect();
         if named.contains(&transfer.id) {
-            indexes.insert((transfer.id.clone(), transfer.payee()), index);
+            indexes.extend(transfer.payees().map(|payee| ((transfer.id.clone(), payee), index)));
         }
         let row = Row { index, submission, fundings };
         if row.fundings.is_empty() && !waiting.contains_key(&payer) {
@@ -144,10 +144,12 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
     while let Some((index, funded, answer)) = awaited.next().await {
         consume_budget().await;
         stages[index] = Stage::Answered(Box::new(answer));
-        let Some(queue) = waiting.get_mut(&funded) else { continue };
-        while let Some(row) = queue.pop_front_if(|row| row.is_ready(&stages)) {
-            awaited.extend(start(row, &mut stages));
-            consume_budget().await;
+        for payee in funded {
+            let Some(queue) = waiting.get_mut(&payee) else { continue };
+            while let Some(row) = queue.pop_front_if(|row| row.is_ready(&stages)) {
+                awaited.extend(start(row, &mut stages));
+                consume_budget().await;
+            }
         }
     }
     stages

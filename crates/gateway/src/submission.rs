@@ -1,7 +1,9 @@
 //! One transfer, from its checks to its acknowledgment.
 
+use futures::future::select_all;
+use smallvec::SmallVec;
 use tollgate_client::{self as client, Acknowledgment, AnswerSlot, Client, ErrorKind};
-use tollgate_ledger::{ShardId, Tier, Transfer, TransferId};
+use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
 use tollgate_wire::after_flaw;
 
 use crate::{
@@ -23,9 +25,9 @@ impl Submission {
         transfer: Transfer,
         tier: Tier,
         downgrade: bool,
-        after: Option<Vec<Text<TransferId>>>,
+        after: Option<Vec<Text<PartId>>>,
     ) -> Result<Self, Problem> {
-        let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
+        let after: Vec<_> = after.into_iter().flatten().map(|id| id.0.transfer).collect();
         match transfer.flaw().or_else(|| after_flaw(&after)) {
             Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
             None => Ok(Self { transfer, after, tier, downgrade }),
@@ -78,30 +80,33 @@ impl Sent {
 
 /// What a transfer's answer waits for. It never waits for a shard that is known to be unreachable,
 /// since it would hold a connection, or a whole batch, for nothing.
-#[derive(Clone, Copy)]
 enum Wait {
     /// The payer's shard alone, at this tier.
     Payer(Tier),
-    /// The credit on the payee's shard, for as long as that is reachable.
-    Credit(ShardId),
-    /// Only the debit, although safe was asked for, because the payee's shard is unreachable.
+    /// The credits on the payees' shards, for as long as those are reachable.
+    Credit(SmallVec<[ShardId; 4]>),
+    /// Only the debit, although safe was asked for, because a payee's shard is unreachable.
     Escrow(ShardId),
 }
 
 impl Wait {
     fn of(client: &Client, transfer: &Transfer, tier: Tier) -> Self {
-        let payee = transfer.payee().filter(|_| tier == Tier::Safe);
-        match payee.map(|payee| client.shard_of(payee)) {
-            None => Self::Payer(tier),
-            Some(shard) if shard == client.shard_of(transfer.id.wallet) => Self::Payer(tier),
-            Some(shard) if client.is_reachable(shard) => Self::Credit(shard),
-            Some(shard) => Self::Escrow(shard),
+        if tier != Tier::Safe {
+            return Self::Payer(tier);
         }
+        let (own, mut shards) = (client.shard_of(transfer.id.wallet), SmallVec::new());
+        for shard in transfer.payees().map(|payee| client.shard_of(payee)).filter(|&it| it != own) {
+            if !client.is_reachable(shard) {
+                return Self::Escrow(shard);
+            }
+            shards.push(shard);
+        }
+        if shards.is_empty() { Self::Payer(tier) } else { Self::Credit(shards) }
     }
 
     /// The tier to ask the payer's shard for.
-    fn tier(self) -> Tier {
-        match self {
+    fn tier(&self) -> Tier {
+        match *self {
             Self::Payer(tier) => tier,
             Self::Credit(_) => Tier::Safe,
             Self::Escrow(_) => Tier::Fast,
@@ -109,7 +114,7 @@ impl Wait {
     }
 
     async fn until_over(
-        self,
+        &self,
         client: &Client,
         sent: &mut Acknowledgment,
     ) -> Result<client::Outcome, client::Error> {
@@ -120,13 +125,13 @@ impl Wait {
             );
             client::Error { kind: ErrorKind::Unreachable(why), effect: client::Effect::Unknown }
         };
-        match self {
+        match *self {
             Self::Payer(_) => sent.await,
-            Self::Credit(shard) => tokio::select! {
+            Self::Credit(ref shards) => tokio::select! {
                 biased;
                 acknowledged = sent => acknowledged,
                 // Boxed, so that a transfer that need not wait does not carry the room for it.
-                () = async { Box::pin(client.until_unreachable(shard)).await } => Err(unreachable(shard, "may be in escrow")),
+                shard = async { Box::pin(first_unreachable(client, shards)).await } => Err(unreachable(shard, "may be in escrow")),
             },
             Self::Escrow(shard) => {
                 let outcome = sent.await?;
@@ -137,4 +142,13 @@ impl Wait {
             }
         }
     }
+}
+
+async fn first_unreachable(client: &Client, shards: &[ShardId]) -> ShardId {
+    if let [shard] = *shards {
+        client.until_unreachable(shard).await;
+        return shard;
+    }
+    let waits = shards.iter().map(|&shard| Box::pin(client.until_unreachable(shard)));
+    shards[select_all(waits).await.1]
 }

@@ -1,12 +1,25 @@
 """A client of the Tollgate ledger that retries safely and follows tickets."""
 
 from ._client import AsyncClient, Client
-from ._types import Event, Outcome, Payment, Status, Tier, TollgateError, Wallet, new_key
+from ._types import (
+    Event,
+    Leg,
+    LegOutcome,
+    Outcome,
+    Payment,
+    Status,
+    Tier,
+    TollgateError,
+    Wallet,
+    new_key,
+)
 
 __all__ = [
     "AsyncClient",
     "Client",
     "Event",
+    "Leg",
+    "LegOutcome",
     "Outcome",
     "Payment",
     "Status",

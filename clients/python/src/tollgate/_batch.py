@@ -44,9 +44,10 @@ class Batch:
         self._fundings: list[list[int]] = []
         earlier: dict[tuple[str, str], int] = {}
         for row, payment in enumerate(payments):
-            named = [(id, str(payment.payer)) for id in payment.after]
+            named = [(str(id).partition("~")[0], str(payment.payer)) for id in payment.after]
             self._fundings.append([earlier[each] for each in named if each in earlier])
-            earlier[f"{payment.payer}:{payment.key}", str(payment.payee)] = row
+            for payee in [to for to, _ in payment.legs] if payment.legs else [payment.payee]:
+                earlier[f"{payment.payer}:{payment.key}", str(payee)] = row
 
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""

@@ -16,12 +16,14 @@ from ._types import (
     MISDIRECTED,
     Event,
     Json,
+    Legs,
     Outcome,
     Payment,
     Tier,
     TollgateError,
     Wallet,
     payment_json,
+    with_reference,
 )
 
 _BATCH_SIZE = 1_000
@@ -82,29 +84,43 @@ class Calls:
             wallets += [Wallet.from_json(each) if each else None for each in answer["wallets"]]
         return wallets
 
-    async def issue(self, *, key: str, to: int, amount: int) -> Outcome:
+    async def issue(
+        self, *, key: str, to: int, amount: int, reference: str | None = None
+    ) -> Outcome:
         """Makes new money."""
-        return await self._submit("issues", to, {"key": key, "to": to, "amount": amount})
+        body = {"key": key, "to": to, "amount": amount}
+        return await self._submit("issues", to, with_reference(body, reference))
 
     async def redeem(
-        self, *, key: str, payer: int, amount: int, after: Sequence[str] = ()
+        self,
+        *,
+        key: str,
+        payer: int,
+        amount: int,
+        reference: str | None = None,
+        after: Sequence[str] = (),
     ) -> Outcome:
         """Takes final money out of the ledger. `after` is as for a transfer."""
         body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
-        return await self._submit("redemptions", payer, body)
+        return await self._submit("redemptions", payer, with_reference(body, reference))
 
     async def transfer(
         self,
         *,
         key: str,
         payer: int,
-        payee: int,
-        amount: int,
+        payee: int | None = None,
+        amount: int | None = None,
+        legs: Legs | None = None,
+        reference: str | None = None,
         tier: Tier = "safe",
         downgrade: bool = True,
         after: Sequence[str] = (),
     ) -> Outcome:
         """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal.
+
+        Give `payee` and `amount`, or up to 16 pairs of them as `legs`. The payer is debited their
+        sum or nothing, and a leg whose payee is unknown or closed comes back alone.
 
         `after` names up to 8 transfers whose money this one may need. While one of them may still
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
@@ -112,7 +128,8 @@ class Calls:
         `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
         lost.
         """
-        body = payment_json(key, payer, payee, amount, tier, downgrade, after)
+        body = payment_json(key, payer, payee, amount, legs, reference)
+        body.update(tier=tier, downgrade=downgrade, after=list(after))
         deadline = Deadline(self._sender.deadline_s)
         try:
             return await self._submit("transfers", payer, body, deadline)
@@ -123,14 +140,23 @@ class Calls:
         with _about_an_earlier_call():
             return await self._submit("transfers/cancel", payer, body, deadline)
 
-    async def cancel(self, *, key: str, payer: int, payee: int, amount: int) -> Outcome:
+    async def cancel(
+        self,
+        *,
+        key: str,
+        payer: int,
+        payee: int | None = None,
+        amount: int | None = None,
+        legs: Legs | None = None,
+        reference: str | None = None,
+    ) -> Outcome:
         """Ends the doubt about a payment whose error said that it `may_have_happened`.
 
         If it was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
         `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
         and is then refused by a cap.
         """
-        body = {"key": key, "from": payer, "to": payee, "amount": amount}
+        body = payment_json(key, payer, payee, amount, legs, reference)
         with _about_an_earlier_call():
             return await self._submit("transfers/cancel", payer, body)
 
@@ -177,16 +203,20 @@ class Calls:
 
     async def settle(self, outcome: Outcome) -> Outcome:
         """Follows a payment until it is terminal. If that raises, call it again."""
-        if outcome.ticket:
-            # Never by sending it again: after a failover that would be a new attempt.
+        if outcome.ticket or ("~" in outcome.id and not outcome.terminal):
+            # Never by sending it again: after a failover that would be a new attempt. Nor can one
+            # leg be sent again alone.
             outcome = await self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
         elif not outcome.terminal:
             # Its debit is committed, so this only waits, and needs no scope that paying did not.
-            assert outcome.payer and outcome.payee
+            assert outcome.payer
+            legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
+            amount = None if legs else outcome.amount
+            body = payment_json(
+                outcome.key, outcome.payer, outcome.payee, amount, legs, outcome.reference
+            )
             with _about_an_earlier_call():
-                outcome = await self.transfer(
-                    key=outcome.key, payer=outcome.payer, payee=outcome.payee, amount=outcome.amount
-                )
+                outcome = await self._submit("transfers", outcome.payer, body)
         if not outcome.terminal:
             detail = f"{outcome.id} is still {outcome.status}"
             raise TollgateError("unavailable", detail, status=503, may_have_happened=True)

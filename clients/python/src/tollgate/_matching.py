@@ -17,10 +17,15 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
             return True
         wallet, _, key = answer["id"].partition(":")
         return key == request["key"] and int(wallet) == int(request.get("from") or request["to"])
-    for name in ("from", "to", "amount"):
-        if int(answer[name] or 0) != int(request.get(name, 0)):
-            return False
-    return bool(answer["key"] == request["key"])
+    if int(answer["from"] or 0) != int(request.get("from", 0)) or _paid(answer) != _paid(request):
+        return False
+    is_same_text = answer.get("reference", "") == request.get("reference", "")
+    return bool(answer["key"] == request["key"] and is_same_text)
+
+
+def _paid(transfer: Json) -> list[tuple[int, int]]:
+    legs = transfer.get("legs") or [transfer]
+    return [(int(leg.get("to") or 0), int(leg["amount"])) for leg in legs]
 
 
 def is_for_batch(request: Json, answer: Json) -> bool:

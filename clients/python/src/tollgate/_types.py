@@ -8,11 +8,13 @@ import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Literal
+from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
 Tier = Literal["instant", "fast", "safe"]
-Status = Literal["tentative", "debited", "completed", "refunded", "reverted", "rejected"]
+Status = Literal[
+    "tentative", "debited", "completed", "refunded", "partly_refunded", "reverted", "rejected"
+]
 # The client's own codes for a URL at which no request can succeed.
 MISDIRECTED = ("tls_failed", "not_a_gateway")
 
@@ -28,30 +30,73 @@ def _optional(number: int | str | None) -> int | None:
     return None if number is None else int(number)
 
 
+class Leg(NamedTuple):
+    """One payee of a payment that has several. A plain pair will do too."""
+
+    payee: int
+    amount: int
+
+
+Legs = Sequence[tuple[int, int]]
+
+
 @dataclass(frozen=True, kw_only=True)
 class Payment:
     """A payment to make. Its key names it within the payer's wallet."""
 
     key: str
     payer: int
-    payee: int
-    amount: int
+    payee: int | None = None
+    amount: int | None = None
+    legs: Legs | None = None
+    """Up to 16 payees and their amounts, in place of `payee` and `amount`."""
+    reference: str | None = None
+    """Up to 128 bytes of your own text, which both sides see."""
     tier: Tier = "safe"
     downgrade: bool = True
     after: Sequence[str] = ()
     """Up to 8 IDs of transfers whose money it may need."""
 
     def to_json(self) -> Json:
-        return payment_json(
-            self.key, self.payer, self.payee, self.amount, self.tier, self.downgrade, self.after
+        body = payment_json(
+            self.key, self.payer, self.payee, self.amount, self.legs, self.reference
         )
+        return body | {"tier": self.tier, "downgrade": self.downgrade, "after": list(self.after)}
 
 
 def payment_json(
-    key: str, payer: int, payee: int, amount: int, tier: Tier, downgrade: bool, after: Sequence[str]
+    key: str,
+    payer: int,
+    payee: int | None,
+    amount: int | None,
+    legs: Legs | None,
+    reference: str | None,
 ) -> Json:
-    transfer = {"key": key, "from": payer, "to": payee, "amount": amount}
-    return transfer | {"tier": tier, "downgrade": downgrade, "after": list(after)}
+    """What a resend must repeat. The gateway says what is missing, or is there twice."""
+    body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
+    if legs is not None:
+        body["legs"] = [{"to": to, "amount": part} for to, part in legs]
+    return with_reference(body, reference)
+
+
+def with_reference(body: Json, reference: str | None) -> Json:
+    return body if reference is None else body | {"reference": reference}
+
+
+@dataclass(frozen=True, kw_only=True)
+class LegOutcome:
+    """How far one leg of a payment has got. Its events have its `id`."""
+
+    id: str
+    payee: int
+    amount: int
+    status: Status
+    reason: str | None
+
+    @classmethod
+    def from_json(cls, json: Json) -> LegOutcome:
+        same = {name: json[name] for name in ("id", "status", "reason")}
+        return cls(**same, payee=int(json["to"]), amount=int(json["amount"]))
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -70,6 +115,9 @@ class Outcome:
     caused_by: str | None
     ticket: str | None
     depends_on: tuple[str, ...]
+    reference: str | None = None
+    legs: tuple[LegOutcome, ...] = ()
+    """If it has any, `payee` is None and `amount` is their sum."""
 
     @property
     def terminal(self) -> bool:
@@ -93,7 +141,10 @@ class Outcome:
             caused_by=json["caused_by"],
             ticket=json["ticket"],
             depends_on=tuple(json["depends_on"]),
+            reference=json.get("reference"),
         )
+        if "legs" in json:
+            outcome.__dict__["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
         return outcome
 
 
@@ -131,11 +182,17 @@ class Event:
     cursor: str | None
     """Store it along with what the event made you do, and resume from it. None in a history."""
     json: Json = field(repr=False)
+    reference: str | None = None
+    part_of: str | None = None
+    """If the event is about one leg, the ID of the whole payment."""
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
         return cls(
-            **{name: json.get(name) for name in ("id", "reason", "caused_by")},
+            **{
+                name: json.get(name)
+                for name in ("id", "reason", "caused_by", "reference", "part_of")
+            },
             type=json["type"],
             payer=_optional(json.get("from")),
             payee=_optional(json.get("to")),

@@ -1,7 +1,8 @@
 //! `tollgate lookup`: what became of a transfer.
 
 use anyhow::{Context, Result};
-use tollgate_ledger::{Tier, TransferId};
+use tollgate_client::{Effect, Error, ErrorKind};
+use tollgate_ledger::{PartId, Tier};
 use tollgate_local::Remote;
 use tollgate_wire::{Refusal, Ticket};
 
@@ -13,9 +14,9 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The transfer, as WALLET:KEY. A ticket alone will do too
+    /// The transfer, as WALLET:KEY, or one leg, as WALLET:KEY~LEG. A ticket alone will do too
     #[arg(required_unless_present = "ticket")]
-    id: Option<TransferId>,
+    id: Option<PartId>,
     /// Its ticket, without which an instant transfer that died with its leader is just not found
     #[arg(long, allow_hyphen_values = true)]
     ticket: Option<Ticket>,
@@ -29,9 +30,11 @@ pub struct Args {
 }
 
 pub async fn run(Args { id, ticket, wait, format, remote }: Args) -> Result<Exit> {
-    let id = id.or_else(|| Some(ticket.as_ref()?.transfer.id.clone())).expect("one is required");
+    let id = id.or_else(|| Some(ticket.as_ref()?.transfer.part_id()));
+    let PartId { transfer: id, leg } = id.expect("one is required");
     let outcome = remote.connect().await?.lookup(id.clone(), ticket, wait).await;
-    match outcome {
+    let no_such_leg = Error { kind: ErrorKind::Refused(Refusal::NotFound), effect: Effect::None };
+    match outcome.and_then(|outcome| outcome.into_part(leg).ok_or(no_such_leg)) {
         Ok(outcome) => Ok(format.outcome(&outcome)),
         Err(error) if error.refusal().is_some_and(|it| *it != Refusal::NotFound) => {
             Err(error).context(NoVerdict(id))

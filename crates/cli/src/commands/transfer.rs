@@ -9,7 +9,9 @@ use std::{
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
-use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, BadName, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId, WalletId,
+};
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
@@ -24,8 +26,15 @@ pub struct Args {
     #[arg(long, value_name = "WALLET")]
     from: WalletId,
     /// The payee
-    #[arg(long, value_name = "WALLET")]
-    to: WalletId,
+    #[arg(long, value_name = "WALLET", required_unless_present = "legs")]
+    to: Option<WalletId>,
+    /// In the currency's smallest unit
+    #[arg(long, value_parser = amount, allow_negative_numbers = true, required_unless_present = "legs")]
+    amount: Option<Amount>,
+    /// One of up to 16 payees, in place of --to and --amount. The payer is debited the sum or nothing,
+    /// and a leg whose payee is unknown or closed comes back alone
+    #[arg(long = "leg", value_name = "WALLET:AMOUNT", value_parser = leg, conflicts_with_all = ["to", "amount"])]
+    legs: Vec<Leg>,
     /// What to wait for: the payer's leader, the debit's commit, or the credit's too
     #[arg(long, default_value = "safe", value_parser = tiers())]
     tier: Tier,
@@ -50,6 +59,9 @@ pub struct IssueArgs {
     /// The wallet to fund
     #[arg(long, value_name = "WALLET")]
     to: WalletId,
+    /// In the currency's smallest unit
+    #[arg(long, value_parser = amount, allow_negative_numbers = true)]
+    amount: Amount,
     #[command(flatten)]
     common: Common,
 }
@@ -59,6 +71,9 @@ pub struct RedeemArgs {
     /// The wallet to take it from
     #[arg(long, value_name = "WALLET")]
     from: WalletId,
+    /// In the currency's smallest unit
+    #[arg(long, value_parser = amount, allow_negative_numbers = true)]
+    amount: Amount,
     #[command(flatten)]
     funding: Funding,
     #[command(flatten)]
@@ -69,19 +84,19 @@ pub struct RedeemArgs {
 struct Funding {
     /// Up to 8 transfers whose money this one may need. While one of them may still arrive, a lack
     /// of funds is not recorded as a rejection: the command tries again for 10 s, and then exits with 5
-    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    #[arg(long, value_name = "ID", value_delimiter = ',', value_parser = funding)]
     after: Vec<TransferId>,
 }
 
 #[derive(clap::Args)]
 struct Common {
-    /// In the currency's smallest unit
-    #[arg(long, value_parser = amount, allow_negative_numbers = true)]
-    amount: Amount,
     /// Names it within the wallet, so that sending it again cannot pay twice. Use something of
     /// your own, such as an order's number, or what `tollgate new-key` prints
     #[arg(long)]
     key: Key,
+    /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<Reference>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -97,20 +112,34 @@ fn amount(text: &str) -> Result<Amount, String> {
     amount.map_err(|_| format!("an amount is a whole number from 1 to {}", u64::MAX))
 }
 
+fn leg(text: &str) -> Result<Leg, String> {
+    let (to, sum) = text.split_once(':').ok_or("a leg is WALLET:AMOUNT, such as 2:90")?;
+    Ok(Leg { to: to.parse().map_err(|bad: BadName| bad.to_string())?, amount: amount(sum)? })
+}
+
+/// The ID of a leg stands for its whole payment.
+fn funding(text: &str) -> Result<TransferId, BadName> {
+    text.parse().map(|id: PartId| id.transfer)
+}
+
 pub async fn run(args: Args) -> Result<Exit> {
-    let transfer = args.common.transfer(args.from, Kind::Payment(args.to));
+    let transfer = args.common.transfer(args.from, |id| match args.to.zip(args.amount) {
+        Some((to, amount)) => Transfer::new(id, Kind::Payment(to), amount),
+        None => Transfer::split(id, args.legs),
+    });
     if args.cancel {
         return args.common.cancel(transfer).await;
     }
     args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
 }
 
-pub async fn issue(IssueArgs { to, common }: IssueArgs) -> Result<Exit> {
-    common.send(common.transfer(to, Kind::Issue), Tier::Safe, false, Vec::new(), false).await
+pub async fn issue(IssueArgs { to, amount, common }: IssueArgs) -> Result<Exit> {
+    let transfer = common.transfer(to, |id| Transfer::new(id, Kind::Issue, amount));
+    common.send(transfer, Tier::Safe, false, Vec::new(), false).await
 }
 
-pub async fn redeem(RedeemArgs { from, funding, common }: RedeemArgs) -> Result<Exit> {
-    let transfer = common.transfer(from, Kind::Redemption);
+pub async fn redeem(RedeemArgs { from, amount, funding, common }: RedeemArgs) -> Result<Exit> {
+    let transfer = common.transfer(from, |id| Transfer::new(id, Kind::Redemption, amount));
     common.send(transfer, Tier::Safe, false, funding.after, false).await
 }
 
@@ -120,9 +149,8 @@ pub fn print_new_key() -> Result<Exit> {
 }
 
 impl Common {
-    fn transfer(&self, wallet: WalletId, kind: Kind) -> Transfer {
-        let id = TransferId { wallet, key: self.key.clone() };
-        Transfer::new(id, kind, self.amount)
+    fn transfer(&self, wallet: WalletId, make: impl FnOnce(TransferId) -> Transfer) -> Transfer {
+        make(TransferId { wallet, key: self.key.clone() }).with_reference(self.reference.clone())
     }
 
     async fn cancel(&self, transfer: Transfer) -> Result<Exit> {

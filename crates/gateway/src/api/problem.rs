@@ -51,7 +51,7 @@ pub enum Code {
     UnknownPath,
     /// The path does not take this method.
     MethodNotAllowed,
-    /// The ID belongs to a transfer with another payee or amount.
+    /// The ID belongs to a transfer with another payee, amount or reference.
     Conflict,
     /// The wallet has a balance, or transfers under way.
     WalletNotEmpty,

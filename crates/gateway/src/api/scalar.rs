@@ -165,6 +165,31 @@ impl<T: FromStr<Err: fmt::Display>> de::Visitor<'_> for Parser<T> {
     }
 }
 
+/// A struct that must be written as a JSON object. Serde alone would also fill it from an array, by position.
+#[derive(Clone, Debug, Serialize)]
+#[serde(transparent)]
+pub struct Object<T>(pub T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(Fields(PhantomData)).map(Self)
+    }
+}
+
+struct Fields<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Fields<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, fields: A) -> Result<T, A::Error> {
+        T::deserialize(de::value::MapAccessDeserializer::new(fields))
+    }
+}
+
 /// Stands for [`Tier`] in the OpenAPI document.
 pub(crate) struct TierName;
 
@@ -189,8 +214,8 @@ impl PartialSchema for TransferIdText {
     fn schema() -> RefOr<Schema> {
         ObjectBuilder::new()
             .schema_type(Type::String)
-            .pattern(Some("^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$"))
-            .description(Some("A transfer's `id`."))
+            .pattern(Some("^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}(~([0-9]|1[0-5]))?$"))
+            .description(Some("A transfer's `id`. That of a leg stands for its whole payment."))
             .examples(["1:order-17"])
             .into()
     }

@@ -6,14 +6,16 @@
 use std::{borrow::Cow, io::Write};
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{self as ledger, Key, Kind, Tier, Transfer, TransferId};
+use tollgate_ledger::{
+    self as ledger, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+};
 use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
-use super::{Positive, Problem, Sum, Text, TierName, TransferIdText};
+use super::{Code, Object, Positive, Problem, Sum, Text, TierName, TransferIdText};
 use crate::idempotency::IdempotencyKey;
 
-/// A payment from one wallet to another.
+/// A payment from one wallet to another, or to several.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"key": "order-17", "from": 1, "to": 2, "amount": 25, "tier": "fast"}))]
@@ -24,10 +26,17 @@ pub struct TransferRequest {
     pub key: Option<Text<Key>>,
     /// The payer.
     pub from: Positive,
-    /// The payee.
-    pub to: Positive,
-    /// In the currency's smallest unit.
-    pub amount: Positive,
+    /// The payee. **Required**, unless there are `legs`.
+    pub to: Option<Positive>,
+    /// In the currency's smallest unit. **Required**, unless there are `legs`.
+    pub amount: Option<Positive>,
+    /// Several payees, in place of `to` and `amount`. The payer is debited their sum or nothing. A leg
+    /// whose payee is unknown or closed comes back alone, and the others are paid.
+    #[schema(value_type = Option<Vec<LegRequest>>, min_items = 1, max_items = 16)]
+    pub legs: Option<Vec<Object<LegRequest>>>,
+    /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
+    #[schema(value_type = Option<String>, max_length = 128)]
+    pub reference: Option<Text<Reference>>,
     /// `safe` unless given.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -38,7 +47,17 @@ pub struct TransferRequest {
     /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend should
     /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
-    pub after: Option<Vec<Text<TransferId>>>,
+    pub after: Option<Vec<Text<PartId>>>,
+}
+
+/// One payee of a payment that has several.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LegRequest {
+    /// The payee.
+    pub to: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Positive,
 }
 
 /// New money.
@@ -54,6 +73,9 @@ pub struct IssueRequest {
     pub to: Positive,
     /// In the currency's smallest unit.
     pub amount: Positive,
+    /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
+    #[schema(value_type = Option<String>, max_length = 128)]
+    pub reference: Option<Text<Reference>>,
     /// Makes no difference: an issue is always safe.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -71,6 +93,9 @@ pub struct RedemptionRequest {
     pub from: Positive,
     /// In the currency's smallest unit.
     pub amount: Positive,
+    /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
+    #[schema(value_type = Option<String>, max_length = 128)]
+    pub reference: Option<Text<Reference>>,
     /// Makes no difference: a redemption is always safe.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -78,30 +103,50 @@ pub struct RedemptionRequest {
     /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend should
     /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
-    pub after: Option<Vec<Text<TransferId>>>,
+    pub after: Option<Vec<Text<PartId>>>,
 }
 
 impl TransferRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
-        let kind = Kind::Payment(self.to.into());
-        Ok(transfer(self.from, header.merge(self.key)?, kind, self.amount))
+        let id = id(self.from, header.merge(self.key)?);
+        let invalid = |detail| Err(Problem::new(Code::InvalidInput, detail).without_effect());
+        let transfer = match (self.to, self.amount, self.legs) {
+            (Some(to), Some(amount), None) => {
+                Transfer::new(id, Kind::Payment(to.into()), amount.into())
+            }
+            (None, None, Some(legs)) => {
+                let leg = |Object(LegRequest { to, amount })| Leg {
+                    to: to.into(),
+                    amount: amount.into(),
+                };
+                Transfer::split(id, legs.into_iter().map(leg).collect())
+            }
+            (_, _, Some(_)) => return invalid("give either `legs`, or `to` and `amount`"),
+            (None, _, None) => return invalid("missing field `to`"),
+            (_, None, None) => return invalid("missing field `amount`"),
+        };
+        Ok(transfer.with_reference(self.reference.map(|text| text.0)))
     }
 }
 
 impl IssueRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
-        Ok(transfer(self.to, header.merge(self.key)?, Kind::Issue, self.amount))
+        let issue =
+            Transfer::new(id(self.to, header.merge(self.key)?), Kind::Issue, self.amount.into());
+        Ok(issue.with_reference(self.reference.map(|text| text.0)))
     }
 }
 
 impl RedemptionRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
-        Ok(transfer(self.from, header.merge(self.key)?, Kind::Redemption, self.amount))
+        let id = id(self.from, header.merge(self.key)?);
+        let redemption = Transfer::new(id, Kind::Redemption, self.amount.into());
+        Ok(redemption.with_reference(self.reference.map(|text| text.0)))
     }
 }
 
-fn transfer(wallet: Positive, key: Key, kind: Kind, amount: Positive) -> Transfer {
-    Transfer::new(TransferId { wallet: wallet.into(), key }, kind, amount.into())
+fn id(wallet: Positive, key: Key) -> TransferId {
+    TransferId { wallet: wallet.into(), key }
 }
 
 /// Up to 10,000 payments, each decided by itself. A bare array is taken too.
@@ -143,9 +188,9 @@ pub enum TransferKind {
 /// What a transfer is, whatever becomes of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Movement {
-    /// `<from>:<key>`, or `<to>:<key>` for an issue.
+    /// `<from>:<key>`, or `<to>:<key>` for an issue. A leg's is `<from>:<key>~<leg>`.
     #[schema(value_type = String, example = "1:order-17")]
-    pub id: Text<TransferId>,
+    pub id: Text<PartId>,
     /// The client's name for it.
     #[schema(value_type = String)]
     pub key: Text<Key>,
@@ -153,10 +198,24 @@ pub struct Movement {
     pub kind: TransferKind,
     /// The payer; null for an issue.
     pub from: Option<Positive>,
-    /// The payee; null for a redemption.
+    /// The payee; null for a redemption, and for a payment that has `legs`.
     pub to: Option<Positive>,
     /// In the currency's smallest unit.
     pub amount: Sum,
+    /// The sender's own text, if it gave any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reference: Option<Text<Reference>>,
+    /// For one leg of a payment: its index, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leg: Option<u8>,
+    /// For one leg of a payment: how many legs that has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leg_count: Option<u8>,
+    /// For one leg of a payment: that payment's ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub part_of: Option<Box<Text<TransferId>>>,
 }
 
 impl From<Transfer> for Movement {
@@ -171,7 +230,11 @@ impl From<Transfer> for Movement {
             to: transfer.payee().map(Positive::from),
             amount: transfer.amount.into(),
             key: Text(transfer.id.key.clone()),
-            id: Text(transfer.id),
+            id: Text(transfer.part_id()),
+            reference: transfer.reference().cloned().map(Text),
+            leg: transfer.leg().map(|place| place.index),
+            leg_count: transfer.leg().map(|place| place.count),
+            part_of: transfer.leg().map(|_| Box::new(Text(transfer.id))),
         }
     }
 }
@@ -235,11 +298,39 @@ pub struct Outcome {
     /// While it is tentative: the transfers whose pending value it spent.
     #[schema(value_type = Vec<String>)]
     pub depends_on: Vec<Text<TransferId>>,
+    /// Present if the payment has legs, in the order sent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub legs: Vec<LegOutcome>,
+}
+
+/// How far one leg of a payment has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LegOutcome {
+    /// The ID that its events have.
+    #[schema(value_type = String, example = "1:order-17~0")]
+    pub id: Text<PartId>,
+    /// The payee.
+    pub to: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Sum,
+    /// How far it has got.
+    pub status: Status,
+    /// Why it was rejected, refunded or reverted.
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<Cow<'static, str>>,
 }
 
 impl From<tollgate_client::Outcome> for Outcome {
     fn from(outcome: tollgate_client::Outcome) -> Self {
+        let legs = outcome.legs().map(|(id, leg, status)| LegOutcome {
+            id: Text(id),
+            to: leg.to.into(),
+            amount: leg.amount.into(),
+            status: status.into(),
+            reason: status.reason().map(|reason| reason.name().into()),
+        });
         Self {
+            legs: legs.collect(),
             transfer: outcome.transfer.into(),
             status: (&outcome.status).into(),
             tier: outcome.tier,
@@ -273,10 +364,25 @@ impl Outcome {
             ticket,
             term,
             depends_on,
+            legs,
         } = self;
-        let Movement { id: Text(id), key: Text(key), kind, from, to, amount } = transfer;
+        let Movement {
+            id: Text(id),
+            key: Text(key),
+            kind,
+            from,
+            to,
+            amount,
+            reference,
+            leg: None,
+            leg_count: None,
+            part_of: None,
+        } = transfer
+        else {
+            return crate::json::append(json, self);
+        };
         json.extend_from_slice(br#"{"id":""#);
-        crate::json::append(json, &id.wallet.get());
+        crate::json::append(json, &id.transfer.wallet.get());
         json.push(b':');
         let start = json.len();
         _ = write!(json, "{key}");
@@ -284,12 +390,19 @@ impl Outcome {
         let key_and_quote = start..json.len();
         json.extend_from_slice(br#","key":""#);
         json.extend_from_within(key_and_quote);
-        fields!(kind, from, to, amount, status, tier, downgraded, reason, caused_by);
+        fields!(kind, from, to, amount);
+        if reference.is_some() {
+            fields!(reference);
+        }
+        fields!(status, tier, downgraded, reason, caused_by);
         match ticket {
             Some(Text(ticket)) => _ = write!(json, r#","ticket":"{ticket}""#),
             None => json.extend_from_slice(br#","ticket":null"#),
         }
         fields!(term, depends_on);
+        if !legs.is_empty() {
+            fields!(legs);
+        }
         json.push(b'}');
     }
 }

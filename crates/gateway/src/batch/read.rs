@@ -4,12 +4,12 @@ use std::fmt;
 
 use serde::{
     Deserialize, Deserializer,
-    de::{Error, MapAccess, SeqAccess, Visitor, value::MapAccessDeserializer},
+    de::{Error, SeqAccess, Visitor},
 };
 use tollgate_wire::BATCH_MAX;
 
 use crate::{
-    api::{Problem, TransferRequest},
+    api::{Object, Problem},
     idempotency::IdempotencyKey,
     submission::Submission,
 };
@@ -54,28 +54,5 @@ impl<'de> Visitor<'de> for List {
             self.0.push(Submission::of_payment(request, IdempotencyKey::default()));
         }
         Ok(self)
-    }
-}
-
-/// Serde alone would also fill a payment from an array, by position.
-struct Object(TransferRequest);
-
-struct ObjectVisitor;
-
-impl<'de> Deserialize<'de> for Object {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_map(ObjectVisitor)
-    }
-}
-
-impl<'de> Visitor<'de> for ObjectVisitor {
-    type Value = Object;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("an object")
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<Object, A::Error> {
-        TransferRequest::deserialize(MapAccessDeserializer::new(fields)).map(Object)
     }
 }

@@ -9,7 +9,7 @@ use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::{AnswerSlot, Client};
-use tollgate_ledger::{Tier, Transfer, TransferId};
+use tollgate_ledger::{PartId, Tier, Transfer, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
 use utoipa::IntoParams;
 
@@ -30,10 +30,12 @@ use crate::{
 pub const PAYMENT_PATH: &str = "/v1/transfers";
 /// About what one payment of a batch holds while it is under way, however short its text.
 const PAYMENT_BYTES: usize = 512;
+/// What each leg adds. The largest batch must still fit in the budget.
+const LEG_BYTES: usize = 192;
 const WAIT_MS_DEFAULT: u64 = 8_000;
 const WAIT_MS_MAX: u64 = 60_000;
 
-/// Pay from one wallet to another
+/// Pay from one wallet to another, or to several
 ///
 /// Answers once the transfer has reached its tier, or has been rejected. If the gateway had to resend
 /// an instant one, it may wait for a committed status, which can be `reverted`. Sending the same
@@ -105,15 +107,15 @@ pub async fn batch(
     Raw(json): Raw,
 ) -> Result<Response, Problem> {
     header.refuse_for_batch()?;
-    let charge = |rows: usize| {
-        gateway.budgets.writes.charge(rows * PAYMENT_BYTES).map_err(Problem::without_effect)
+    let charge = |bytes: usize| {
+        gateway.budgets.writes.charge(bytes).map_err(Problem::without_effect)
     };
     if let Some(rows) = read_in_one_pass(&json) {
-        let _charge = charge(rows.len())?;
+        let _charge = charge(rows.len() * PAYMENT_BYTES + leg_bytes(&rows))?;
         return crate::batch::answer(&client, rows).await.map(json::response);
     }
     let items = split(&json)?;
-    let _charge = charge(items.len())?;
+    let _charge = charge(items.len() * PAYMENT_BYTES)?;
     let mut rows = Vec::with_capacity(items.len());
     for item in items {
         let request = decode_object(item.get().as_bytes());
@@ -121,7 +123,12 @@ pub async fn batch(
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;
     }
+    let _legs = charge(leg_bytes(&rows))?;
     crate::batch::answer(&client, rows).await.map(json::response)
+}
+
+fn leg_bytes(rows: &[Result<Submission, Problem>]) -> usize {
+    rows.iter().flatten().map(|row| row.transfer.legs().len() * LEG_BYTES).sum()
 }
 
 /// A batch's items, unread, so that a bad one spoils no other.
@@ -181,7 +188,7 @@ async fn submit_safely(
     gateway: &Gateway,
     client: &Client,
     transfer: Transfer,
-    after: Option<Vec<Text<TransferId>>>,
+    after: Option<Vec<Text<PartId>>>,
 ) -> Result<Response, Problem> {
     let wallet = transfer.id.wallet;
     let outcome = Submission::new(transfer, Tier::Safe, true, after)?
@@ -209,16 +216,17 @@ pub struct Lookup {
 /// Look a transfer up
 ///
 /// When a wait runs out, the answer is the present status, which may not be terminal yet: ask
-/// again. Needs the `read` scope, or with a ticket the `transfer` scope.
+/// again. The lookup of a leg waits for its whole payment. Needs the `read` scope, or
+/// with a ticket the `transfer` scope.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
-    params(("id" = String, Path, description = "`<from>:<key>`", example = "1:order-17",
-        pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$"), Lookup),
+    params(("id" = String, Path, description = "`<from>:<key>`, or `<from>:<key>~<leg>`", example = "1:order-17",
+        pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}(~([0-9]|1[0-5]))?$"), Lookup),
     responses((status = 200, description = "Its status", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn lookup(
     State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
-    Path(Text(id)): Path<Text<TransferId>>,
+    Path(Text(PartId { transfer: id, leg })): Path<Text<PartId>>,
     Query(query): Query<Lookup>,
 ) -> Result<Response, Problem> {
     let ticket = query.ticket.map(|text| ticket_for(&id, &text)).transpose()?;
@@ -231,6 +239,7 @@ pub async fn lookup(
     let (wallet, end) = (id.wallet, Instant::now() + Duration::from_millis(timeout_ms));
     let outcome =
         LongPoll { client: &client, id, ticket }.run(&gateway.long_polls, wait, end).await?;
+    let outcome = outcome.into_part(leg).ok_or(Refusal::NotFound)?;
     Ok(gateway.hints.add(&client, wallet, Outcome::from(outcome)))
 }
 

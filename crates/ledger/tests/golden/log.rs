@@ -1,7 +1,7 @@
 //! A log of shard 0 of two, with every variant of every type that d3b4137 stored. Only add to its end.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Batch, Cap, Grant, Head, Kind, Op, Reason, Receipt, Report,
+    Acceptance, Amount, Attempt, Batch, Cap, Grant, Head, Kind, Leg, Op, Reason, Receipt, Report,
     Return, Scope, Stretch, Transfer, WalletId,
 };
 
@@ -54,6 +54,19 @@ fn downgrades() -> Vec<Op> {
     [Amount, Total, Count, Age, Depth, Allowance, Handover].map(post).into()
 }
 
+/// A reference, and legs that are paid here, go into escrow, and come straight back.
+fn details(attempt: Attempt) -> Vec<Op> {
+    let reference = Some("Order 17 \u{20ac}".parse().unwrap());
+    let legs = [(4, 2_700), (1, 2_800), (6, 2_900)];
+    let legs = legs.map(|(to, amount)| Leg { to: wallet(to), amount: Amount(amount) });
+    let split = |at_ms| Transfer::split(dated(at_ms).parse().unwrap(), legs.into());
+    vec![
+        post(pay(&dated(START_MS + DAY_MS + 1), 4, 3_000).with_reference(reference.clone())),
+        Op::Post(split(START_MS + DAY_MS + 2).with_reference(reference), Acceptance::Instant(attempt)),
+        Op::Revert(split(START_MS + DAY_MS + 3), Reason::LeaderLost, None),
+    ]
+}
+
 fn grant(token: u8, scopes: &[Scope]) -> Op {
     let (name, scopes) = (format!("token {token}"), scopes.into());
     Op::Grant(Grant { token: [token; 32], name, scopes }.into())
@@ -100,6 +113,7 @@ pub fn log() -> Vec<Batch> {
         vec![post(pay(&dated(START_MS + DAY_MS), 1, 2_300)), Op::Forget(START_MS + DAY_MS / 2)],
         vec![Op::Begin(TERM + 1, [2; 32], 2_400)],
         vec![Op::WitnessAll(vec![(0, (TERM, 2_500)), (1, (1_900, 2_600))])],
+        details(attempt),
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }
