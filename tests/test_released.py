@@ -94,7 +94,9 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         cluster.run("backup", "backup", "--verify")
         cluster.run("export", "again", "--from=backup")
         for table in ["balances.csv", "history.csv", "escrow.csv"]:
-            assert_same(rows(tmp_path / "again" / table), rows(tmp_path / "export" / table), table)
+            added = {} if table == "balances.csv" else {"reference": ""}
+            saved = [row | added for row in rows(tmp_path / "export" / table)]
+            assert_same(rows(tmp_path / "again" / table), saved, table)
 
         cluster.run(*INIT, "--restore=backup", "--keep-tokens")
         for machine in cluster.machines:
