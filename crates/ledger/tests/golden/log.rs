@@ -62,7 +62,10 @@ fn details(attempt: Attempt) -> Vec<Op> {
     let split = |at_ms| Transfer::split(dated(at_ms).parse().unwrap(), legs.into());
     vec![
         post(pay(&dated(START_MS + DAY_MS + 1), 4, 3_000).with_reference(reference.clone())),
-        Op::Post(split(START_MS + DAY_MS + 2).with_reference(reference), Acceptance::Instant(attempt)),
+        Op::Post(
+            split(START_MS + DAY_MS + 2).with_reference(reference),
+            Acceptance::Instant(attempt),
+        ),
         Op::Revert(split(START_MS + DAY_MS + 3), Reason::LeaderLost, None),
     ]
 }

@@ -28,7 +28,8 @@ fn statuses(outcome: &Value) -> Vec<&str> {
 async fn every_tier_pays_all_legs_once_or_none() {
     let dev = Dev::start(3, 1).await;
     let (http, alice) = (Http::new(&dev), dev.wallet(0, 350).await);
-    let (seller, fees, tax) = (dev.wallet(1, 0).await, dev.wallet(0, 0).await, dev.wallet(2, 0).await);
+    let (seller, fees, tax) =
+        (dev.wallet(1, 0).await, dev.wallet(0, 0).await, dev.wallet(2, 0).await);
     let legs = [(seller, 70), (fees, 10), (tax, 15), (seller, 5)];
     for (tier, first) in [
         ("instant", ["tentative"; 5]),
@@ -38,7 +39,10 @@ async fn every_tier_pays_all_legs_once_or_none() {
         let answer = http.post("/v1/transfers", split(tier, alice, &legs, tier)).await.ok();
         assert_eq!(statuses(&answer), first);
         has(&answer, json!({"id": format!("{alice}:{tier}"), "to": null, "amount": 100}));
-        has(&answer["legs"][2], json!({"id": format!("{alice}:{tier}~2"), "to": tax, "amount": 15}));
+        has(
+            &answer["legs"][2],
+            json!({"id": format!("{alice}:{tier}~2"), "to": tax, "amount": 15}),
+        );
         let again = http.post("/v1/transfers", split(tier, alice, &legs, "safe")).await.ok();
         assert_eq!(statuses(&again), ["completed"; 5]);
     }
@@ -64,10 +68,19 @@ async fn a_leg_that_cannot_be_paid_comes_back_alone_wherever_its_payee_lives() {
         let (closed, unknown) = (dev.wallet(shard, 0).await, dev.unopened(shard));
         http.send(&format!("DELETE /v1/wallets/{closed}"), "").await.ok();
         let legs = [(bob, 10), (closed, 20), (unknown, 30)];
-        let some = http.post("/v1/transfers", split(&format!("some-{shard}"), alice, &legs, "safe")).await.ok();
+        let some = http
+            .post("/v1/transfers", split(&format!("some-{shard}"), alice, &legs, "safe"))
+            .await
+            .ok();
         assert_eq!(statuses(&some), ["partly_refunded", "completed", "refunded", "refunded"]);
-        assert_eq!([&some["reason"], &some["legs"][2]["reason"]], ["payee_closed", "unknown_payee"]);
-        let all = http.post("/v1/transfers", split(&format!("all-{shard}"), alice, &legs[1..], "safe")).await.ok();
+        assert_eq!(
+            [&some["reason"], &some["legs"][2]["reason"]],
+            ["payee_closed", "unknown_payee"]
+        );
+        let all = http
+            .post("/v1/transfers", split(&format!("all-{shard}"), alice, &legs[1..], "safe"))
+            .await
+            .ok();
         assert_eq!(statuses(&all), ["refunded"; 3]);
     }
     assert_eq!(dev.finals([alice, bob]).await, [80, 20]);
@@ -77,7 +90,10 @@ async fn a_leg_that_cannot_be_paid_comes_back_alone_wherever_its_payee_lives() {
         let history = http.get(&format!("/v1/wallets/{wallet}/history")).await.ok();
         let sum = |side: &str| -> u64 {
             let events = history["events"].as_array().unwrap().iter();
-            events.filter(|it| it[side] == json!(wallet)).map(|it| it["amount"].as_u64().unwrap()).sum()
+            events
+                .filter(|it| it[side] == json!(wallet))
+                .map(|it| it["amount"].as_u64().unwrap())
+                .sum()
         };
         assert_eq!(sum("credit") - sum("debit"), balance);
     }
@@ -118,7 +134,8 @@ async fn bad_legs_get_a_clear_error_and_move_nothing() {
 async fn an_instant_split_can_be_spent_onward_and_is_reverted_whole() {
     let dev = Dev::start(3, 3).await;
     let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
-    let (carol, dave, erin) = (dev.wallet(2, 0).await, dev.wallet(1, 0).await, dev.wallet(2, 0).await);
+    let (carol, dave, erin) =
+        (dev.wallet(2, 0).await, dev.wallet(1, 0).await, dev.wallet(2, 0).await);
     dev.strand_leader(0).await;
     let first = split("k", alice, &[(carol, 20), (bob, 80)], "instant");
     let first = http.post("/v1/transfers", first).await.ok();
@@ -161,7 +178,9 @@ async fn a_safe_answer_waits_for_every_leg() {
 async fn a_split_from_the_command_line_is_exported_and_restored() {
     let (dev, kept) = (Dev::start(2, 1).await, TempDir::new().unwrap());
     let (alice, bob, nobody) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.unopened(0));
-    let pay = format!("transfer --key k --from {alice} --leg {bob}:90 --leg {nobody}:10 --reference order-17");
+    let pay = format!(
+        "transfer --key k --from {alice} --leg {bob}:90 --leg {nobody}:10 --reference order-17"
+    );
     let paid = dev.run(&pay).await;
     paid.says(3, "partly_refunded").says(3, &format!("completed  {alice}:k~0  90 to {bob}"));
     dev.run(&format!("lookup {alice}:k~0")).await.says(0, &format!("to {bob}  \"order-17\""));
@@ -171,10 +190,15 @@ async fn a_split_from_the_command_line_is_exported_and_restored() {
 
     let (backup, csv) = (kept.path().join("backup"), kept.path().join("csv"));
     dev.run(&format!("backup {}", backup.display())).await.says(0, "balanced");
-    dev.run(&format!("export {} --from {}", csv.display(), backup.display())).await.says(0, "history");
+    dev.run(&format!("export {} --from {}", csv.display(), backup.display()))
+        .await
+        .says(0, "history");
     let mut changes = BTreeMap::<_, i64>::new();
-    for row in rows(&csv.join("history.csv")).iter().filter(|it| it["reference"].contains("order-17")) {
-        let place = (row["id"].split_once(':').unwrap().1.to_owned(), row["wallet"].parse().unwrap());
+    for row in
+        rows(&csv.join("history.csv")).iter().filter(|it| it["reference"].contains("order-17"))
+    {
+        let place =
+            (row["id"].split_once(':').unwrap().1.to_owned(), row["wallet"].parse().unwrap());
         *changes.entry(place).or_default() += row["change"].parse::<i64>().unwrap();
     }
     let expected = [("k~0", alice, -90), ("k~0", bob, 90), ("k~1", alice, 0)];

@@ -16,7 +16,10 @@ async fn both_sides_see_it_and_a_resend_must_repeat_it() {
     let mut events = http.events(&format!("wallet={bob}")).await;
     for (path, mut body) in [
         ("/v1/issues", json!({"key": "in", "to": alice, "amount": 9})),
-        ("/v1/transfers", json!({"key": "k", "from": alice, "to": bob, "amount": 5, "tier": "instant"})),
+        (
+            "/v1/transfers",
+            json!({"key": "k", "from": alice, "to": bob, "amount": 5, "tier": "instant"}),
+        ),
         ("/v1/redemptions", json!({"key": "out", "from": alice, "amount": 1})),
     ] {
         body["reference"] = json!("\u{20ac}".repeat(43));
@@ -41,7 +44,10 @@ async fn both_sides_see_it_and_a_resend_must_repeat_it() {
     assert_eq!(dev.finals([alice, bob]).await, [3, 5]);
 
     let empty = json!({"key": "e", "from": alice, "to": bob, "amount": 1, "reference": ""});
-    assert_eq!(http.post("/v1/transfers", empty).await.ok(), http.pay("e", alice, bob, 1, "safe").await);
+    assert_eq!(
+        http.post("/v1/transfers", empty).await.ok(),
+        http.pay("e", alice, bob, 1, "safe").await
+    );
 }
 
 #[tokio::test]
@@ -55,7 +61,8 @@ async fn it_stays_text_in_a_terminal_and_in_an_export() {
         ("a-b", "\"a-b\""),
     ];
     for (key, (reference, _)) in exported.iter().enumerate() {
-        let issue = json!({"key": key.to_string(), "to": alice, "amount": 1, "reference": reference});
+        let issue =
+            json!({"key": key.to_string(), "to": alice, "amount": 1, "reference": reference});
         http.post("/v1/issues", issue).await.ok();
     }
     for (code, line) in [
@@ -65,7 +72,10 @@ async fn it_stays_text_in_a_terminal_and_in_an_export() {
     ] {
         let ran = dev.run(&line).await;
         let printed = format!("{}{}", ran.says(code, "caf\u{e9}").stdout, ran.stderr);
-        assert!(!printed.trim_end().contains(|it: char| it.is_control() || it == '\u{202e}'), "{ran:?}");
+        assert!(
+            !printed.trim_end().contains(|it: char| it.is_control() || it == '\u{202e}'),
+            "{ran:?}"
+        );
     }
     let csv = kept.path().join("csv");
     dev.run(&format!("export {}", csv.display())).await.says(0, "history.csv");
