@@ -208,26 +208,58 @@ test("a dead shard's row holds up only the row that it funds, and that payer's l
 test("a split is followed to its end at every tier, and both sides see its reference", async () => {
   const { from, to } = await order();
   const [nobody, reference] = [2n ** 63n + 1n, 'Order "17" \u20ac\n'];
-  const legs = [{ to, amount: 9 }, { to: nobody, amount: 1 }];
+  const legs = [
+    { to, amount: 9 },
+    { to: nobody, amount: 1 },
+  ];
   for (const tier of ["instant", "fast", "safe"] as const) {
-    const end = await ledger.settle(await ledger.transfer({ key: tier, from, legs, reference, tier }));
-    assert.deepEqual([end.status, end.to, end.amount, end.reference], ["partly_refunded", null, 10n, reference]);
-    assert.deepEqual(end.legs?.map((leg) => [leg.to, leg.status]), [[to, "completed"], [nobody, "refunded"]]);
+    const end = await ledger.settle(
+      await ledger.transfer({ key: tier, from, legs, reference, tier }),
+    );
+    assert.deepEqual(
+      [end.status, end.to, end.amount, end.reference],
+      ["partly_refunded", null, 10n, reference],
+    );
+    assert.deepEqual(
+      end.legs?.map((leg) => [leg.to, leg.status]),
+      [
+        [to, "completed"],
+        [nobody, "refunded"],
+      ],
+    );
     assert.equal((await ledger.lookup(`${end.id}~0`)).status, "completed");
   }
   const [credit] = await take(ledger.history(to));
-  assert.deepEqual([credit?.part_of, credit?.leg, credit?.reference], [`${String(from)}:safe`, 0, reference]);
+  assert.deepEqual(
+    [credit?.part_of, credit?.leg, credit?.reference],
+    [`${String(from)}:safe`, 0, reference],
+  );
   assert.equal((await ledger.wallet(from)).final, 73n);
   await assert.rejects(ledger.transfer({ key: "safe", from, legs }), { code: "conflict" });
-  for (const bad of [{ legs: [] }, { legs, to }, { legs, reference: "\u20ac".repeat(43) }, { legs, reference: "\ud800" }]) {
-    await assert.rejects(ledger.transfer({ key: "bad", from, ...bad }), { code: "invalid_input", effect: "none" });
+  for (const bad of [
+    { legs: [] },
+    { legs, to },
+    { legs, reference: "\u20ac".repeat(43) },
+    { legs, reference: "\ud800" },
+  ]) {
+    await assert.rejects(ledger.transfer({ key: "bad", from, ...bad }), {
+      code: "invalid_input",
+      effect: "none",
+    });
   }
 });
 
 test("a row of a batch may spend a leg of an earlier one", async () => {
   const { from, to } = await order();
   const results = await ledger.batch([
-    { key: "k", from, legs: [{ to: await wallet(ledger, 0), amount: 1 }, { to, amount: 9 }] },
+    {
+      key: "k",
+      from,
+      legs: [
+        { to: await wallet(ledger, 0), amount: 1 },
+        { to, amount: 9 },
+      ],
+    },
     { key: "k", from: to, to: from, amount: 9, after: [`${String(from)}:k~1`] },
   ]);
   assert.deepEqual(words(results), ["completed", "completed"]);
