@@ -13,15 +13,16 @@ use tokio::{
     net::{TcpSocket, TcpStream, lookup_host},
     time::timeout,
 };
-use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
 use tollgate_wire::{
     Cluster, Node,
     frame::{Hello, VERSION},
     spare::Purpose,
-    tcp, tls,
+    tcp,
+    tls::{self, CaFile},
 };
 
-use crate::{Error, router::Loss, socket::Socket};
+use crate::{Error, certificates::Revocable, router::Loss, socket::Socket};
 
 /// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
@@ -44,19 +45,16 @@ pub(crate) struct Target {
 
 pub(crate) struct Dialer {
     cluster: RwLock<Arc<Cluster>>,
-    tls: Option<TlsConnector>,
+    ca: Option<CaFile>,
 }
 
 impl Dialer {
-    pub fn new(cluster: Cluster, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
-        match (&cluster.root_token_hash, ca_pem) {
+    pub fn new(cluster: Cluster, ca: Option<CaFile>) -> Result<Self, Error> {
+        match (&cluster.root_token_hash, &ca) {
             (Some(_), None) => Err(Error::config("this cluster has TLS; give its ca.pem")),
             // Or whoever could forge a cluster file would be sent the token in the clear.
             (None, Some(_)) => Err(Error::config("a CA was given, but this cluster has no TLS")),
-            _ => Ok(Self {
-                cluster: RwLock::new(Arc::new(cluster)),
-                tls: ca_pem.map(connector).transpose()?,
-            }),
+            _ => Ok(Self { cluster: RwLock::new(Arc::new(cluster)), ca }),
         }
     }
 
@@ -79,7 +77,7 @@ impl Dialer {
 
     pub fn dial(&self, target: &Target, purpose: Purpose) -> Socket {
         let Target { node, cluster } = target.clone();
-        let tls = self.tls.clone();
+        let ca = self.ca.clone();
         let hello = Hello {
             version: VERSION,
             cluster: Some(cluster.id.clone()),
@@ -91,14 +89,13 @@ impl Dialer {
         let dialing = async move {
             let (host, port) = cluster.address(node).expect("the cluster file was checked");
             let name = tls::replica_name(cluster.placement(node).map(|it| it.machine.as_str()));
-            open(host, port, tls.map(|tls| (tls, name))).await
+            match ca {
+                Some(ca) => Ok(Box::new(Revocable::open((host, port), name, ca).await?) as _),
+                None => open(host, port, None).await,
+            }
         };
         Socket::new(&hello, dialing.boxed())
     }
-}
-
-fn connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
-    tls::client_config(ca_pem).map(TlsConnector::from).map_err(Error::config)
 }
 
 pub(crate) async fn open(
@@ -106,15 +103,25 @@ pub(crate) async fn open(
     port: u16,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 ) -> Result<Transport, Loss> {
+    Ok(match tls {
+        Some((connector, name)) => Box::new(handshake(host, port, connector, name).await?),
+        None => Box::new(connect_tcp(host, port).await?),
+    })
+}
+
+pub(crate) async fn handshake(
+    host: &str,
+    port: u16,
+    connector: TlsConnector,
+    name: ServerName<'static>,
+) -> Result<TlsStream<TcpStream>, Loss> {
     let socket = connect_tcp(host, port).await?;
-    let Some((connector, name)) = tls else { return Ok(Box::new(socket)) };
-    match connector.connect(name, socket).await {
-        Ok(stream) => Ok(Box::new(stream)),
-        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-            Err(Loss::Mismatch(format!("TLS failed ({error}); is this the right ca.pem?")))
+    connector.connect(name, socket).await.map_err(|error| {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()).map(tls::advice) {
+            Some(advice) => Loss::Mismatch(format!("TLS failed ({error}); {advice}")),
+            None => error.into(),
         }
-        Err(error) => Err(error.into()),
-    }
+    })
 }
 
 /// Connects to whichever of the host's addresses answers first.

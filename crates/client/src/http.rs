@@ -66,11 +66,11 @@ impl GatewayUrl {
         let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
         let uri: Uri = url.parse().map_err(|_| bad_url())?;
         let authority = uri.authority().ok_or_else(bad_url)?;
-        let (tls, usual_port) = match (uri.scheme_str(), &options.ca_pem) {
+        let (tls, usual_port) = match (uri.scheme_str(), options.ca()?) {
             (Some("http"), _) => (None, 80),
-            (Some("https"), Some(ca_pem)) => {
+            (Some("https"), Some(ca)) => {
                 let name = bare(authority.host()).to_owned().try_into().map_err(|_| bad_url())?;
-                (Some((connector(ca_pem, version)?, name)), 443)
+                (Some((connector(&ca, version), name)), 443)
             }
             (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
             _ => return Err(bad_url()),
@@ -213,12 +213,11 @@ pub async fn ask_gateway(
     Err(Error { kind, effect })
 }
 
-fn connector(ca_pem: &[u8], version: HttpVersion) -> Result<TlsConnector, Error> {
-    let mut config = tls::client_config(ca_pem).map_err(Error::config)?;
-    if version == HttpVersion::Http2 {
-        Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into()];
-    }
-    Ok(config.into())
+fn connector(ca: &tls::CaFile, version: HttpVersion) -> TlsConnector {
+    let mut config = tls::client_config_for(&ca.get());
+    let protocol = if version == HttpVersion::Http2 { "h2" } else { "http/1.1" };
+    config.alpn_protocols = vec![protocol.into(), tls::NATIVE_PROTOCOL.into()];
+    Arc::new(config).into()
 }
 
 fn bare(host: &str) -> &str {

@@ -62,7 +62,7 @@ impl Pipeline {
     pub fn new(cluster: Cluster, options: &Options) -> Result<Self, Error> {
         cluster.check().map_err(Error::config)?;
         runtime::Handle::try_current().map_err(Error::config)?;
-        let dialer = Arc::new(Dialer::new(cluster, options.ca_pem.as_deref())?);
+        let dialer = Arc::new(Dialer::new(cluster, options.ca()?)?);
         let (now, cluster) = (Instant::now(), dialer.cluster());
         let shards = (0..cluster.shard_count()).map(|id| Shard::new(now, id, &dialer, options));
         let shards: Vec<_> = shards.collect();

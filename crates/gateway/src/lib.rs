@@ -7,6 +7,7 @@
 pub mod api;
 mod batch;
 mod budget;
+mod certificates;
 mod connections;
 mod contract;
 mod cursor;
@@ -48,15 +49,15 @@ use std::{
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
 use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking, time::sleep};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 use tollgate_ledger::Tier;
-use tollgate_wire::{Cluster, tls::SecretsDir};
+use tollgate_wire::{Cluster, tls::CompanyCertificate};
 
 use crate::{
-    budget::Budgets, feed::Feeds, hint::Hints, metrics::Meters, middleware::Middleware,
-    routes::ClusterJson, survey::Surveyor, threads::OwnClient, tokens::KnownTokens,
+    budget::Budgets, certificates::Certificates, feed::Feeds, hint::Hints, metrics::Meters,
+    middleware::Middleware, routes::ClusterJson, survey::Surveyor, threads::OwnClient,
+    tokens::KnownTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -81,6 +82,8 @@ pub struct Options {
     pub machine: Option<String>,
     /// The folder of certificates, for a cluster with TLS.
     pub secrets: Option<PathBuf>,
+    /// A certificate from outside the cluster, for the callers that ask for one of its names.
+    pub company_certificate: Option<CompanyCertificate>,
     /// Serve a cluster that has neither TLS nor tokens, though it is not a dev cluster.
     pub insecure: bool,
     /// Where a dev cluster's supervisor takes faults.
@@ -109,6 +112,7 @@ struct Shared {
     /// Whether the cluster has no tokens.
     is_open: bool,
     is_dev: bool,
+    certificates: Option<Certificates>,
     everywhere: Surveyor,
     nearby: Surveyor,
     meters: Meters,
@@ -133,12 +137,13 @@ pub async fn run_on_threads(
     shutdown: impl Future,
 ) -> anyhow::Result<()> {
     options.check()?;
-    let (tls, ca_pem) = options.tls()?.unzip();
+    let certificates = options.certificates()?;
+    let (tls, ca_file) = certificates.as_ref().map(|it| (it.tls.clone(), it.ca.clone())).unzip();
     let Options { cluster, watch, listen, machine, dev_control, .. } = options;
     let is_dev = cluster.dev;
     let connections_max = listener::connections_allowed(options.connections_max);
     let client_options = tollgate_client::Options {
-        ca_pem,
+        ca_file,
         deadline: DEADLINE,
         circuit_breaker: true,
         // It follows a transfer only so that a revert is committed and told.
@@ -149,6 +154,7 @@ pub async fn run_on_threads(
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
         client: Client::new(cluster.clone(), client_options.clone())?,
+        certificates,
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
@@ -227,7 +233,12 @@ pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
 }
 
 fn unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    to_unix_ms(SystemTime::now())
+}
+
+/// A time as the API gives it.
+pub fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 impl Options {
@@ -248,17 +259,14 @@ impl Options {
         Ok(())
     }
 
-    /// If the cluster has TLS: how to accept callers, and the authority to trust replicas by.
-    fn tls(&self) -> anyhow::Result<Option<(TlsAcceptor, Vec<u8>)>> {
+    /// There are none unless the cluster has TLS.
+    fn certificates(&self) -> anyhow::Result<Option<Certificates>> {
         if self.cluster.root_token_hash.is_none() {
             return Ok(None);
         }
         let dir =
             self.secrets.as_ref().context("this cluster has TLS; pass its --secrets folder")?;
-        let secrets = SecretsDir::new(dir);
         let machine = self.machine.as_ref().unwrap_or(&self.cluster.machines[0].name);
-        let mut config = secrets.gateway(machine)?;
-        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Some((Arc::new(config).into(), secrets.ca_pem()?)))
+        Ok(Some(Certificates::watch(dir, machine, self.company_certificate.clone())?))
     }
 }

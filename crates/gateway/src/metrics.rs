@@ -2,15 +2,23 @@
 
 mod replicas;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use prometheus_client::{
     encoding::prometheus_text,
-    metrics::{counter::Counter, family::Family, gauge::ConstGauge, histogram::Histogram},
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
     registry::Registry,
 };
 use tollgate_ledger::Tier;
-use tollgate_wire::{Cluster, LATENCY_BOUNDS_US};
+use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, tls::Kind};
 
 use crate::{api::Code, survey::Survey};
 
@@ -41,7 +49,13 @@ impl Meters {
     }
 
     /// One scrape.
-    pub fn render(&self, cluster: Arc<Cluster>, survey: Arc<Survey>, feeds: usize) -> String {
+    pub fn render(
+        &self,
+        cluster: Arc<Cluster>,
+        survey: Arc<Survey>,
+        feeds: usize,
+        expiries: impl Iterator<Item = (Kind, SystemTime)>,
+    ) -> String {
         let mut registry = Registry::with_prefix("tollgate");
         registry.register(
             "gateway_latency_seconds",
@@ -53,6 +67,15 @@ impl Meters {
             "gateway_feeds",
             "Shards' feeds being followed for event streams",
             ConstGauge::new(feeds),
+        );
+        let expiry = Family::<Label<&str>, Gauge>::default();
+        for (kind, at) in expiries {
+            expiry.get_or_create(&[("kind", kind.name())]).set(crate::to_unix_ms(at) as i64 / 1000);
+        }
+        registry.register(
+            "certificate_expiry_timestamp_seconds",
+            "When each certificate that this machine uses expires, in Unix time",
+            expiry,
         );
         registry.register_collector(Box::new(replicas::Relay { cluster, survey }));
         let mut text = String::new();

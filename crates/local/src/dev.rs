@@ -108,8 +108,8 @@ impl LocalCluster {
         let (cluster, ports) = lay_out(&config, &folder, saved)?;
         let secrets = config.secure.then(|| folder.secrets());
         let root_token = secrets.as_deref().map(birth::root_token).transpose()?;
-        let ca_pem = secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem()).transpose()?;
-        let options = Options { token: root_token.clone(), ca_pem, ..Options::default() };
+        let ca_file = secrets.as_ref().map(|dir| SecretsDir::new(dir).watch_ca()).transpose()?;
+        let options = Options { token: root_token.clone(), ca_file, ..Options::default() };
         let client = Client::new(cluster.clone(), options)?;
 
         let Config { binary, memory_bytes, json_logs, .. } = config;
@@ -121,6 +121,7 @@ impl LocalCluster {
             layout,
             memory_bytes,
             secrets,
+            gateway_arguments: Vec::new(),
             insecure: false,
             json_logs,
             log_to_stdout: false,

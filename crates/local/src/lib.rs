@@ -34,3 +34,4 @@ pub use remote::Remote;
 pub use reshape::{Pace, Reshaper};
 pub use spawner::{die_with_supervisor, raise_open_files_limit};
 pub use supervisor::{Launch, Supervisor};
+pub use survey::latest_cluster;

@@ -48,7 +48,7 @@ pub(crate) async fn look_out(launch: &Launch, options: &Options, client: &Client
 }
 
 async fn file_of_gateway(machine: &Machine, ours: &Cluster, options: &Options) -> Option<Cluster> {
-    let scheme = if options.ca_pem.is_some() { "https" } else { "http" };
+    let scheme = if options.ca_file.is_some() { "https" } else { "http" };
     let url = format!("{scheme}://{}", machine.gateway());
     let answer = ask_gateway(&url, "/v1/cluster", None, options).await.ok()?;
     serde_json::from_slice(&answer.body).ok().filter(|it| is_copy(it, ours))

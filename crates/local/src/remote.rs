@@ -1,9 +1,9 @@
 //! The flags by which a command finds a running cluster.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
-use tollgate_client::{Client, Error, ErrorKind, HttpAnswer, Options, ask_gateway};
+use anyhow::{Result, anyhow};
+use tollgate_client::{CaFile, Client, Error, ErrorKind, HttpAnswer, Options, ask_gateway};
 use tollgate_wire::Token;
 
 use crate::read_cluster;
@@ -29,10 +29,8 @@ pub struct Remote {
 impl Remote {
     /// A client's options, with the token and certificate filled in.
     pub fn options(&self) -> Result<Options> {
-        let read =
-            |ca: &PathBuf| fs::read(ca).with_context(|| format!("cannot read {}", ca.display()));
-        let ca_pem = self.ca.as_ref().map(read).transpose()?;
-        Ok(Options { token: self.token.clone(), ca_pem, ..Options::default() })
+        let ca_file = self.ca.as_ref().map(CaFile::watch).transpose()?;
+        Ok(Options { token: self.token.clone(), ca_file, ..Options::default() })
     }
 
     /// A client of the cluster.

@@ -58,6 +58,13 @@ pub(crate) async fn sample_cluster_files(
     without_removed(join_all(by_machine(&ours, nodes).into_iter().map(sample)).await.concat())
 }
 
+/// The cluster file that the client was given, with all that the machines which answer know.
+pub async fn latest_cluster(client: &Client) -> Result<Cluster> {
+    let given = client.cluster();
+    let copies = sample_cluster_files(client, given.nodes()).await?;
+    Ok(copies.iter().fold(Cluster::clone(&given), |all, copy| all.merged(copy)))
+}
+
 /// Groups `nodes` by their machines. The groups, and the nodes of each, are in a random order.
 pub(crate) fn by_machine(
     cluster: &Cluster,

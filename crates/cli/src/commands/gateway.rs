@@ -1,14 +1,15 @@
 //! `tollgate gateway`: one gateway's process.
 
 use std::{
+    ffi::OsString,
     net::{IpAddr, SocketAddr},
     num::NonZeroU32,
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tollgate_local::read_cluster;
-use tollgate_wire::tcp;
+use tollgate_wire::{Cluster, tcp, tls::CompanyCertificate};
 
 use crate::{exit::Exit, logging::Logging, signals};
 
@@ -34,6 +35,8 @@ pub struct Args {
     /// The folder of certificates, if the cluster has TLS
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
+    #[command(flatten)]
+    company: CompanyFiles,
     /// Agree to run without TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -46,6 +49,34 @@ pub struct Args {
     dev_control: Option<SocketAddr>,
     #[command(flatten)]
     logging: Logging,
+}
+
+/// Where a company's own certificate is.
+#[derive(clap::Args)]
+pub struct CompanyFiles {
+    /// Your own certificate and its chain, in PEM, for the gateway to show to callers that ask for one
+    /// of its names. A renewal needs no restart
+    #[arg(long, env = "TOLLGATE_GATEWAY_CERT", value_name = "FILE")]
+    gateway_cert: Option<PathBuf>,
+    /// Its private key [default: in the same file]
+    #[arg(long, env = "TOLLGATE_GATEWAY_KEY", value_name = "FILE", requires = "gateway_cert")]
+    gateway_key: Option<PathBuf>,
+}
+
+impl CompanyFiles {
+    fn watch(&self, cluster: &Cluster) -> Result<Option<CompanyCertificate>> {
+        let Some(chain) = &self.gateway_cert else { return Ok(None) };
+        ensure!(cluster.root_token_hash.is_some(), "--gateway-cert needs a cluster that has TLS");
+        Ok(Some(CompanyCertificate::watch(chain, self.gateway_key.as_deref())?))
+    }
+
+    /// The flags that pass these files on to a gateway. It fails if the gateway would.
+    pub fn arguments(&self, cluster: &Cluster) -> Result<Vec<OsString>> {
+        self.watch(cluster)?;
+        let flags = [("--gateway-cert", &self.gateway_cert), ("--gateway-key", &self.gateway_key)];
+        let given = flags.into_iter().filter_map(|(flag, path)| Some((flag, path.as_ref()?)));
+        Ok(given.flat_map(|(flag, path)| [flag.into(), path.into()]).collect())
+    }
 }
 
 /// Each thread has connections to the leaders, so more threads mean smaller packets for them to read.
@@ -64,6 +95,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     // A dev cluster has one gateway, which reports the replicas of all its machines.
     let machine = (!cluster.dev).then_some(name);
     let options = tollgate_gateway::Options {
+        company_certificate: args.company.watch(&cluster)?,
         cluster,
         watch: Some(args.cluster),
         machine,

@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod cert;
 mod certify;
 mod dev;
 mod drill;
@@ -83,6 +84,8 @@ pub enum Command {
     ///
     /// If some shard cannot commit, it does all that it can and exits with 1. Run it again later.
     Replace(relocate::ReplaceArgs),
+    /// Rotate the machines' certificates or the authority, while the cluster serves
+    Cert(cert::Args),
     /// Make new certificates for machines whose hosts have changed
     Certify(certify::Args),
     /// Say that another machine is gone for good, so that its shards go on without it
@@ -149,6 +152,7 @@ impl Command {
             Self::Shrink(args) => light(relocate::shrink(args)),
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
+            Self::Cert(args) => light(cert::run(args)),
             Self::Certify(args) => certify::run(args),
             Self::Lost(args) => lost::run(args),
             Self::Vouch(args) => trust_disk::vouch(args),

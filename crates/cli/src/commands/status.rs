@@ -1,5 +1,6 @@
 //! `tollgate status`: every shard, replica and gateway, with the dead in red.
 
+mod certificates;
 mod gateways;
 
 use std::{
@@ -15,8 +16,8 @@ use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::{Outage, Presence, Remote};
 use tollgate_wire::{Node, Role};
 
-pub use self::gateways::gateway_url;
-use self::gateways::{Exemptions, Gateway};
+pub use self::gateways::{Exemptions, gateway_url};
+use self::{certificates::Expiry, gateways::Gateway};
 use crate::{
     exit::Exit,
     output::{BOLD, Format, GREEN, RED, YELLOW, counted},
@@ -55,23 +56,31 @@ struct Health {
     #[serde(flatten)]
     status: ClusterStatus,
     gateways: Vec<Gateway>,
+    certificates: Vec<Expiry>,
 }
 
 pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
-    let client = remote.connect().await?;
+    let options = remote.options()?;
+    let client = remote.connect_with(options.clone()).await?;
     let start = Instant::now();
     let health = loop {
         let mut status = tollgate_gateway::status(&client).await?;
-        let gateways = gateways::survey(&client.cluster(), remote.options()?, &exempt).await;
+        let cluster = client.cluster();
+        let (gateways, mut certificates) = tokio::join!(
+            gateways::survey(&cluster, options.clone(), &exempt),
+            certificates::survey(&cluster, options.ca_file.as_ref()),
+        );
+        certificates.add_companies(&gateways);
+        status.warnings.extend(certificates.warnings());
         // A gateway takes a moment to start, and to find a new leader.
         let may_soon_pass = status.healthy || is_nearly_healthy(&status);
         status.healthy &= gateways.iter().all(Gateway::is_ready);
         if !check || status.healthy || !may_soon_pass || start.elapsed() >= PATIENCE {
-            break Health { status, gateways };
+            break Health { status, gateways, certificates: certificates.expiries };
         }
         sleep(PATIENCE / 10).await;
     };
-    let Health { status, gateways } = &health;
+    let Health { status, gateways, .. } = &health;
     let table = table(status, client.cluster().machines.len() > 1);
     let outage = Outage::find(&client.cluster(), None, |node| presence(status, node));
     let advice = match &outage {

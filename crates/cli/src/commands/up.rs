@@ -24,6 +24,8 @@ pub struct Args {
     /// The folder of certificates [default: secrets, beside the cluster file]
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
+    #[command(flatten)]
+    company: super::gateway::CompanyFiles,
     /// Found the folder if it is empty, `init` ran less than a day ago, and nothing shows that the
     /// cluster has run. It can stay on for every boot, but a cluster that loses all its disks within
     /// that day starts again empty
@@ -119,6 +121,7 @@ fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
         folder,
         machine: args.machine.clone(),
         secrets: is_secure.then(|| args.secrets.clone().unwrap_or_else(beside)),
+        gateway_arguments: args.company.arguments(cluster)?,
         insecure: args.insecure,
         memory_bytes: args.memory.memory,
         json_logs: args.logging.json_logs,

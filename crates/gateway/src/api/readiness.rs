@@ -12,4 +12,7 @@ pub struct Readiness {
     pub shards: u16,
     /// The shards whose leader this gateway does not reach.
     pub unreachable: Vec<u16>,
+    /// When the company's own certificate expires, in Unix time, if this gateway serves one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub company_certificate_expires_ms: Option<u64>,
 }

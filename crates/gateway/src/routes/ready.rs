@@ -23,5 +23,11 @@ pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readines
     if unreachable.len() == usize::from(shards) {
         return Err(Problem::new(Code::Unavailable, "this gateway reaches no shard's leader"));
     }
-    Ok(Json(Readiness { cluster: client.cluster().id.clone(), shards, unreachable }))
+    let company = gateway.certificates.as_ref().and_then(|it| it.company.as_ref());
+    Ok(Json(Readiness {
+        cluster: client.cluster().id.clone(),
+        shards,
+        unreachable,
+        company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.expires())),
+    }))
 }

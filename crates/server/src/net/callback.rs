@@ -117,7 +117,11 @@ impl<M: Message> Network<M> {
         let route = self.routes.entry(peer).or_default();
         let is_another = route.callback.listening.replace(process).is_some_and(|it| it != process);
         let caller = route.callback.caller.take();
-        if let Some(accepted) = route.accepted {
+        let (accepted, retired) = (route.accepted, route.retired);
+        if let Some(retired) = retired.filter(|_| is_another) {
+            self.close(now, retired, Hangup::Superseded);
+        }
+        if let Some(accepted) = accepted {
             let remote = self.remote(accepted);
             if remote.info.process == process {
                 remote.is_confirmed = true;
@@ -145,7 +149,7 @@ impl<M: Message> Network<M> {
         self.forget_routes(now, &Vec::from_iter(self.routes.keys().copied().filter(is_stale)));
     }
 
-    fn dial_back(&mut self, now: Instant, peer: PeerId, caller: Id) {
+    pub(super) fn dial_back(&mut self, now: Instant, peer: PeerId, caller: Id) {
         if self.routes.entry(peer).or_default().dialled.is_none() {
             let node = self.seat_of(caller);
             self.dial_seat(now, peer, node);

@@ -24,18 +24,23 @@ pub struct Exemptions {
 }
 
 impl Exemptions {
-    fn covers(&self, machine: &Machine) -> bool {
+    /// Whether a machine should have a gateway. A dev cluster has one, which is its first machine's.
+    pub fn expects_gateway(&self, cluster: &Cluster, machine: &Machine) -> bool {
         let names = self.no_gateways.as_ref();
-        names.is_some_and(|names| names.is_empty() || names.contains(&machine.name))
+        let is_exempt =
+            names.is_some_and(|names| names.is_empty() || names.contains(&machine.name));
+        !is_exempt && (!cluster.dev || *machine == cluster.machines[0])
     }
 }
 
 #[derive(Serialize)]
 pub struct Gateway {
-    machine: String,
+    pub machine: String,
     url: String,
     /// Why it cannot take payments for every shard, if it cannot.
     trouble: Option<String>,
+    #[serde(skip)]
+    pub company_certificate_expires_ms: Option<u64>,
 }
 
 impl Gateway {
@@ -49,12 +54,18 @@ pub async fn survey(cluster: &Cluster, options: Options, exempt: &Exemptions) ->
     let options = Options { token: None, deadline: ANSWER_WAIT, ..options };
     let ask = async |machine: &Machine| {
         let url = gateway_url(cluster, machine);
-        let trouble = check(&url, cluster, &options).await.err().map(|error| error.to_string());
-        Gateway { machine: machine.name.clone(), url, trouble }
+        let checked = check(&url, cluster, &options).await;
+        Gateway {
+            machine: machine.name.clone(),
+            url,
+            trouble: checked.as_ref().err().map(|error| error.to_string()),
+            company_certificate_expires_ms: checked
+                .ok()
+                .and_then(|it| it.company_certificate_expires_ms),
+        }
     };
-    // A dev cluster has one gateway, which is its first machine's.
-    let machines = cluster.machines.iter().take(if cluster.dev { 1 } else { usize::MAX });
-    let machines = machines.filter(|it| cluster.has_member(&it.name) && !exempt.covers(it));
+    let members = cluster.machines.iter().filter(|it| cluster.has_member(&it.name));
+    let machines = members.filter(|it| exempt.expects_gateway(cluster, it));
     join_all(machines.map(ask)).await
 }
 
@@ -63,7 +74,7 @@ pub fn gateway_url(cluster: &Cluster, machine: &Machine) -> String {
     format!("{scheme}://{}", machine.gateway())
 }
 
-async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<()> {
+async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<Readiness> {
     let answer = ask_gateway(url, "/readyz", None, options).await?;
     let readiness: Readiness = match (answer.status, serde_json::from_slice(&answer.body)) {
         (200, Ok(readiness)) => readiness,
@@ -71,9 +82,9 @@ async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<()> {
         (status, _) => bail!("{url} answered {status}, and not as a gateway of this release does"),
     };
     ensure!(readiness.cluster == cluster.id, "{url} is a gateway of another cluster");
-    let unreachable = readiness.unreachable;
+    let unreachable = &readiness.unreachable;
     ensure!(unreachable.is_empty(), "it reaches no leader of the shards {unreachable:?}");
-    Ok(())
+    Ok(readiness)
 }
 
 /// A paragraph on the gateways that are not ready, or nothing.

@@ -1,0 +1,197 @@
+//! `tollgate cert rotate`: the steps of a rotation, and the wait for the machines after each.
+//!
+//! A machine that has one step's files works with those that have the previous step's. So no request
+//! fails as long as every machine has taken a step before any takes the next.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use tokio::time::sleep;
+use tollgate_wire::{Machine, tls::Series};
+
+use super::{
+    Lifetime, Site,
+    inspection::{self, Seen, Unseen},
+};
+use crate::{
+    commands::status::Exemptions,
+    output::{note, println},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a wait lasts before the command says what it is for.
+const QUIET_WAIT: Duration = Duration::from_secs(3);
+/// How long a process takes, once it has new files, to replace the connections that it had.
+const SETTLING: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Plan {
+    /// Also change to the authority that `cert add-authority` has made, and stop trusting the old one.
+    /// Every client must already have the ca.pem that has both
+    #[arg(long)]
+    new_authority: bool,
+    /// A shell command that gives the machines their files. It runs after each step, with their names
+    /// in $TOLLGATE_MACHINES. Without it, copy the files yourself while this waits
+    #[arg(long, value_name = "COMMAND")]
+    copy: Option<String>,
+    /// Leave out these machines, as A,B, because they are down. Each then needs `cert admit`
+    #[arg(long, value_name = "MACHINES", value_delimiter = ',')]
+    without: Vec<String>,
+    /// Do not check that the machines have taken each step. For a cluster that is stopped, or a --copy
+    /// that itself waits for them
+    #[arg(long)]
+    unchecked: bool,
+    #[command(flatten)]
+    lifetime: Lifetime,
+    #[command(flatten)]
+    exempt: Exemptions,
+    /// How long to wait for the machines at each step
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+struct Rollout<'a> {
+    site: &'a Site,
+    plan: &'a Plan,
+    machines: Vec<Machine>,
+}
+
+pub(super) async fn run(site: &Site, plan: &Plan) -> Result<()> {
+    let (rotation, dir) = (&site.rotation, site.dir.display());
+    rotation.check_authority(plan.new_authority)?;
+    let rollout = Rollout { site, plan, machines: participants(site, &plan.without)? };
+    let series = rollout.latest_series().await? + 1;
+    if plan.new_authority {
+        println!("Trusting the new authority: each machine needs {dir}/ca.pem.");
+        rollout.deliver(0).await?;
+        rotation.switch_authority()?;
+    }
+    rotation.issue(&rollout.machines, series, plan.lifetime.get())?;
+    println!("Changing to new keys: each machine needs its own {dir}/machines/NAME/.");
+    rollout.deliver(series).await?;
+    rotation.revoke_before(series)?;
+    println!("Refusing the old keys: each machine needs the new {dir}/ca.pem.");
+    rollout.deliver(series).await?;
+    if plan.new_authority {
+        rotation.finish_switch()?;
+    }
+    let names = rollout.names().join(", ");
+    let when = if plan.unchecked { "Once they have those files" } else { "From now on" };
+    println!("Done. {when}, {names} use series {series}, and refuse every earlier key.");
+    for name in &plan.without {
+        println!("Machine {name} is shut out until you run `tollgate cert admit {name}`.");
+    }
+    Ok(())
+}
+
+/// The members, but for those that the operator leaves out.
+fn participants(site: &Site, without: &[String]) -> Result<Vec<Machine>> {
+    let cluster = &site.cluster;
+    without.iter().try_for_each(|name| site.member(name).map(drop))?;
+    for (number, shard) in cluster.shards.iter().enumerate() {
+        let left_out = shard.seats.iter().filter(|it| without.contains(&it.machine)).count();
+        ensure!(
+            2 * left_out < shard.seats.len(),
+            "without {}, shard {number} would have no majority; bring more machines back first",
+            without.join(" and "),
+        );
+    }
+    let mut machines = cluster.machines.clone();
+    machines.retain(|it| cluster.has_member(&it.name) && !without.contains(&it.name));
+    for Machine { name, .. } in &machines {
+        ensure!(
+            !site.rotation.has_left_out(name)?,
+            "machine {name} has missed a rotation; run `tollgate cert admit {name}` first, or pass \
+             --without {name}"
+        );
+    }
+    Ok(machines)
+}
+
+impl Rollout<'_> {
+    fn names(&self) -> Vec<&str> {
+        self.machines.iter().map(|it| it.name.as_str()).collect()
+    }
+
+    /// The highest series in the folder or on a machine. It fails if the folder is an old copy, whose
+    /// `ca.pem` would let earlier keys back in.
+    async fn latest_series(&self) -> Result<Series> {
+        let ours = self.site.rotation.latest_series(&self.site.cluster)?;
+        let seen = Vec::from_iter(self.look().await?.into_iter().flatten());
+        let shown = || seen.iter().flatten();
+        let is_foreign =
+            shown().next().is_none() && seen.iter().any(|it| matches!(it, Err(Unseen::Foreign)));
+        ensure!(
+            !is_foreign && shown().all(|it| it.has_same_ca || it.certificate.series <= ours),
+            "the machines have certificates that {} knows nothing of, so it is an old copy or another \
+             cluster's; use the latest, or a folder with only ca.key and a machine's ca.pem",
+            self.site.dir.display(),
+        );
+        Ok(shown().map(|it| it.certificate.series).fold(ours, Series::max))
+    }
+
+    /// Waits until every process has the folder's `ca.pem`, and a certificate of at least this series.
+    async fn deliver(&self, series: Series) -> Result<()> {
+        const AGAIN: &str = "the rotation is not finished, so run it again";
+        if let Some(command) = &self.plan.copy {
+            let mut shell = std::process::Command::new("sh");
+            shell.args(["-ec", command]).env("TOLLGATE_MACHINES", self.names().join(" "));
+            let status = shell.status().context("cannot run sh")?;
+            ensure!(status.success(), "the --copy command failed with {status}; {AGAIN}");
+        }
+        if self.plan.unchecked {
+            return Ok(());
+        }
+        let (start, mut told) = (Instant::now(), String::new());
+        loop {
+            let line = |(name, seen): (&str, Vec<Seen>)| {
+                Some(format!("\n  {name} {}", seen.iter().find_map(|it| lack(it, series))?))
+            };
+            let machines = self.names().into_iter().zip(self.look().await?);
+            let awaited = String::from_iter(machines.filter_map(line));
+            if awaited.is_empty() {
+                sleep(SETTLING).await;
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < self.plan.timeout,
+                "{AGAIN}. It was waiting because:{awaited}"
+            );
+            let is_long = start.elapsed() >= QUIET_WAIT;
+            if is_long && awaited != told {
+                note(format_args!("Waiting, because:{awaited}"));
+                told = awaited;
+            }
+            sleep(if is_long { 4 * POLL_INTERVAL } else { POLL_INTERVAL }).await;
+        }
+    }
+
+    /// What the processes of each machine show.
+    async fn look(&self) -> Result<Vec<Vec<Seen>>> {
+        let (cluster, roots) = (&self.site.cluster, self.site.secrets.roots()?);
+        let look = async |machine: &Machine| {
+            let mut seen = inspection::replicas(cluster, &machine.name, &roots).await;
+            if self.plan.exempt.expects_gateway(cluster, machine) {
+                seen.push(inspection::gateway(machine, &roots).await);
+            }
+            seen
+        };
+        Ok(join_all(self.machines.iter().map(look)).await)
+    }
+}
+
+/// Why a process has not taken a step, if it has not.
+fn lack(seen: &Seen, series: Series) -> Option<&'static str> {
+    match seen {
+        Err(Unseen::Silent) => Some(
+            "has a replica or gateway that does not answer. Start it, or use --without or --no-gateways",
+        ),
+        Err(Unseen::Foreign) => Some("shows a certificate of another authority"),
+        Ok(shown) if shown.certificate.series < series => {
+            Some("shows an old certificate. If it has been given the new ones, its log says why")
+        }
+        Ok(shown) if !shown.has_same_ca => Some("has another ca.pem"),
+        Ok(_) => None,
+    }
+}

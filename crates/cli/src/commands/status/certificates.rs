@@ -1,0 +1,86 @@
+//! When the certificates that the machines are using expire, and which machines have missed a rotation.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use futures::future::join_all;
+use serde::{Serialize, Serializer};
+use tollgate_gateway::to_unix_ms;
+use tollgate_wire::{
+    Cluster,
+    tls::{CaFile, Kind},
+};
+
+use super::gateways::Gateway;
+use crate::commands::cert::inspection::{self, Unseen};
+
+#[derive(Serialize)]
+pub struct Expiry {
+    machine: String,
+    #[serde(serialize_with = "by_name")]
+    kind: Kind,
+    expires_ms: u64,
+}
+
+fn by_name<S: Serializer>(kind: &Kind, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(kind.name())
+}
+
+#[derive(Default)]
+pub struct Certificates {
+    pub expiries: Vec<Expiry>,
+    /// The machines whose certificates our `ca.pem` refuses.
+    refused: Vec<String>,
+}
+
+/// Looks at the replicas of all machines at once.
+pub async fn survey(cluster: &Cluster, ca: Option<&CaFile>) -> Certificates {
+    let mut found = Certificates::default();
+    let Some(roots) = ca.map(CaFile::get) else { return found };
+    let members = cluster.machines.iter().map(|it| &it.name).filter(|it| cluster.has_member(it));
+    let looks = members.clone().map(|name| inspection::replicas(cluster, name, &roots));
+    for (name, seen) in members.zip(join_all(looks).await) {
+        let shown = || seen.iter().flatten().map(|it| &it.certificate);
+        let is_foreign = seen.iter().any(|it| matches!(it, Err(Unseen::Foreign)));
+        if is_foreign || shown().any(|it| roots.has_revoked(it)) {
+            found.refused.push(name.clone());
+        } else if let Some(first) = shown().min_by_key(|it| it.expires) {
+            found.add(name, Kind::Machine, Some(to_unix_ms(first.expires)));
+            found.add(name, Kind::Authority, roots.authority_expires(first).map(to_unix_ms));
+        }
+    }
+    found
+}
+
+impl Certificates {
+    pub fn add_companies(&mut self, gateways: &[Gateway]) {
+        for gateway in gateways {
+            self.add(&gateway.machine, Kind::Company, gateway.company_certificate_expires_ms);
+        }
+    }
+
+    fn add(&mut self, machine: &str, kind: Kind, expires_ms: Option<u64>) {
+        let expiry = |expires_ms| Expiry { machine: machine.into(), kind, expires_ms };
+        self.expiries.extend(expires_ms.map(expiry));
+    }
+
+    /// Machines whose certificates expire together share a sentence.
+    pub fn warnings(&self) -> Vec<String> {
+        let mut groups = BTreeMap::<_, Vec<&str>>::new();
+        for Expiry { machine, kind, expires_ms } in &self.expiries {
+            groups.entry((*kind, *expires_ms)).or_default().push(machine);
+        }
+        let expiring = groups.into_iter().filter_map(|((kind, ms), machines)| {
+            kind.warning(&machines.join(", "), UNIX_EPOCH + Duration::from_millis(ms))
+        });
+        let refused = self.refused.iter().map(|name| {
+            format!(
+                "Machine {name} shows a certificate that ca.pem refuses. If that file is the latest, \
+                 the machine has missed a rotation, and needs `tollgate cert admit {name}`."
+            )
+        });
+        expiring.chain(refused).collect()
+    }
+}

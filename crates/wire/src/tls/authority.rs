@@ -1,0 +1,134 @@
+//! A cluster's certificate authority: what it signs, for itself and for machines.
+
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose as Purpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
+};
+
+use super::{
+    Certificate, Kind, REPLICA, Roots, Series, TlsError,
+    certificate::{DAY, series_name},
+    replica_name,
+};
+use crate::{Cluster, Machine};
+
+/// How long a machine's certificates last, unless the operator says otherwise.
+pub const MACHINE_LIFETIME: Duration = DAY.saturating_mul(365);
+const AUTHORITY_LIFETIME: Duration = DAY.saturating_mul(3_650);
+/// A certificate is valid from this long before it was made, for machines whose clocks are behind.
+const BACKDATING: Duration = DAY;
+
+/// An authority whose key we have.
+pub(super) struct Authority {
+    pub key: KeyPair,
+    pub own: Certificate,
+}
+
+/// A machine's two certificates, each in one PEM text with its key.
+pub(super) struct Issued {
+    pub replica: String,
+    pub gateway: String,
+}
+
+impl Authority {
+    pub fn generate(cluster: &Cluster) -> Result<Self, TlsError> {
+        let (key, now) = (new_key()?, SystemTime::now());
+        let public_key = key.subject_public_key_info();
+        // Clients find an authority by its name, so each has another.
+        let subject =
+            format!("Tollgate {} {}", cluster.id, &blake3::hash(&public_key).to_hex()[..16]);
+        let own = Certificate {
+            series: 0,
+            starts: now - BACKDATING,
+            expires: now + AUTHORITY_LIFETIME,
+            issuer: subject.clone(),
+            subject,
+            public_key,
+            names_an_address: false,
+        };
+        Ok(Self { key, own })
+    }
+
+    /// The one of `roots` that has this key.
+    pub fn find(roots: &Roots, key_pem: &[u8]) -> Result<Self, TlsError> {
+        let key = KeyPair::try_from(&super::identity::key(key_pem)?)?;
+        let public_key = key.subject_public_key_info();
+        let own = roots.authorities.iter().find(|it| it.public_key == public_key);
+        Ok(Self { own: own.ok_or(TlsError::UnknownAuthority)?.clone(), key })
+    }
+
+    /// Its own certificate, accepting machines from this series on. The name, key and dates stay the
+    /// same, so a client that has an earlier one goes on working.
+    pub fn pem(&self, oldest: Series) -> Result<String, TlsError> {
+        Ok(self.params(oldest)?.self_signed(&self.key)?.pem())
+    }
+
+    fn params(&self, oldest: Series) -> Result<CertificateParams, TlsError> {
+        let mut params = CertificateParams::new([series_name(oldest)])?;
+        params.distinguished_name.push(DnType::CommonName, &self.own.subject);
+        params.serial_number = Some((u64::from(oldest) + 1).into());
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        params.not_before = self.own.starts.into();
+        params.not_after = self.own.expires.into();
+        Ok(params)
+    }
+
+    /// New keys and certificates for a machine. They expire no later than the authority.
+    pub fn issue(
+        &self,
+        machine: &Machine,
+        series: Series,
+        lifetime: Duration,
+    ) -> Result<Issued, TlsError> {
+        let Machine { name, host, .. } = machine;
+        // Such a host would let the gateway's certificate pass for a replica's.
+        if host.contains('*') || host.to_ascii_lowercase().contains(REPLICA) {
+            return Err(TlsError::BadName(host.clone()));
+        }
+        self.own.check_dates(Kind::Authority)?;
+        let (issuer, now) = (Issuer::new(self.params(series)?, &self.key), SystemTime::now());
+        let lifetime = lifetime.min(self.own.expires.duration_since(now).unwrap_or_default());
+        let sign = |subject: String, names: &[&str], purposes: &[Purpose]| {
+            let names = names.iter().map(|&name| name.into()).chain([series_name(series)]);
+            let mut params = CertificateParams::new(Vec::from_iter(names))?;
+            params.distinguished_name.push(DnType::CommonName, subject);
+            params.is_ca = IsCa::ExplicitNoCa;
+            params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+            params.extended_key_usages = purposes.to_vec();
+            params.use_authority_key_identifier_extension = true;
+            params.not_before = (now - BACKDATING).into();
+            params.not_after = (now + lifetime).into();
+            let key = new_key()?;
+            Ok::<_, TlsError>(params.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
+        };
+        Ok(Issued {
+            replica: sign(
+                format!("replicas on {name}"),
+                &[REPLICA, &replica_name(Some(name)).to_str()],
+                &[Purpose::ServerAuth, Purpose::ClientAuth],
+            )?,
+            gateway: sign(
+                format!("gateway on {name}"),
+                &[host, "localhost", "127.0.0.1", "::1"],
+                &[Purpose::ServerAuth],
+            )?,
+        })
+    }
+}
+
+/// Not the library's default, P-384: `ring` has no fast code for that curve, and a burst of
+/// handshakes took seconds to clear.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
+#[test]
+fn handshakes_use_only_curves_that_are_fast() {
+    let groups: Vec<_> = super::provider().kx_groups.iter().map(|group| group.name()).collect();
+    assert_eq!(groups, [rustls::NamedGroup::X25519, rustls::NamedGroup::secp256r1]);
+    let key = KeyPair::from_pem(&new_key().unwrap().serialize_pem()).unwrap();
+    assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
+}

@@ -1,0 +1,118 @@
+//! What a certificate says, and when to warn that it will expire.
+
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use humantime::format_rfc3339_seconds as date;
+use x509_parser::{extensions::GeneralName, time::ASN1Time, x509::X509Name};
+
+use super::{REPLICA, TlsError};
+
+pub(super) const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// Counts a cluster's rotations. A machine's certificate bears that of the rotation which made it, and
+/// an authority's the oldest that is still accepted. A certificate that bears none has series 0.
+pub type Series = u32;
+
+/// The fields of a certificate that Tollgate goes by. Parsing checks no signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    pub series: Series,
+    pub starts: SystemTime,
+    pub expires: SystemTime,
+    /// The common names of its holder and of its authority.
+    pub(super) subject: String,
+    pub(super) issuer: String,
+    pub(super) public_key: Vec<u8>,
+    pub(super) names_an_address: bool,
+}
+
+impl Certificate {
+    pub fn parse(der: &[u8]) -> Result<Self, TlsError> {
+        let (_, parsed) =
+            x509_parser::parse_x509_certificate(der).map_err(|_| TlsError::Damaged)?;
+        let names = parsed.subject_alternative_name().map_err(|_| TlsError::Damaged)?;
+        let names = names.map_or(&[][..], |names| &names.value.general_names);
+        let time = |at: ASN1Time| UNIX_EPOCH + Duration::from_secs(at.timestamp().max(0) as u64);
+        Ok(Self {
+            series: names.iter().find_map(series_in).unwrap_or(0),
+            starts: time(parsed.validity().not_before),
+            expires: time(parsed.validity().not_after),
+            subject: common_name(parsed.subject()),
+            issuer: common_name(parsed.issuer()),
+            public_key: parsed.public_key().raw.to_vec(),
+            names_an_address: names.iter().any(|name| matches!(name, GeneralName::IPAddress(_))),
+        })
+    }
+
+    /// Fails unless this machine's clock is within its dates.
+    pub(super) fn check_dates(&self, kind: Kind) -> Result<(), TlsError> {
+        let now = SystemTime::now();
+        if now > self.expires {
+            Err(TlsError::Expired(kind, self.expires))
+        } else if now < self.starts {
+            Err(TlsError::Early(self.starts))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A series is written as one more name, which every tool can show and none will refuse.
+pub(super) fn series_name(series: Series) -> String {
+    format!("series-{series}.{REPLICA}")
+}
+
+fn series_in(name: &GeneralName<'_>) -> Option<Series> {
+    let GeneralName::DNSName(name) = name else { return None };
+    name.strip_prefix("series-")?.strip_suffix(REPLICA)?.strip_suffix('.')?.parse().ok()
+}
+
+fn common_name(name: &X509Name<'_>) -> String {
+    name.iter_common_name().filter_map(|part| part.as_str().ok()).collect()
+}
+
+/// Whose a certificate is, and so how it is renewed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Authority,
+    Machine,
+    /// The operator's own, which a gateway serves.
+    Company,
+}
+
+impl Kind {
+    /// Its label in metrics and in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Authority => "authority",
+            Self::Machine => "machine",
+            Self::Company => "company",
+        }
+    }
+
+    pub(super) fn remedy(self) -> &'static str {
+        match self {
+            Self::Authority => "replace it, beginning with `tollgate cert add-authority`",
+            Self::Machine => "run `tollgate cert rotate`",
+            Self::Company => "renew the file that --gateway-cert names",
+        }
+    }
+
+    /// What to tell the operator, if such a certificate on these machines expires soon.
+    pub fn warning(self, machines: &str, expires: SystemTime) -> Option<String> {
+        let notice = match self {
+            // Every client must be given the next one.
+            Self::Authority => 180 * DAY,
+            Self::Machine => 60 * DAY,
+            // Tools that renew such certificates leave them until 15 to 30 days before.
+            Self::Company => 14 * DAY,
+        };
+        let verb = match expires.duration_since(SystemTime::now()) {
+            Ok(left) if left > notice => return None,
+            Ok(_) => "expires",
+            Err(_) => "expired",
+        };
+        let (kind, date, remedy) = (self.name(), date(expires), self.remedy());
+        Some(format!("The {kind} certificate on {machines} {verb} at {date}, so {remedy}."))
+    }
+}
