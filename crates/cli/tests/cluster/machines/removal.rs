@@ -19,6 +19,15 @@ impl Site {
     /// Replaces machine c by d. Then c tells b, which has lost its disk and has the first cluster
     /// file, that all of shard 0 has moved. Returns once a and d have heard from b.
     async fn deceived_by_removed_machine(shared: Shared) -> (Self, Told) {
+        let (mut site, told) = Self::with_c_replaced(shared).await;
+        let forged = site.deceive_b("secrets").await;
+        for name in ["a", "d"] {
+            site.until_file_of(name, |file| file.shards[0].seats == forged.shards[0].seats).await;
+        }
+        (site, told)
+    }
+
+    async fn with_c_replaced(shared: Shared) -> (Self, Told) {
         let (mut site, load) = Self::init_with(shared, 2).await.start().await;
         let mut replacing =
             Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
@@ -30,11 +39,16 @@ impl Site {
         for name in ["a", "d"] {
             site.until_file_of(name, |file| file.has_removed("c")).await;
         }
+        (site, told)
+    }
+
+    /// Gives the file that b has believed. It and c have these `secrets`.
+    async fn deceive_b(&mut self, secrets: &str) -> Cluster {
         for name in ["a", "b", "d"] {
-            site.stop(name, Signal::TERM).await;
+            self.stop(name, Signal::TERM).await;
         }
 
-        let path = site.scratch.path().to_owned();
+        let path = self.scratch.path().to_owned();
         let mut forged = read_cluster(&path.join("first.toml")).unwrap();
         for seat in [0, 1, 2, 0, 1, 2] {
             forged.move_seat(Node { shard: 0, seat }, "c", 12_450 + u16::from(seat), &[0; 32]);
@@ -42,18 +56,14 @@ impl Site {
         write_cluster(&path.join("forged.toml"), &forged).unwrap();
         for (name, file) in [("c", "forged.toml"), ("b", "first.toml")] {
             fs::remove_dir_all(path.join(name)).unwrap();
-            site.up(name, &format!("--cluster {file}"));
+            self.up(name, &format!("--cluster {file} --secrets {secrets}"));
         }
-        let is_deceived = |file: &Cluster| file.shards[0].seats == forged.shards[0].seats;
-        site.until_file_of("b", is_deceived).await;
-        site.stop("c", Signal::KILL).await;
+        self.until_file_of("b", |file| file.shards[0].seats == forged.shards[0].seats).await;
+        self.stop("c", Signal::KILL).await;
         for name in ["a", "d"] {
-            site.up(name, "");
+            self.up(name, "");
         }
-        for name in ["a", "d"] {
-            site.until_file_of(name, is_deceived).await;
-        }
-        (site, told)
+        forged
     }
 
     /// Replaces machine c by d. Then c runs a server whose file says that all of shard 0 has moved
