@@ -363,6 +363,7 @@ async fn answers_that_are_left_unread_do_not_keep_a_large_cluster_file_from_othe
         connections_max: 10_000.try_into().unwrap(),
         machine: None,
         secrets: Some(dev.folder().secrets()),
+        company_certificate: None,
         insecure: false,
         dev_control: None,
     };
