@@ -4,11 +4,13 @@
 //! A test is given the machines that run a shared server. The others have a process for each replica.
 
 mod boots;
+mod company;
 mod gateways;
 mod growth;
 mod lost;
 mod removal;
 mod reunion;
+mod rotation;
 
 use std::{collections::BTreeMap, fs};
 
@@ -104,10 +106,13 @@ impl Site {
         Ran::of(self.command(line)).await
     }
 
-    fn up(&mut self, name: &'static str, flags: &str) {
+    fn up_command(&self, name: &str, flags: &str) -> tokio::process::Command {
         let layout = if self.shared.contains(&name) { "" } else { "--process-per-replica" };
-        let up = self.command(&format!("up --machine {name} --dir {name} {layout} {flags}"));
-        self.machines.insert(name, Daemon::start(up));
+        self.command(&format!("up --machine {name} --dir {name} {layout} {flags}"))
+    }
+
+    fn up(&mut self, name: &'static str, flags: &str) {
+        self.machines.insert(name, Daemon::start(self.up_command(name, flags)));
     }
 
     /// Signals a machine's `up`, and waits until nothing is left of it.

@@ -126,6 +126,26 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 }
 
 #[test]
+fn a_certificate_is_good_from_a_day_before_it_was_made_until_it_expires() {
+    use rustls::{client::danger::ServerCertVerifier, pki_types::UnixTime};
+
+    let cluster = super::tests::cluster();
+    let authority = Authority::generate(&cluster).unwrap();
+    let verifier = Roots::from_pem(authority.pem(0).unwrap().as_bytes()).unwrap().verifier();
+    let is_good = |lifetime, hours_from_now: i64| {
+        let issued = authority.issue(&cluster.machines[0], 0, lifetime).unwrap();
+        let own = &super::identity::certificates(issued.replica.as_bytes()).unwrap()[0];
+        let clock_s = UnixTime::now().as_secs().strict_add_signed(3_600 * hours_from_now);
+        let clock = UnixTime::since_unix_epoch(Duration::from_secs(clock_s));
+        verifier.verify_server_cert(own, &[], &replica_name(None), &[], clock).is_ok()
+    };
+    let verdicts = [-25, -23, 364 * 24, 366 * 24].map(|hours| is_good(MACHINE_LIFETIME, hours));
+    assert_eq!(verdicts, [false, true, true, false]);
+    // None outlasts its authority.
+    assert!(is_good(Duration::MAX, 3_649 * 24) && !is_good(Duration::MAX, 3_651 * 24));
+}
+
+#[test]
 fn handshakes_use_only_curves_that_are_fast() {
     let groups: Vec<_> = super::provider().kx_groups.iter().map(|group| group.name()).collect();
     assert_eq!(groups, [rustls::NamedGroup::X25519, rustls::NamedGroup::secp256r1]);

@@ -12,7 +12,7 @@ fn machine(name: &str) -> Machine {
     Machine { name: name.into(), host: "10.0.0.7".into(), zone: "a".into(), gateway_port: 7400 }
 }
 
-fn cluster() -> Cluster {
+pub(super) fn cluster() -> Cluster {
     Cluster {
         id: "test".into(),
         revision: 1,

@@ -1,5 +1,7 @@
 //! What a machine that has been removed can still do with its certificate.
 
+mod after_rotation;
+
 use std::{fs, path::Path, time::Duration};
 
 use rustix::process::{Pid, Signal, kill_process};

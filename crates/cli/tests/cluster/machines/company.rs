@@ -1,0 +1,87 @@
+//! A gateway that serves a company's own certificate.
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, date_time_ymd,
+};
+
+use super::{rotation::trusting, *};
+
+const NAME: &str = "pay.example.test";
+
+/// A root, and a chain with an intermediate and its key.
+struct Company {
+    root: String,
+    chain: String,
+    key: String,
+}
+
+impl Company {
+    fn new(names: &[&str], last_year: i32) -> Self {
+        let authority = |name: &str| {
+            let mut params = CertificateParams::default();
+            params.distinguished_name.push(DnType::CommonName, name);
+            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            params
+        };
+        let [root, middle, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+        let root = CertifiedIssuer::self_signed(authority("root"), root).unwrap();
+        let middle = CertifiedIssuer::signed_by(authority("middle"), middle, &root).unwrap();
+        let names = Vec::from_iter(names.iter().map(|&name| name.into()));
+        let mut own = CertificateParams::new(names).unwrap();
+        own.not_after = date_time_ymd(last_year, 1, 1);
+        let chain = own.signed_by(&key, &middle).unwrap().pem() + &middle.pem();
+        Self { root: root.pem(), chain, key: key.serialize_pem() }
+    }
+}
+
+#[tokio::test]
+async fn a_companys_certificate_is_served_and_renewed_with_no_restart() {
+    let mut site = Site::new(ALL).await;
+    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
+    site.run(&init).await.says(0, "Wrote");
+    let (dir, machine) = (site.scratch.path().to_owned(), site.cluster().machines.remove(0));
+    let save = |name: &str, text: &str| fs::write(dir.join(name), text).unwrap();
+    let is_served = async |root: &str, host: &str| {
+        let http = trusting(root.as_bytes()).resolve(NAME, machine.gateway().parse().unwrap());
+        let url = format!("https://{host}:{}/healthz", machine.gateway_port);
+        http.build().unwrap().get(url).send().await.is_ok()
+    };
+    let ours = fs::read_to_string(dir.join("secrets/ca.pem")).unwrap();
+    let (first, second) = (Company::new(&[NAME], 3000), Company::new(&[NAME, &machine.host], 3000));
+    let expired = Company::new(&[NAME], 2020);
+
+    let flags = "--found --gateway-cert chain.pem --gateway-key key.pem";
+    Ran::of(site.up_command("a", flags)).await.says(1, "cannot read chain.pem");
+    save("chain.pem", &expired.chain);
+    save("key.pem", &first.key);
+    Ran::of(site.up_command("a", flags)).await.says(1, "key.pem: the key belongs to none");
+    assert!(!dir.join("a").exists());
+
+    // The ledger must start although this one has expired.
+    save("key.pem", &expired.key);
+    site.up("a", flags);
+    site.healthy().await;
+    site.run("status").await.says(0, "company certificate on a expired at 2020-01-01");
+    assert!(site.get_from_a("/metrics").await.contains("{kind=\"company\"} 1577836800\n"));
+
+    save("chain.pem", &first.chain);
+    save("key.pem", &first.key);
+    until(async || is_served(&first.root, NAME).await, |&it| it).await;
+    assert!(is_served(&ours, &machine.host).await);
+
+    // Neither half a renewal nor one that has expired takes its place.
+    save("chain.pem", &expired.chain[..200]);
+    site.until_logged("a", "chain.pem: a certificate or key in it is damaged or cut short").await;
+    save("chain.pem", &expired.chain);
+    save("key.pem", &expired.key);
+    site.until_logged("a", "chain.pem: the company certificate expired at").await;
+    site.run("cert rotate").await.says(0, "Done");
+    assert!(is_served(&first.root, NAME).await);
+
+    // Tollgate's own commands still get the cluster's, though this one has the machine's host too.
+    save("key.pem", &second.key);
+    save("chain.pem", &second.chain);
+    until(async || is_served(&second.root, NAME).await, |&it| it).await;
+    assert!(is_served(&second.root, &machine.host).await);
+    site.healthy().await;
+}
