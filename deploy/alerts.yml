@@ -79,6 +79,19 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Shard {{ $labels.shard }} will soon refuse new wallets"}
 
+      - alert: TollgateCertificateExpiring
+        expr: >-
+          tollgate_certificate_expiry_timestamp_seconds{kind="authority"} - time() < 180 * 86400
+          or tollgate_certificate_expiry_timestamp_seconds{kind="machine"} - time() < 60 * 86400
+          or tollgate_certificate_expiry_timestamp_seconds{kind="company"} - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.kind }} certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"}
+
+      - alert: TollgateCertificateAboutToExpire
+        expr: min by (kind) (tollgate_certificate_expiry_timestamp_seconds) - time() < 7 * 86400
+        labels: {severity: page}
+        annotations: {summary: "The {{ $labels.kind }} certificate of some machine has less than a week left"}
+
       - alert: TollgateCheckpointStale
         expr: time() - max(tollgate_checkpoint_timestamp_seconds) > 600 or absent(tollgate_checkpoint_timestamp_seconds)
         for: 5m

@@ -24,6 +24,10 @@ tests:
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="+Inf"}', values: 0+100x50}
       - {series: 'tollgate_wallets{shard="1",seat="0"}', values: 790x20 810x30}
       - {series: tollgate_wallets_max, values: 1000x50}
+      # These come within 60 and 180 days of their ends after half an hour.
+      - {series: 'tollgate_certificate_expiry_timestamp_seconds{kind="machine"}', values: 5185800x50}
+      - {series: 'tollgate_certificate_expiry_timestamp_seconds{kind="authority"}', values: 15553800x50}
+      - {series: 'tollgate_certificate_expiry_timestamp_seconds{kind="company"}', values: 1296000x20 518400x30}
       - {series: tollgate_checkpoint_balanced, values: 1x20 0x30}
       - {series: tollgate_checkpoint_timestamp_seconds, values: 0+60x20 1200x30}
     promql_expr_test:
@@ -44,4 +48,6 @@ tests:
           - {value: 1, labels: '{alertname="TollgateExposureCapped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateSlow"}'}
           - {value: 1, labels: '{alertname="TollgateWalletsNearLimit",shard="1"}'}
+          - {value: 3, labels: '{alertname="TollgateCertificateExpiring"}'}
+          - {value: 1, labels: '{alertname="TollgateCertificateAboutToExpire"}'}
           - {value: 1, labels: '{alertname="TollgateCheckpointStale"}'}

@@ -106,3 +106,43 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
         assert sources >= {"tollgate", "tollgate_server", "tollgate_gateway"}
         assert sum("founding it" in line["message"] for line in lines) == 1
         assert not pod.stderr.read_text() and not any((pod.volumes["data"] / "logs").iterdir())
+
+
+# The test restarts the pods when this says so, and then lets it go on.
+KUBECTL = """#!/bin/sh
+case "$*" in
+  *"create secret"*) install -m 644 machines.tar secret/ ;;
+  *"rollout restart"*) echo restart ;;
+  *"rollout status"*) read -r _ ;;
+esac
+"""
+
+
+def test_the_guides_rotation_keeps_the_pods_serving(site, tmp_path):
+    token, pods = (tmp_path / "secrets/root.token").read_text().strip(), site.pods
+    for pod in pods:
+        pod.create()
+    until(lambda: all(pod.is_ready() for pod in pods))
+    tollgate = ["env", f"TOLLGATE_TOKEN={token}", "tollgate"]
+    pods[0].exec(*tollgate, "wallet", "open", "1").check_returncode()
+
+    (tmp_path / "kubectl").write_text(KUBECTL)
+    (tmp_path / "kubectl").chmod(0o755)
+    guide = (ROOT / "docs/containers.md").read_text()
+    script = re.search(r"^tollgate cert rotate .*?'\n```", guide, re.M | re.S)[0].rstrip("`")
+    command = ["bash", "-c", f"PATH={tmp_path}:{BINARY.parent}:$PATH; {script}"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    restarts = 0
+    with subprocess.Popen(site.switch.enter + command, cwd=tmp_path, **pipes) as rotation:
+        for _ in filter("restart\n".__eq__, rotation.stdout):
+            for pod in reversed(pods):
+                assert pod.delete() == 0
+                pod.create()
+                until(pod.is_ready)
+                restarts += 1
+                issue = f"issue --to 1 --amount 1 --key {restarts}"
+                pod.exec(*tollgate, *issue.split()).check_returncode()
+            print(file=rotation.stdin, flush=True)
+    assert (rotation.returncode, restarts) == (0, 2 * len(pods))
+    in_use = pods[0].exec("cat", "/etc/tollgate/secrets/ca.pem").stdout
+    assert in_use == (tmp_path / "secrets/ca.pem").read_text()

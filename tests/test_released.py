@@ -1,6 +1,7 @@
 """All that a released version has stored opens, whole, in this one."""
 
 import json
+import time
 
 import pytest
 from conftest import BINARY
@@ -102,4 +103,26 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         for machine in cluster.machines:
             cluster.run("restore", "backup", f"--machine={machine}", f"--dir={machine}")
         start(cluster)
+        check(cluster, record)
+
+
+@pytest.mark.parametrize("has_key", [True, False], ids=["with ca.key", "without"])
+def test_released_certificates_can_be_rotated(has_key, tmp_path):
+    record = unpack("folder-13-shared", tmp_path)
+    with Cluster(BINARY, tmp_path) as cluster:
+
+        def years_left():
+            listed = json.loads(cluster.run("status", "--json"))["certificates"]
+            ends_s = [(it["kind"], it["expires_ms"] / 1000) for it in listed]
+            return {(kind, min(round((at - time.time()) / 31_536_000), 99)) for kind, at in ends_s}
+
+        start(cluster, is_copy=True)
+        assert years_left() == {("machine", 99), ("authority", 99)}
+        if not has_key:
+            (tmp_path / "secrets/ca.key").unlink()
+            cluster.run("cert", "add-authority")
+        with cluster.connect() as client_with_earlier_file:
+            cluster.run("cert", "rotate", *([] if has_key else ["--new-authority"]))
+            client_with_earlier_file.get("/readyz").raise_for_status()
+        assert years_left() == {("machine", 1), ("authority", 99 if has_key else 10)}
         check(cluster, record)
