@@ -138,8 +138,15 @@ impl Common {
     async fn reshape(&self, work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>) -> Result<Exit> {
         let mut reshaper =
             Reshaper::connect(&self.remote, self.pace, |news| println!("{news}")).await?;
+        let before = reshaper.cluster().machines.clone();
         let late = "that took too long; see `tollgate status`, and run this again to carry on";
         timeout(self.timeout, work(&mut reshaper)).await.ok().context(late)??;
+        let has_removed = before.iter().any(|it| reshaper.cluster().has_removed(&it.name));
+        if has_removed && reshaper.cluster().root_token_hash.is_some() {
+            println!(
+                "Run `tollgate cert rotate` next, so that a removed machine's key is refused."
+            );
+        }
         println!("Done: the cluster is at revision {}.", reshaper.cluster().revision);
         warn_of_single_points(reshaper.cluster());
         Ok(Exit::Done)
