@@ -8,12 +8,10 @@ use std::{
 };
 
 use prometheus_client::{
-    encoding::prometheus_text,
+    collector::Collector,
+    encoding::{DescriptorEncoder, prometheus_text},
     metrics::{
-        counter::Counter,
-        family::Family,
-        gauge::{ConstGauge, Gauge},
-        histogram::Histogram,
+        MetricType, counter::Counter, family::Family, gauge::ConstGauge, histogram::Histogram,
     },
     registry::Registry,
 };
@@ -28,6 +26,22 @@ type Label<T> = [(&'static str, T); 1];
 pub struct Meters {
     latency: Family<Label<&'static str>, Histogram>,
     problems: Family<Label<String>, Counter>,
+}
+
+/// When each certificate expires. Without TLS the metric is described, and has no sample.
+#[derive(Debug)]
+struct Expiries(Vec<(Kind, SystemTime)>);
+
+impl Collector for Expiries {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let name = "certificate_expiry_timestamp_seconds";
+        let help = "When each certificate that this machine uses expires, in Unix time.";
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        self.0.iter().try_for_each(|&(kind, at)| {
+            let at_s = crate::to_unix_ms(at) as i64 / 1000;
+            family.encode_family(&[("kind", kind.name())])?.encode_gauge(&at_s)
+        })
+    }
 }
 
 fn bounds_s() -> impl Iterator<Item = f64> {
@@ -68,15 +82,7 @@ impl Meters {
             "Shards' feeds being followed for event streams",
             ConstGauge::new(feeds),
         );
-        let expiry = Family::<Label<&str>, Gauge>::default();
-        for (kind, at) in expiries {
-            expiry.get_or_create(&[("kind", kind.name())]).set(crate::to_unix_ms(at) as i64 / 1000);
-        }
-        registry.register(
-            "certificate_expiry_timestamp_seconds",
-            "When each certificate that this machine uses expires, in Unix time",
-            expiry,
-        );
+        registry.register_collector(Box::new(Expiries(expiries.collect())));
         registry.register_collector(Box::new(replicas::Relay { cluster, survey }));
         let mut text = String::new();
         prometheus_text::encode(&mut text, &registry).expect("a string takes any write");

@@ -265,7 +265,7 @@ fn create_private(path: &Path, text: &str) -> io::Result<File> {
 
 /// The new file has the old one's owner and mode, so that whoever could read it still can.
 fn replace_file(path: &Path, text: &str) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
+    let draft = path.with_extension("new");
     if draft.exists() {
         fs::remove_file(&draft)?;
     }
@@ -275,5 +275,6 @@ fn replace_file(path: &Path, text: &str) -> io::Result<()> {
         file.set_permissions(old.permissions())?;
     }
     file.sync_all()?;
+    durable::sync_folder(path.parent().expect("it was joined to one"))?;
     fs::rename(draft, path)
 }
