@@ -18,6 +18,8 @@ const BYTES_PER_EVENT: usize = 52;
 pub(super) const MEMORY_PER_EVENT: usize = BYTES_PER_EVENT + 4 + 2 * 4 + 4;
 /// Room for the rest of the block in which it gets full.
 const SPARE_BYTES: usize = BLOCK_EVENTS as usize * 256;
+/// How far beyond the next event its memory is prefetched.
+const AHEAD_BYTES: usize = 512;
 
 /// The bits of a slot that hold a place in `ends`. The others come from the key's hash.
 const PLACE: u32 = (1 << 17) - 1;
@@ -81,15 +83,24 @@ impl Batch {
                 tag(key.hash()) | self.ends.len() as u32;
             self.high = self.high.max(key.date);
         }
+        // Letting go of the archive's lock waits for every store, so none may miss the cache.
+        self.encoded.spare_capacity_mut().get(AHEAD_BYTES).into_iter().for_each(prefetch);
+        self.ends
+            .spare_capacity_mut()
+            .get(AHEAD_BYTES / size_of::<u32>())
+            .into_iter()
+            .for_each(prefetch);
         event.encode(&mut self.encoded);
         self.ends.push(self.encoded.len() as u32);
     }
 
     /// The latest event with this key, since an earlier one may be of a history that a skip has given up.
+    #[inline]
     pub fn find(&self, key: &IndexKey) -> Option<u64> {
-        if key.date > self.high {
-            return None;
-        }
+        if key.date > self.high { None } else { self.search(key) }
+    }
+
+    fn search(&self, key: &IndexKey) -> Option<u64> {
         (self.probes(key.hash()).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
             .filter(|slot| slot & !PLACE == tag(key.hash()))
             .map(|slot| self.first + u64::from(slot & PLACE))
@@ -113,12 +124,14 @@ impl Batch {
     }
 
     /// The encoding of the event with this number.
+    #[inline]
     pub fn event(&self, number: u64) -> &[u8] {
         let place = (number - self.first) as usize;
         let start = place.checked_sub(1).map_or(0, |before| self.ends[before]);
         &self.encoded[start as usize..self.ends[place] as usize]
     }
 
+    #[inline]
     pub fn decode(&self, number: u64) -> Event {
         Event::decode(self.event(number)).expect("it was encoded here")
     }

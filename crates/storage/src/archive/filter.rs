@@ -65,6 +65,14 @@ impl Filter {
         word.store(word.load(Relaxed) | bits(key.hash()), Relaxed);
     }
 
+    /// The same for a group of keys, whose misses of the cache overlap.
+    pub fn add_all(&mut self, keys: &[IndexKey], bytes_max: usize) {
+        if let Some(newest) = self.generations.back() {
+            keys.iter().for_each(|key| prefetch(newest.word(key.hash())));
+        }
+        keys.iter().for_each(|key| self.add(key, bytes_max));
+    }
+
     #[cfg(test)]
     pub fn bytes(&self) -> usize {
         self.generations.iter().map(|generation| size_of_val(&*generation.words)).sum()
