@@ -13,6 +13,7 @@
 use std::{cmp::Ordering, mem, ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
+use tollgate_ledger::plain::{Reader, Writer};
 
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Disk, Name, unreadable},
@@ -24,6 +25,8 @@ use crate::error::{Result, damaged};
 
 const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 2 << 10 };
 const BODY_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+/// The most that an entry takes besides its key: two lengths and a number.
+const BESIDE_KEY_BYTES: usize = 2 + 10;
 /// The footer has this in the place of a page's number, which is not known before it is read.
 const FOOTER: u64 = u64::MAX;
 /// A merge reads this many pages at a time.
@@ -127,11 +130,13 @@ pub(super) struct Entry {
 
 impl Entry {
     /// Becomes the next entry of a page that has been verified, and says whether there was one.
+    #[inline]
     fn advance(&mut self, page: &mut &[u8]) -> bool {
         let &[length @ 1..=u8::MAX, shared, ref rest @ ..] = *page else { return false };
-        let (suffix, rest) = rest.split_at(length.into());
-        self.key.replace_from(shared, suffix);
-        (self.number, *page) = postcard::take_from_bytes(rest).expect("it was encoded here");
+        self.key.replace_from(shared, rest, length);
+        let mut reader = Reader(&rest[length.into()..]);
+        self.number = reader.number().expect("it was encoded here");
+        *page = reader.0;
         true
     }
 }
@@ -239,9 +244,7 @@ impl Builder {
         if level == self.levels.len() {
             self.levels.push(Page::default());
         }
-        let mut encoded = [0; 10];
-        let encoded = postcard::to_slice(&number, &mut encoded).expect("any number fits");
-        if self.levels[level].bytes.len() + 2 + key.len() + encoded.len() > BODY_BYTES {
+        if self.levels[level].bytes.len() + key.len() + BESIDE_KEY_BYTES > BODY_BYTES {
             let (last, page) = self.write_page(level, rests)?;
             self.push_at(level + 1, &last, page, rests)?;
         }
@@ -249,10 +252,10 @@ impl Builder {
         if bytes.is_empty() {
             bytes.push(level as u8);
         }
-        let shared = last.iter().zip(key.iter()).take_while(|(old, new)| old == new).count();
-        bytes.extend([(key.len() - shared) as u8, shared as u8]);
-        bytes.extend_from_slice(&key[shared..]);
-        bytes.extend_from_slice(encoded);
+        let shared = last.shared_with(key);
+        bytes.extend_from_slice(&[(key.len() - shared) as u8, shared as u8]);
+        key.copy_from(shared, bytes);
+        Writer(bytes).number(number);
         *last = *key;
         Ok(())
     }
