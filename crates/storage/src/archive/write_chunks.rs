@@ -23,6 +23,13 @@ const NAP_MIN: Duration = Duration::from_micros(500);
 /// How many times longer a compaction rests, at first: it comes only once in so many batches. That
 /// halves with each batch that fills meanwhile.
 pub(super) const COMPACTION_LEISURE: u32 = 8;
+/// A pool is busy while its batches fill more often than this, which takes about 300,000 events a second.
+/// The disk's throughput then counts for more than its latency.
+const BUSY_PERIOD: Duration = Duration::from_millis(125);
+/// A busy pool syncs only after this many write chunks.
+const BUSY_CHUNKS: usize = 16;
+/// About so many batches count toward the usual period.
+const PERIODS_AVERAGED: u32 = 8;
 
 /// The pace of all a pool's writing, which follows how quickly batches fill in all its archives.
 pub(super) struct Tempo(Mutex<Beat>);
@@ -32,21 +39,33 @@ struct Beat {
     /// How many batches have filled, and when the last did.
     batches: u32,
     filled_at: Instant,
+    /// The usual time from one to the next.
+    period: Duration,
     /// For each write chunk.
     rest: Duration,
 }
 
 impl Tempo {
     pub fn new() -> Self {
-        let beat = Beat { batches: 0, filled_at: Instant::now(), rest: Duration::ZERO };
+        let (period, rest) = (2 * BUSY_PERIOD, Duration::ZERO);
+        let beat = Beat { batches: 0, filled_at: Instant::now(), period, rest };
         Self(Mutex::new(beat))
     }
 
     /// A batch has filled, and now this many of its archive wait for the disk.
     pub fn note_full(&self, unwritten: usize) {
         let mut beat = self.lock();
-        let rest = if unwritten > 1 { Duration::ZERO } else { rest_for(beat.filled_at.elapsed()) };
-        *beat = Beat { batches: beat.batches.wrapping_add(1), filled_at: Instant::now(), rest };
+        let time = beat.filled_at.elapsed();
+        beat.rest = if unwritten > 1 { Duration::ZERO } else { rest_for(time) };
+        // A long lull must not keep the next burst from being noticed.
+        beat.period =
+            (beat.period * (PERIODS_AVERAGED - 1) + time.min(4 * BUSY_PERIOD)) / PERIODS_AVERAGED;
+        (beat.batches, beat.filled_at) = (beat.batches.wrapping_add(1), Instant::now());
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let beat = self.lock();
+        beat.period < BUSY_PERIOD && beat.filled_at.elapsed() < PERIODS_AVERAGED * BUSY_PERIOD
     }
 
     fn lock(&self) -> MutexGuard<'_, Beat> {
@@ -72,7 +91,14 @@ impl Pacing {
     /// For one job, whose rests are `leisure` times the usual.
     pub fn rests(&self, leisure: u32) -> Rests {
         let first_batch = self.pool.tempo.lock().batches;
-        Rests { pacing: self.clone(), bytes: 0, leisure, first_batch, owed: Duration::ZERO }
+        Rests {
+            pacing: self.clone(),
+            bytes: 0,
+            unsynced: 0,
+            leisure,
+            first_batch,
+            owed: Duration::ZERO,
+        }
     }
 }
 
@@ -80,13 +106,15 @@ pub(super) struct Rests {
     pacing: Pacing,
     /// Since the last write chunk ended.
     bytes: usize,
+    /// The write chunks since the last sync.
+    unsynced: usize,
     leisure: u32,
     first_batch: u32,
     owed: Duration,
 }
 
 impl Rests {
-    /// So many bytes are being written. Says whether that ends a write chunk, which the caller must sync.
+    /// So many bytes are being written. Says whether the caller must now sync.
     pub fn take(&mut self, bytes: usize) -> io::Result<bool> {
         let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
         self.bytes += bytes;
@@ -99,8 +127,10 @@ impl Rests {
         if self.pacing.is_stopped.load(Relaxed) {
             return Err(io::Error::other(JOB_CANCELLED));
         }
+        let is_due = self.unsynced + 1 >= BUSY_CHUNKS || !self.pacing.pool.tempo.is_busy();
         self.bytes = 0;
-        Ok(true)
+        self.unsynced = if is_due { 0 } else { self.unsynced + 1 };
+        Ok(is_due)
     }
 
     fn nap(&mut self, sips: u32) {
