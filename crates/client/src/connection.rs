@@ -149,10 +149,9 @@ impl Connection {
             Call::Hurry(_) => self.spacing.hurry(),
             Call::Token(_) => {}
         }
-        let call = ClientFrame::Call(id, call);
         if stream.backlog.is_empty() {
             if self.main.output.len() < OUTPUT_BYTES {
-                self.main.output.push_frame(&call);
+                self.main.output.push_call(id, call);
                 return Ok(());
             }
             self.backlogged.push_back(id);
@@ -160,7 +159,7 @@ impl Connection {
         if stream.backlog.back().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
             stream.backlog.push_back(Vec::new());
         }
-        frame::encode(&call, stream.backlog.back_mut().expect("there is a chunk"));
+        frame::encode_call(id, call, stream.backlog.back_mut().expect("there is a chunk"));
         if stream.backlog.len() > CHUNKS_MAX {
             return Err(Loss::Broken("it does not read what it is sent".into()));
         }
@@ -194,7 +193,8 @@ impl Connection {
             let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };
             take(self.dialled, Incoming::Welcome(accepted.epoch));
         }
-        while let Some(frame) = self.main.input.pop_frame::<ServerFrame>(FRAME_BYTES_MAX)? {
+        let mut unread = self.main.input.bytes();
+        while let Some(frame) = frame::decode_server(&mut unread)? {
             match frame {
                 ServerFrame::Response(id, response) => {
                     let Some(stream) = self.streams.get(&id) else { continue };
@@ -206,6 +206,7 @@ impl Connection {
                 }
             }
         }
+        self.main.input.consume(self.main.input.len() - unread.len());
         Poll::Ready(Ok(()))
     }
 

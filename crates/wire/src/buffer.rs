@@ -2,7 +2,10 @@
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::frame::{self, BadFrame};
+use crate::{
+    Call, Response,
+    frame::{self, BadFrame, StreamId},
+};
 
 /// The room that a buffer keeps when it has little in it.
 const KEPT_BYTES: usize = 16 << 10;
@@ -52,6 +55,16 @@ impl Buffer {
     /// Appends `message` as one frame.
     pub fn push_frame(&mut self, message: &impl Serialize) {
         frame::encode(message, &mut self.bytes);
+    }
+
+    #[inline]
+    pub fn push_call(&mut self, stream: StreamId, call: &Call) {
+        frame::encode_call(stream, call, &mut self.bytes);
+    }
+
+    #[inline]
+    pub fn push_response(&mut self, stream: StreamId, response: &Response) {
+        frame::encode_response(stream, response, &mut self.bytes);
     }
 
     /// Consumes the first frame, if it is all there.

@@ -9,8 +9,12 @@
 //! ordered, it has its own token, and either end may close it. Calls that follow each other on one
 //! stream are a *block*, which a server queues, refuses or hands to the replica as one.
 
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+mod plain;
 
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tollgate_ledger::plain::Reader;
+
+pub use self::plain::{decode_client, decode_server, encode_call, encode_response};
 use crate::{Call, LoopId, Node, Response, ServerInfo, spare::Purpose};
 
 /// Changes whenever any message does.
@@ -93,16 +97,39 @@ pub enum BadFrame {
 
 /// Appends `message` to `buffer` as one frame.
 pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
+    encode_with(buffer, |buffer| tollgate_ledger::encode(message, buffer));
+}
+
+#[inline(always)]
+fn encode_with(buffer: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
-    tollgate_ledger::encode(message, buffer);
+    write(buffer);
     let length = u32::try_from(buffer.len() - start - HEADER_BYTES).expect("frames are bounded");
     buffer[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Takes the first frame off the front of `bytes`, if it is all there.
 pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Option<T>, BadFrame> {
+    decode_with(bytes, limit, |_| None)
+}
+
+/// The same, by `read` if that knows the frame.
+#[inline(always)]
+fn decode_with<T: DeserializeOwned>(
+    bytes: &mut &[u8],
+    limit: usize,
+    read: impl FnOnce(&mut Reader) -> Option<T>,
+) -> Result<Option<T>, BadFrame> {
     let Some((frame, rest)) = split(bytes, limit)? else { return Ok(None) };
+    // It reads a word at a time, so it is quicker if it may look past the end.
+    let mut reader = Reader(&bytes[HEADER_BYTES..]);
+    if let Some(message) = read(&mut reader)
+        && reader.0.len() == rest.len()
+    {
+        *bytes = rest;
+        return Ok(Some(message));
+    }
     let Ok((message, [])) = postcard::take_from_bytes(frame) else {
         return Err(BadFrame::Malformed);
     };

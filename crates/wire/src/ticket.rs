@@ -28,7 +28,7 @@ pub struct Seal {
     /// A tentative payment within the shard that it spent. If the leader takes both with it,
     /// nothing else remembers that.
     pub funder: Option<Box<TransferId>>,
-    tag: [u8; 16],
+    pub(crate) tag: [u8; 16],
 }
 
 impl Seal {

@@ -1,0 +1,259 @@
+//! A quicker way to the same bytes, for the calls and responses of plain payments.
+//!
+//! Whatever this module does not know goes to postcard. The derived encodings remain the definition,
+//! and its tests hold it to them.
+
+use tollgate_ledger::{
+    Status, Tier,
+    plain::{Reader, Writer},
+};
+
+use super::{
+    BadFrame, CALL_BYTES_MAX, ClientFrame, FRAME_BYTES_MAX, ServerFrame, StreamId, decode_with,
+    encode_with,
+};
+use crate::{Answer, Call, Refusal, Reply, Request, Response, Seal};
+
+/// The numbers of variants.
+mod tag {
+    pub const CALL: u8 = 0;
+    pub const REQUEST: u8 = 0;
+    pub const SUBMIT: u8 = 0;
+
+    pub const RESPONSE: u8 = 0;
+    pub const OK: u8 = 0;
+    pub const ERR: u8 = 1;
+    pub const ANSWER: u8 = 0;
+    pub const OVERLOADED: u8 = 3;
+
+    pub const TENTATIVE: u8 = 0;
+    pub const DEBITED: u8 = 1;
+    pub const COMPLETED: u8 = 2;
+
+    /// Also an empty list.
+    pub const NONE: u8 = 0;
+    pub const SOME: u8 = 1;
+}
+
+/// The fields of a plain answer that follow its seal, which are all empty.
+const ANSWER_END: [u8; 3] = [tag::NONE; 3];
+
+/// Appends a [`ClientFrame::Call`].
+#[inline]
+pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
+    encode_with(buffer, |buffer| match call {
+        Call::Request(number, Request::Submit { transfer, tier, downgrade, after })
+            if after.is_empty() =>
+        {
+            let mut writer = Writer(buffer);
+            writer.tag(tag::CALL).number(stream.into()).tag(tag::REQUEST).number(*number);
+            writer.tag(tag::SUBMIT).transfer(transfer);
+            writer.0.extend([*tier as u8, (*downgrade).into(), tag::NONE]);
+        }
+        _ => tollgate_ledger::encode(&ClientFrame::Call(stream, call), buffer),
+    });
+}
+
+/// Appends a [`ServerFrame::Response`].
+#[inline]
+pub fn encode_response(stream: StreamId, response: &Response, buffer: &mut Vec<u8>) {
+    encode_with(buffer, |buffer| {
+        let mut writer = Writer(buffer);
+        writer.tag(tag::RESPONSE).number(stream.into()).number(response.request);
+        if write_result(&mut writer, &response.result).is_none() {
+            tollgate_ledger::encode(&response.result, writer.0);
+        }
+    });
+}
+
+/// Does what [`decode`](super::decode) does, for a client's frame.
+#[inline(always)]
+pub fn decode_client(bytes: &mut &[u8]) -> Result<Option<ClientFrame>, BadFrame> {
+    decode_with(bytes, CALL_BYTES_MAX, read_call)
+}
+
+/// The same for a frame to a client.
+#[inline(always)]
+pub fn decode_server(bytes: &mut &[u8]) -> Result<Option<ServerFrame>, BadFrame> {
+    decode_with(bytes, FRAME_BYTES_MAX, read_response)
+}
+
+/// Writes all of it, or nothing.
+#[inline(always)]
+fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<()> {
+    let (status, seal) = match result {
+        Ok(Reply::Answer(Answer {
+            status,
+            downgraded: None,
+            seal,
+            depends_on,
+            transfer: None,
+            legs,
+        })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
+        Err(Refusal::Overloaded) => {
+            writer.tag(tag::ERR).tag(tag::OVERLOADED);
+            return Some(());
+        }
+        _ => return None,
+    };
+    let status = match status {
+        Status::Tentative => tag::TENTATIVE,
+        Status::Debited => tag::DEBITED,
+        Status::Completed => tag::COMPLETED,
+        _ => return None,
+    };
+    match seal {
+        None => writer.0.extend([tag::OK, tag::ANSWER, status, tag::NONE, tag::NONE]),
+        Some(Seal { term, funder: None, tag }) => {
+            writer.0.extend([tag::OK, tag::ANSWER, status, tag::NONE, tag::SOME]);
+            writer.number(*term).tag(tag::NONE).0.extend_from_slice(tag);
+        }
+        Some(_) => return None,
+    }
+    writer.0.extend(ANSWER_END);
+    Some(())
+}
+
+#[inline(always)]
+fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
+    reader.expect(tag::CALL)?;
+    let stream = reader.short_number()?.into();
+    reader.expect(tag::REQUEST)?;
+    let number = reader.number()?;
+    reader.expect(tag::SUBMIT)?;
+    let transfer = reader.transfer()?;
+    let tier = *Tier::ALL.get(usize::from(reader.tag()?))?;
+    let downgrade = *[false, true].get(usize::from(reader.tag()?))?;
+    reader.expect(tag::NONE)?;
+    let request = Request::Submit { transfer, tier, downgrade, after: Vec::new() };
+    Some(ClientFrame::Call(stream, Call::Request(number, request)))
+}
+
+#[inline(always)]
+fn read_response(reader: &mut Reader) -> Option<ServerFrame> {
+    reader.expect(tag::RESPONSE)?;
+    let (stream, request) = (reader.short_number()?.into(), reader.number()?);
+    let result = match [reader.tag()?, reader.tag()?] {
+        [tag::OK, tag::ANSWER] => Ok(Reply::Answer(read_answer(reader)?)),
+        [tag::ERR, tag::OVERLOADED] => Err(Refusal::Overloaded),
+        _ => return None,
+    };
+    Some(ServerFrame::Response(stream, Response { request, result }))
+}
+
+#[inline(always)]
+fn read_answer(reader: &mut Reader) -> Option<Answer> {
+    let status = match reader.tag()? {
+        tag::TENTATIVE => Status::Tentative,
+        tag::DEBITED => Status::Debited,
+        tag::COMPLETED => Status::Completed,
+        _ => return None,
+    };
+    let seal = match [reader.tag()?, reader.tag()?] {
+        [tag::NONE, tag::NONE] => None,
+        [tag::NONE, tag::SOME] => {
+            let term = reader.number()?;
+            reader.expect(tag::NONE)?;
+            Some(Seal { term, funder: None, tag: reader.0.split_off(..16)?.try_into().ok()? })
+        }
+        _ => return None,
+    };
+    reader.0 = reader.0.strip_prefix(&ANSWER_END)?;
+    Some(Answer { seal, ..status.into() })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::Debug;
+
+    use serde::{Serialize, de::DeserializeOwned};
+    use tollgate_ledger::{Amount, Cap, Kind, Reason, Transfer};
+
+    use super::*;
+    use crate::frame::{HEADER_BYTES, decode, encode};
+
+    const NUMBERS: [(StreamId, u64); 4] = [(0, 0), (1, 1 << 40), (300, u64::MAX), (1 << 20, 127)];
+
+    fn payment(id: &str) -> Transfer {
+        Transfer::new(id.parse().unwrap(), Kind::Payment("77777".parse().unwrap()), Amount(300))
+    }
+
+    /// Both ways give the same bytes, and read the same from them with any one byte changed.
+    fn assert_agrees<T: Serialize + DeserializeOwned + PartialEq + Debug>(
+        message: &T,
+        bytes: &[u8],
+        read: impl Fn(&mut Reader) -> Option<T>,
+        is_plain: bool,
+    ) {
+        let mut defined = Vec::new();
+        encode(message, &mut defined);
+        assert_eq!(bytes, defined, "{message:?}");
+        let reader = &mut Reader(&bytes[HEADER_BYTES..]);
+        assert!(!is_plain || (read(reader).is_some() && reader.0.is_empty()), "{message:?}");
+        for place in 0..bytes.len() {
+            let mut changed = bytes.repeat(2);
+            for byte in 0..=u8::MAX {
+                changed[place] = byte;
+                let (mut quick, mut slow) = (&changed[..], &changed[..]);
+                assert_eq!(decode_with(&mut quick, 999, &read), decode(&mut slow, 999));
+                assert_eq!(quick, slow);
+            }
+        }
+    }
+
+    #[test]
+    fn calls_have_their_derived_bytes() {
+        let uuid = payment("1000000007:01923456-789a-7bcd-8ef0-123456789abc");
+        let issue = Transfer::new(uuid.id.clone(), Kind::Issue, Amount(u64::MAX));
+        let cases = [
+            (payment("5:invoice-1"), vec![], true),
+            (payment("5:b"), vec![uuid.id.clone()], false),
+            (uuid, vec![], true),
+            (issue, vec![], false),
+        ];
+        for (transfer, after, is_plain) in cases {
+            for ((stream, number), tier) in NUMBERS.into_iter().zip(Tier::ALL.repeat(2)) {
+                let (transfer, after) = (transfer.clone(), after.clone());
+                let request = Request::Submit { transfer, tier, downgrade: stream == 1, after };
+                let (call, mut bytes) = (Call::Request(number, request), Vec::new());
+                encode_call(stream, &call, &mut bytes);
+                assert_agrees(
+                    &ClientFrame::Call(stream, call),
+                    &bytes,
+                    read_call,
+                    is_plain && stream < 999,
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn responses_have_their_derived_bytes() {
+        let transfer = payment("5:a");
+        let sealed = |funder| Answer {
+            seal: Some(Seal::new(&[7; 32], 1 << 33, &transfer, funder)),
+            ..Status::Tentative.into()
+        };
+        let answers = [
+            (sealed(None), true),
+            (Status::Debited.into(), true),
+            (Status::Completed.into(), true),
+            (sealed(Some(&transfer.id)), false),
+            (Answer { depends_on: vec![transfer.id.clone()], ..sealed(None) }, false),
+            (Answer { downgraded: Some(Cap::Age), ..Status::Debited.into() }, false),
+            (Answer::of_parts([Status::Completed, Status::Completed]), false),
+            (Status::Rejected(Reason::Cancelled).into(), false),
+        ];
+        let answers = answers.map(|(answer, is_plain)| (Ok(Reply::Answer(answer)), is_plain));
+        let refusals = [(Err(Refusal::Overloaded), true), (Err(Refusal::Undecided), false)];
+        for (result, is_plain) in answers.into_iter().chain(refusals) {
+            for (stream, request) in NUMBERS {
+                let (response, mut bytes) =
+                    (Response { request, result: result.clone() }, Vec::new());
+                encode_response(stream, &response, &mut bytes);
+                let frame = ServerFrame::Response(stream, response);
+                assert_agrees(&frame, &bytes, read_response, is_plain && stream < 999);
+            }
+        }
+    }
+}
