@@ -11,8 +11,8 @@ pub const ANTICIPATED_MAX: usize = 64;
 /// Begins to bring the start of `place` into the cache, and does not wait for it.
 #[inline(always)]
 #[allow(unsafe_code, reason = "the standard library has no stable prefetch")]
-pub fn prefetch<T>(place: &T) {
-    let _address = std::ptr::from_ref(place);
+pub fn prefetch<T>(place: *const T) {
+    let _address = place;
     // SAFETY: a prefetch has no effect that a program can see, and every such processor has SSE.
     #[cfg(target_arch = "x86_64")]
     unsafe {

@@ -1,6 +1,11 @@
 //! How wallets, shards, transfers and attempts are named.
 
-use std::{fmt, num::NonZeroU64, str::FromStr};
+use std::{
+    fmt,
+    hash::{Hash, Hasher},
+    num::NonZeroU64,
+    str::FromStr,
+};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -78,10 +83,21 @@ impl fmt::Display for WalletId {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(pub(crate) Spelling);
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Spelling {
     Uuid([u8; 16]),
     Text(SmolStr),
+}
+
+/// In one step, where the derived hash takes three.
+impl Hash for Spelling {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        match self {
+            Self::Uuid(bytes) => state.write_u128(u128::from_ne_bytes(*bytes)),
+            Self::Text(text) => text.hash(state),
+        }
+    }
 }
 
 impl Key {

@@ -8,8 +8,8 @@
 use foldhash::HashSet;
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier, Transfer, TransferId,
-    WalletId,
+    ANTICIPATED_MAX, Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier,
+    Transfer, TransferId, WalletId,
 };
 use tollgate_slots::RingMap;
 use tollgate_speculation::Cap;
@@ -31,6 +31,8 @@ pub(crate) struct InFlightTable {
     /// The most transfers under way.
     capacity: usize,
     entries: RingMap<TransferId, Entry>,
+    /// The slot of the transfer that is likely to commit next.
+    next_commit: usize,
     /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
     superseding: HashSet<Transfer>,
 }
@@ -38,7 +40,7 @@ pub(crate) struct InFlightTable {
 /// A transfer that is not in the books, or one in escrow that somebody is waiting for.
 struct Entry {
     /// Set while it is tentative: what it depends on.
-    tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
+    tentative: Option<(Transfer, Vec<TransferId>)>,
     /// Set while its debit is accepted and uncommitted: whom it pays first, and how much.
     credit: Option<(WalletId, Amount)>,
     /// Set once a split is accepted.
@@ -95,6 +97,7 @@ impl InFlightTable {
             secret,
             capacity,
             entries: RingMap::default(),
+            next_commit: 0,
             superseding: HashSet::default(),
         }
     }
@@ -109,6 +112,11 @@ impl InFlightTable {
 
     fn is_crowded(&self) -> bool {
         self.len() > self.capacity / 2
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: &TransferId) {
+        self.entries.prefetch(id);
     }
 
     pub fn contains(&self, id: &TransferId) -> bool {
@@ -160,7 +168,7 @@ impl InFlightTable {
         let entry = self.attach(transfer.id.clone(), false, Some(sender));
         entry.tell(cx, &transfer, &news);
         entry.accept(&transfer);
-        entry.tentative = Some(Box::new((transfer, news.depends_on)));
+        entry.tentative = Some((transfer, news.depends_on));
     }
 
     fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
@@ -212,7 +220,7 @@ impl InFlightTable {
             None => (to == payee).then_some(amount)?,
         };
         let was_awaited = std::mem::replace(&mut entry.awaited, true);
-        Some(match entry.tentative.as_deref() {
+        Some(match &entry.tentative {
             Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
             Some(_) => (Amount::ZERO, Vec::new()),
             None => (amount, Vec::new()),
@@ -233,8 +241,13 @@ impl InFlightTable {
     /// Tells those waiting the committed status of a transfer, or what that of a leg means for its
     /// split. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
-        let Some(slot) = self.entries.slot(&transfer.id) else { return false };
+        let Some(slot) = self.entries.slot_in_turn(&transfer.id, self.next_commit) else {
+            return false;
+        };
         let entry = &mut self.entries[slot];
+        if !entry.debited {
+            self.next_commit = slot + 1;
+        }
         entry.commit();
         let mut is_told = true;
         if transfer.leg().is_none() {
@@ -260,7 +273,10 @@ impl InFlightTable {
         receipts: Receipts,
         status: &Status,
     ) {
-        for transfer in receipts.payments(cx.books.channel(peer)) {
+        let payments = || receipts.payments(cx.books.channel(peer));
+        payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch(&it.id));
+        payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch_entry(&it.id));
+        for transfer in payments() {
             self.tell(cx, transfer, status.clone());
         }
     }
@@ -395,7 +411,7 @@ impl InFlightTable {
         let Some(entry) = self.entries.get(&id).filter(|entry| !entry.debited) else {
             return self.inquire_of_unknown(cx, keys, id, watcher);
         };
-        if let Some((transfer, depends_on)) = entry.tentative.as_deref()
+        if let Some((transfer, depends_on)) = &entry.tentative
             && watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
                 == Wait::Done
         {

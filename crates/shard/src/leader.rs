@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Batch, Books, Destination, Grant, Op, Reason, ShardId, Status, Term, Tier, TokenHash,
-    Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Amount, Batch, Books, Destination, Grant, Op, Reason, ShardId, Status, Term,
+    Tier, TokenHash, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::{Limits, Speculation};
 use tollgate_wire::{
@@ -248,6 +248,13 @@ impl Leader {
 
 /// Requests from clients.
 impl Leader {
+    /// A hint that this transfer is about to be submitted.
+    #[inline]
+    pub fn anticipate(&self, transfer: &Transfer) {
+        self.inflight.prefetch(&transfer.id);
+        self.speculation.anticipate(transfer);
+    }
+
     /// Takes a request, and answers it now or later. A refusal is for the caller to send.
     pub fn serve(
         &mut self,
@@ -664,6 +671,8 @@ impl Leader {
         if !planted::bug("credit-before-cut") {
             self.cut(cx, checkpoint);
         }
+        let payments = items.iter().take(2 * ANTICIPATED_MAX).filter_map(Item::payment);
+        self.speculation.anticipate_arrivals(cx.books, peer, payments);
         if items.into_iter().any(|item| self.take_item(cx, (peer, term), item).is_err()) {
             self.suspect(cx.now, peer);
         } else {

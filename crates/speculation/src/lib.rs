@@ -11,13 +11,15 @@
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod admit;
+mod anticipate;
 mod caps;
+mod lot_set;
 mod lots;
 mod overlay;
 mod unshown;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     time::{Duration, Instant},
 };
 
@@ -28,6 +30,7 @@ use tollgate_ledger::{
     Acceptance, Account, Amount, Attempt, Books, Destination, Kind, Op, Posting, Reason, Receipt,
     ShardId, Term, Transfer, TransferId, WalletId,
 };
+use tollgate_slots::RingMap;
 
 pub use self::{
     admit::{Mode, Obstacle, Verdict},
@@ -147,7 +150,7 @@ pub struct Speculation {
     /// When each uncommitted instant debit was proposed, in log order.
     proposed_at: VecDeque<Instant>,
 
-    lots: BTreeMap<LotId, Lot>,
+    lots: RingMap<LotId, Lot>,
     /// Lots from other shards in the order shown. Those that are gone are skipped.
     shown: VecDeque<(Instant, LotId)>,
     unshown: Unshown,
@@ -176,7 +179,7 @@ impl Speculation {
             closing: HashSet::default(),
             issuing: Amount::ZERO,
             proposed_at: VecDeque::new(),
-            lots: BTreeMap::new(),
+            lots: RingMap::default(),
             shown: VecDeque::new(),
             unshown: Unshown::default(),
             dependents: HashMap::default(),
@@ -194,6 +197,7 @@ impl Speculation {
     /// Gives back the room that a burst has left, since sparse tables do not stay in the cache.
     pub fn trim(&mut self) {
         self.overlays.trim();
+        self.lots.trim();
     }
 
     /// Goes by these limits from now on. What was accepted under the old ones stays accepted.
@@ -285,7 +289,8 @@ impl Speculation {
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
             && !books.has_escrow(id, |peer| others.reported(peer));
         if closable {
-            let lots = self.overlays.get(id).map(|overlay| overlay.lots.clone());
+            let lots =
+                self.overlays.get(id).map(|overlay| Vec::from_iter(overlay.lots.iter().copied()));
             lots.into_iter().flatten().for_each(|lot| self.withdraw_lot(books, lot));
             self.closing.insert(id);
             self.effects.ops.push(Op::Close(id));
@@ -326,7 +331,7 @@ impl Speculation {
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.wallet(wallet).is_some_and(|wallet| !wallet.closed) {
-                    self.overlays.credited(books, wallet);
+                    self.overlays.credited(wallet);
                 }
             }
             Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
@@ -354,15 +359,15 @@ impl Speculation {
 
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.source() {
-            Account::Wallet(payer) => self.overlays.debited(books, payer, transfer.amount),
+            Account::Wallet(payer) => self.overlays.debited(payer, transfer.amount),
             Account::Supply => self.issuing -= transfer.amount,
         }
         for posting in transfer.postings() {
             match books.destination(posting) {
                 Destination::Local(payee) if books.returns_leg(transfer, payee).is_some() => {
-                    self.overlays.credited(books, transfer.id.wallet);
+                    self.overlays.credited(transfer.id.wallet);
                 }
-                Destination::Local(payee) => self.overlays.credited(books, payee),
+                Destination::Local(payee) => self.overlays.credited(payee),
                 Destination::Remote(..) | Destination::Supply => {}
             }
         }

@@ -30,7 +30,7 @@ const REVERT_PAUSE: Duration = Duration::from_millis(1);
 const REVERT_STEP_MIN: usize = 16;
 const REVERT_STEP_SHARE: usize = 128;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct LotId {
     pub source: ShardId,
     pub attempt: Attempt,
@@ -83,12 +83,14 @@ impl Dependent {
 impl Speculation {
     /// Every lot: its transfer, its attempt, since when it has been shown, and its unspent part.
     pub fn lots(&self) -> impl Iterator<Item = (&Transfer, Attempt, Instant, Pending)> {
-        self.lots.iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.since, lot.unspent))
+        let mut lots = Vec::from_iter(self.lots.iter());
+        lots.sort_unstable_by_key(|&(id, _)| id);
+        lots.into_iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.since, lot.unspent))
     }
 
     /// The transfers behind a wallet's unspent lots, or some of them if there are very many.
     pub fn lots_of(&self, wallet: WalletId) -> Vec<TransferId> {
-        let lots = self.overlays.get(wallet).into_iter().flat_map(|overlay| &overlay.lots);
+        let lots = self.overlays.get(wallet).into_iter().flat_map(|overlay| overlay.lots.iter());
         lots.take(DEPENDS_ON_MAX).map(|lot| self.lots[lot].transfer.id.clone()).collect()
     }
 
@@ -175,8 +177,8 @@ impl Speculation {
         let live = BTreeSet::from_iter(live);
         let is_dead = |id: &LotId| !live.contains(&id.attempt);
         self.unshown.remove_dead(source, is_dead);
-        let theirs = self.lots.range(LotId::all_from(source)).map(|(&id, _)| id);
-        let dead: Vec<LotId> = theirs.filter(is_dead).collect();
+        let theirs = self.lots.iter().map(|(&id, _)| id).filter(|id| id.source == source);
+        let dead: BTreeSet<LotId> = theirs.filter(is_dead).collect();
         if !planted::bug("ghost-pending") {
             dead.iter().for_each(|&id| self.withdraw_lot(books, id));
         }
@@ -232,7 +234,15 @@ impl Speculation {
         let payee = to.wallet().expect("only payments are offered");
         self.effects.notice(Notice::Pending, &transfer);
         let (unspent, spenders) = (Pending::default(), SmallVec::new());
-        self.lots.insert(id, Lot { transfer, depth, unspent, payee, amount, since: now, spenders });
+        self.lots.slot_or_insert_with(id, || Lot {
+            transfer,
+            depth,
+            unspent,
+            payee,
+            amount,
+            since: now,
+            spenders,
+        });
         self.make_spendable(books, id, whole);
     }
 

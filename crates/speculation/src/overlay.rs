@@ -4,15 +4,12 @@
 //! live in a ring, and an ordinary one allocates nothing:
 //! the credits of all wallet overlays share one queue, since they commit in the order proposed.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    iter, ops,
-};
+use std::{collections::VecDeque, iter, ops};
 
 use tollgate_ledger::{Amount, Books, TransferId, WalletId};
 use tollgate_slots::RingMap;
 
-use crate::{Speculation, lots::LotId};
+use crate::{Speculation, lot_set::LotSet};
 
 /// The most transfers named in one `depends_on`.
 pub const DEPENDS_ON_MAX: usize = 64;
@@ -56,7 +53,7 @@ pub(crate) struct WalletOverlay {
     /// The numbers of the first and the last of the credits proposed.
     credits: Option<(u64, u64)>,
     /// The lots that are not all spent.
-    pub lots: BTreeSet<LotId>,
+    pub lots: LotSet,
     /// Their unspent parts.
     pub pending: Pending,
     /// What dependent debits have drawn from lots that are still shown. A revert would give it back.
@@ -96,6 +93,8 @@ pub(crate) struct WalletOverlays {
     credits: VecDeque<Credit>,
     /// How many credits have committed, which is the number of the first that has not.
     credited: u64,
+    /// The slot of each proposed debit's and credit's wallet overlay, in log order. It is only a guess.
+    slots: VecDeque<u32>,
 }
 
 impl WalletOverlays {
@@ -103,7 +102,17 @@ impl WalletOverlays {
         self.by_wallet.get(&id)
     }
 
+    #[inline]
+    pub fn prefetch(&self, id: WalletId) {
+        self.by_wallet.prefetch(&id);
+    }
+
+    pub fn prefetch_entry(&self, id: WalletId) {
+        self.by_wallet.prefetch_entry(&id);
+    }
+
     pub fn trim(&mut self) {
+        self.slots.shrink_to(4 * self.slots.len() + ROOM_KEPT);
         self.by_wallet.trim();
         self.credits.shrink_to(4 * self.credits.len() + ROOM_KEPT);
     }
@@ -117,10 +126,35 @@ impl WalletOverlays {
 
     /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
     pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
-        let slot = self.by_wallet.slot_or_insert_with(id, || {
+        let slot = self.slot(books, id);
+        self.change_at(slot, change);
+    }
+
+    /// The same for a debit or a credit that is being proposed.
+    #[inline]
+    fn propose(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
+        let slot = self.slot(books, id);
+        self.slots.push_back(slot as u32);
+        change(&mut self.by_wallet[slot]);
+    }
+
+    /// The same for the oldest of those, which has committed.
+    #[inline]
+    fn commit(&mut self, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
+        let guess = self.slots.pop_front().expect("it was proposed") as usize;
+        let slot = self.by_wallet.slot_in_turn(&id, guess).expect("it has kept its wallet overlay");
+        self.change_at(slot, change);
+    }
+
+    fn slot(&mut self, books: &Books, id: WalletId) -> usize {
+        self.by_wallet.slot_or_insert_with(id, || {
             let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
             WalletOverlay { ahead, ..WalletOverlay::default() }
-        });
+        })
+    }
+
+    #[inline]
+    fn change_at(&mut self, slot: usize, change: impl FnOnce(&mut WalletOverlay)) {
         let overlay = &mut self.by_wallet[slot];
         change(overlay);
         if overlay.only_shows_lots() && overlay.lots.is_empty() {
@@ -129,7 +163,7 @@ impl WalletOverlays {
     }
 
     pub fn debit(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |overlay| {
+        self.propose(books, id, |overlay| {
             overlay.ahead -= u128::from(amount.0);
             overlay.debits += u128::from(amount.0);
         });
@@ -144,7 +178,7 @@ impl WalletOverlays {
         depth: u8,
     ) {
         let (number, mut before) = (self.credited + self.credits.len() as u64, None);
-        self.change(books, id, |overlay| {
+        self.propose(books, id, |overlay| {
             overlay.ahead += u128::from(amount.0);
             before = overlay.credits;
             overlay.credits = Some((before.map_or(number, |(first, _)| first), number));
@@ -155,14 +189,14 @@ impl WalletOverlays {
         self.credits.push_back(Credit { id: transfer.clone(), depth, next: None });
     }
 
-    pub fn debited(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |overlay| overlay.debits -= u128::from(amount.0));
+    pub fn debited(&mut self, id: WalletId, amount: Amount) {
+        self.commit(id, |overlay| overlay.debits -= u128::from(amount.0));
     }
 
-    pub fn credited(&mut self, books: &Books, id: WalletId) {
+    pub fn credited(&mut self, id: WalletId) {
         let (number, credit) = (self.credited, self.credits.pop_front().expect("it was proposed"));
         self.credited += 1;
-        self.change(books, id, |overlay| {
+        self.commit(id, |overlay| {
             let (first, last) = overlay.credits.expect("it was proposed for this wallet");
             assert_eq!(first, number, "credits commit in the order proposed");
             overlay.credits = credit.next.map(|next| (next, last));

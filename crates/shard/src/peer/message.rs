@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Receipt, Report, ShardId, Stretch, Term, TransferId, WalletId,
+    Amount, Attempt, Receipt, Report, ShardId, Stretch, Term, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::Offer;
 
@@ -37,6 +37,17 @@ protocols!(
     Witness(WitnessItem),
     Seat(SeatItem)
 );
+
+impl Item {
+    /// The payment and the attempt of a receipt, or of an offer that is to be shown.
+    pub fn payment(&self) -> Option<(&Transfer, Option<Attempt>)> {
+        if let Self::Channel(ChannelItem::Receipt(receipt, _)) = self {
+            return Some((&receipt.transfer, receipt.attempt));
+        }
+        let Self::Offer(OfferItem::Fresh(offer)) = self else { return None };
+        Some((&offer.transfer, Some(offer.attempt)))
+    }
+}
 
 /// Money that has committed.
 #[derive(Clone, Debug, Serialize, Deserialize)]

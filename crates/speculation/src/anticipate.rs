@@ -1,0 +1,30 @@
+//! [Prefetching](tollgate_ledger::prefetch) what a block of transfers, offers or receipts will need.
+
+use tollgate_ledger::{Attempt, Books, ShardId, Transfer};
+
+use crate::{Speculation, lots::LotId};
+
+impl Speculation {
+    /// A hint that this transfer is about to be submitted.
+    #[inline]
+    pub fn anticipate(&self, transfer: &Transfer) {
+        self.overlays.prefetch(transfer.id.wallet);
+        transfer.payee().inspect(|&payee| self.overlays.prefetch(payee));
+    }
+
+    /// A hint that the offers or receipts of these payments have come from `source`.
+    pub fn anticipate_arrivals<'a>(
+        &self,
+        books: &Books,
+        source: ShardId,
+        payments: impl Iterator<Item = (&'a Transfer, Option<Attempt>)> + Clone,
+    ) {
+        let payees = payments.clone().filter_map(|(transfer, _)| transfer.payee());
+        let lots = payments.filter_map(|(_, attempt)| Some(LotId { source, attempt: attempt? }));
+        payees.clone().for_each(|payee| self.overlays.prefetch(payee));
+        lots.clone().for_each(|lot| self.lots.prefetch(&lot));
+        books.anticipate_wallets(payees.clone());
+        payees.for_each(|payee| self.overlays.prefetch_entry(payee));
+        lots.for_each(|lot| self.lots.prefetch_entry(&lot));
+    }
+}
