@@ -359,7 +359,7 @@ impl Leader {
 
     fn check_load(&self, cx: &Context) -> Result<(), Refusal> {
         let is_overloaded =
-            self.proposer.is_full() || self.inflight.is_full() || cx.archive.is_behind();
+            self.proposer.is_full(cx.now) || self.inflight.is_full() || cx.archive.is_behind();
         if is_overloaded { Err(Refusal::Overloaded) } else { Ok(()) }
     }
 

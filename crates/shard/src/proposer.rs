@@ -22,8 +22,10 @@ const ROUND_OPS_MAX: usize = 2_048;
 /// The most [work](Op::work) in an entry of several ops. An entry is applied in one step, so a
 /// large round is proposed as several entries.
 const ENTRY_WORK_MAX: usize = 512;
-/// The most uncommitted ops, beyond which clients are turned away.
+/// Clients are turned away while so many ops are uncommitted, and the oldest round has taken so long.
+/// A busy shard reaches that number within one slow sync.
 const BACKLOG_MAX: usize = 65_536;
+const STALL_MAX: Duration = Duration::from_millis(250);
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
 
@@ -110,8 +112,9 @@ impl Proposer {
         self.awaited = true;
     }
 
-    pub fn is_full(&self) -> bool {
+    pub fn is_full(&self, now: Instant) -> bool {
         self.backlog + self.queued.len() >= BACKLOG_MAX
+            && self.in_flight.front().is_none_or(|&(_, since)| now >= since + STALL_MAX)
     }
 
     pub fn is_idle(&self) -> bool {
