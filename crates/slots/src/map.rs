@@ -18,11 +18,10 @@ use std::{
 use foldhash::quality::RandomState;
 use tollgate_ledger::prefetch;
 
+use crate::{AHEAD, prefetch_whole};
+
 const SLOTS_MIN: usize = 64;
 const HEADS_PER_SLOT: usize = 2;
-/// How many slots ahead of those in use are prefetched.
-const AHEAD: usize = 6;
-const CACHE_LINE_BYTES: usize = 64;
 
 /// An entry keeps its slot until the map grows or is [trimmed](Self::trim). The order of the entries
 /// does not depend on their hashes.
@@ -122,10 +121,7 @@ impl<K, V> RingMap<K, V> {
 
     #[inline]
     fn prefetch_slot(&self, slot: usize) {
-        let start = std::ptr::from_ref(&self.slots[slot & (self.slots.len() - 1)]);
-        for line in 0..size_of::<Slot<K, V>>().div_ceil(CACHE_LINE_BYTES) {
-            prefetch(start.wrapping_byte_add(line * CACHE_LINE_BYTES));
-        }
+        prefetch_whole(&self.slots[slot & (self.slots.len() - 1)]);
     }
 }
 

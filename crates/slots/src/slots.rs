@@ -6,6 +6,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::{AHEAD, prefetch_whole};
+
 /// Requests under way, each under a small number. It has at most half as many slots again as it has
 /// ever held requests. Using a slot that is free panics.
 #[derive(Debug)]
@@ -32,20 +34,9 @@ impl<T> Slots<T> {
         self.len == 0
     }
 
-    /// How many slots it has.
-    pub fn capacity(&self) -> usize {
-        self.slots.len()
-    }
-
     /// Puts a value in the next free slot, and gives its number.
     #[inline]
     pub fn insert(&mut self, value: T) -> usize {
-        self.insert_with(|| value)
-    }
-
-    /// The same for a large value, which can then be made in its place.
-    #[inline]
-    pub fn insert_with(&mut self, value: impl FnOnce() -> T) -> usize {
         loop {
             // A third of the slots up to there are free, so on average the search is short.
             let slot = if self.next > self.len + self.len / 2 { 0 } else { self.next };
@@ -54,7 +45,8 @@ impl<T> Slots<T> {
                 self.slots.push(None);
             }
             if self.slots[slot].is_none() {
-                self.slots[slot] = Some(value());
+                self.slots[slot] = Some(value);
+                self.prefetch(slot + AHEAD);
                 self.len += 1;
                 return slot;
             }
@@ -68,21 +60,15 @@ impl<T> Slots<T> {
         self.slots[slot].take().expect("it is in use")
     }
 
-    /// Frees a slot, and drops its value.
+    /// Begins to bring a slot into the cache.
     #[inline]
-    pub fn free(&mut self, slot: usize) {
-        assert!(self.slots[slot].is_some(), "it is in use");
-        self.len -= 1;
-        self.slots[slot] = None;
+    pub fn prefetch(&self, slot: usize) {
+        self.slots.get(slot).into_iter().for_each(prefetch_whole);
     }
 
     /// A slot's value, if it is in use.
     pub fn get(&self, slot: usize) -> Option<&T> {
         self.slots.get(slot)?.as_ref()
-    }
-
-    pub fn get_mut(&mut self, slot: usize) -> Option<&mut T> {
-        self.slots.get_mut(slot)?.as_mut()
     }
 
     /// The slots in use, with their values.
@@ -106,7 +92,7 @@ impl<T> Index<usize> for Slots<T> {
 
 impl<T> IndexMut<usize> for Slots<T> {
     fn index_mut(&mut self, slot: usize) -> &mut T {
-        self.get_mut(slot).expect("it is in use")
+        self.slots[slot].as_mut().expect("it is in use")
     }
 }
 

@@ -135,6 +135,8 @@ impl Jobs {
     /// Takes note of a response, and gives the job that awaits it.
     pub fn answered(&self, seat: Seat, number: u64) -> Option<Slot> {
         let slot = (number % (1 << SLOT_BITS)) as Slot;
+        // Answers come in about the order of their requests.
+        self.all.prefetch(slot + 4);
         let job = self.all.get(slot)?;
         job.flight.filter(|flight| flight.seat == seat && flight.number == number)?;
         Some(slot)

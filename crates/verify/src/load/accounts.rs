@@ -4,7 +4,6 @@
 //! before the run, and moved here whenever a client is told that a transfer has completed.
 
 use std::{
-    hint::black_box,
     ops::Range,
     sync::{
         Arc, Mutex,
@@ -172,11 +171,10 @@ impl Accounts {
     /// Brings these wallets' records into the cache. Nearly every one is a miss. Here the misses
     /// overlap, whereas each atomic update would wait for its own.
     pub fn prefetch(&self, places: &[Place]) {
-        let load = |place: &Place| {
-            let index = place.index as usize;
-            self.sums(index).assured.load(Relaxed) ^ self.touched[index / 64].load(Relaxed)
-        };
-        black_box(places.iter().fold(0, |all, place| all ^ load(place)));
+        for index in places.iter().map(|place| place.index as usize) {
+            tollgate_ledger::prefetch(self.sums(index));
+            tollgate_ledger::prefetch(&self.touched[index / 64]);
+        }
     }
 
     /// The balance that the outcomes so far add up to.

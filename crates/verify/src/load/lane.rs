@@ -344,6 +344,12 @@ impl Lane {
     }
 
     fn prefetch(&self, news: &[LoadEvent]) {
+        for news in news {
+            match *news {
+                LoadEvent::Transfer(slot, _) => self.flights.prefetch(slot),
+                LoadEvent::Read(slot, _) => self.readings.prefetch(slot),
+            }
+        }
         let mut places = Places::new();
         for news in news {
             match *news {
