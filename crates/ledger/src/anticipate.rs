@@ -7,12 +7,25 @@
 /// How many transfers make a group: enough to keep memory busy, and few enough that the first one's
 /// pages are still mapped when its turn comes.
 pub const ANTICIPATED_MAX: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// Begins to bring the start of `place` into the cache, and does not wait for it.
 #[inline(always)]
+pub fn prefetch<T>(place: &T) {
+    prefetch_line(place);
+}
+
+/// The same for all of a large value.
+#[inline(always)]
+pub fn prefetch_whole<T>(place: &T) {
+    for line in 0..size_of::<T>().div_ceil(CACHE_LINE_BYTES) {
+        prefetch_line(std::ptr::from_ref(place).wrapping_byte_add(line * CACHE_LINE_BYTES));
+    }
+}
+
+#[inline(always)]
 #[allow(unsafe_code, reason = "the standard library has no stable prefetch")]
-pub fn prefetch<T>(place: *const T) {
-    let _address = place;
+fn prefetch_line<T>(_address: *const T) {
     // SAFETY: a prefetch has no effect that a program can see, and every such processor has SSE.
     #[cfg(target_arch = "x86_64")]
     unsafe {

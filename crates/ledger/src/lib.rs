@@ -33,7 +33,7 @@ mod transfer;
 mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
-pub use anticipate::{ANTICIPATED_MAX, prefetch};
+pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
 pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach, Outcome, PartOutcome};
 pub use cap::Cap;

@@ -16,9 +16,9 @@ use std::{
 };
 
 use foldhash::quality::RandomState;
-use tollgate_ledger::prefetch;
+use tollgate_ledger::{prefetch, prefetch_whole};
 
-use crate::{AHEAD, prefetch_whole};
+use crate::AHEAD;
 
 const SLOTS_MIN: usize = 64;
 const HEADS_PER_SLOT: usize = 2;

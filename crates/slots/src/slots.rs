@@ -6,7 +6,9 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::{AHEAD, prefetch_whole};
+use tollgate_ledger::prefetch_whole;
+
+use crate::AHEAD;
 
 /// Requests under way, each under a small number. It has at most half as many slots again as it has
 /// ever held requests. Using a slot that is free panics.
