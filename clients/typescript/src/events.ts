@@ -14,8 +14,8 @@ export interface EventOptions {
   wallet?: Whole | undefined;
   /** Only this shard's events. */
   shard?: number | undefined;
-  /** Of the events about transfers, only these. */
-  types?: readonly TransferEvent["type"][] | undefined;
+  /** Of the events about transfers, only these. `any_credit` is all that raise a final balance. */
+  types?: readonly (TransferEvent["type"] | "any_credit" | "any_debit")[] | undefined;
   /** An event's `cursor`, or "start" for the oldest event kept. Without it the stream starts now. */
   cursor?: string | undefined;
   /** Ends the stream. */
@@ -35,7 +35,12 @@ export async function* follow(
   const wallet = encode(whole.optional(), options.wallet, "wallet");
   // To tell what a broken connection withdraws, this must see every beginning and every end.
   const asked = types?.includes("withdrawn") ? [...types, "pending", ...ENDS_OF_PENDING] : types;
-  const isWanted = (type: TransferEvent["type"]): boolean => types?.includes(type) ?? true;
+  const isWanted = (type: NonNullable<typeof types>[number]): boolean =>
+    types?.includes(type) ?? true;
+  const passes = ({ type, credit, debit }: TransferEvent): boolean =>
+    isWanted(type) ||
+    (credit !== null && isWanted("any_credit")) ||
+    (debit !== null && isWanted("any_debit"));
   const pending = new Map<string, TransferEvent>();
   const misconfigured = new Set<Gateway>();
   let last: StreamEvent | undefined;
@@ -50,7 +55,7 @@ export async function* follow(
           const payment = `${last.id} ${String(last.to)} ${last.amount}`;
           if (last.type === "pending" && isWanted("withdrawn")) pending.set(payment, last);
           else if (ENDS_OF_PENDING.includes(last.type)) pending.delete(payment);
-          if (!isWanted(last.type)) continue;
+          if (!passes(last)) continue;
         }
         yield last;
         if (signal?.aborted) return;

@@ -170,6 +170,20 @@ test("settle follows a ticket to its revert, and the payee's stream says so", as
   await dev.fault("heal", 0);
 });
 
+test("any_credit includes a payment within a shard, and leaves out a rejection", async () => {
+  const payment = await order();
+  const to = payment.from + 7_200_000_000n;
+  await ledger.openWallets([to]);
+  const events = ledger.events({ shard: 0, types: ["any_credit"] });
+  await events.next();
+  await ledger.transfer({ ...payment, to, key: "too-much", amount: 1000 });
+  await ledger.transfer({ ...payment, to });
+  const { value: event } = await events.next();
+  await events.return();
+  assert(event?.type === "completed");
+  assert.equal(event.credit, to);
+});
+
 test("a batch goes on through a failover", async () => {
   const payment = await order(2500);
   const rows = Array.from({ length: 2500 }, (_, at) => ({ ...payment, key: `k${at}`, amount: 1 }));

@@ -31,6 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
 pub enum FeedUpdate {
+    /// An event or a notice.
     Item(FeedItem),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
@@ -97,16 +98,18 @@ pub async fn before_beginning(client: &Client, shard: ShardId) -> Cursor {
     beginning(&client.with_deadline(LEADER_WAIT), shard).await.unwrap_or_default()
 }
 
-/// The feeds that one gateway follows.
+/// The feeds that one process follows.
 #[derive(Clone)]
 pub struct Feeds(Arc<Semaphore>);
 
-impl Feeds {
-    pub fn new() -> Self {
+impl Default for Feeds {
+    fn default() -> Self {
         Self(Semaphore::new(FEEDS_MAX).into())
     }
+}
 
-    pub fn count(&self) -> usize {
+impl Feeds {
+    pub(crate) fn count(&self) -> usize {
         FEEDS_MAX - self.0.available_permits()
     }
 
@@ -117,30 +120,15 @@ impl Feeds {
     }
 
     /// Everything on `shard` after `start`, for ever.
-    pub fn follow(
+    pub(crate) fn follow(
         &self,
         client: Client,
         shard: ShardId,
         Start { cursor, guessed_at_ms }: Start,
         wallet: Option<WalletId>,
-    ) -> impl Stream<Item = FeedUpdate> + use<> {
-        let feeds = self.clone();
-        let pending = PendingTracker::default();
-        let follower = Follower {
-            feeds,
-            client,
-            shard,
-            cursor,
-            guessed_at_ms,
-            wallet,
-            pending,
-            stalled: false,
-        };
-        let pages = stream::unfold(follower, |mut follower| async {
-            let (items, last) = follower.next_page().await;
-            Some((stream::iter(items.into_iter().chain([last])), follower))
-        });
-        pages.flatten()
+    ) -> Follower {
+        let (feeds, pending) = (self.clone(), PendingTracker::default());
+        Follower { feeds, client, shard, cursor, guessed_at_ms, wallet, pending, stalled: false }
     }
 
     fn page_items(&self) -> u16 {
@@ -148,7 +136,8 @@ impl Feeds {
     }
 }
 
-struct Follower {
+/// Reads one shard's feed, a page at a time.
+pub struct Follower {
     feeds: Feeds,
     client: Client,
     shard: ShardId,
@@ -161,6 +150,14 @@ struct Follower {
 }
 
 impl Follower {
+    pub(crate) fn into_stream(self) -> impl Stream<Item = FeedUpdate> {
+        let pages = stream::unfold(self, |mut follower| async {
+            let (items, last) = follower.next_page().await;
+            Some((stream::iter(items.into_iter().map(FeedUpdate::Item).chain([last])), follower))
+        });
+        pages.flatten()
+    }
+
     /// A guess may lie among events that were already forgotten, which the reader never asked for.
     /// Nothing that it did ask for can have been forgotten before a retention has passed. Half of
     /// that leaves room for clocks that differ.
@@ -183,7 +180,8 @@ impl Follower {
         }
     }
 
-    async fn next_page(&mut self) -> (Vec<FeedUpdate>, FeedUpdate) {
+    /// The next items, and how the feed stands after them.
+    pub async fn next_page(&mut self) -> (Vec<FeedItem>, FeedUpdate) {
         loop {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
             let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
@@ -203,8 +201,7 @@ impl Follower {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
-                    let news = items.into_iter().map(FeedUpdate::Item);
-                    return (news.collect(), FeedUpdate::Through(page.cursor));
+                    return (items, FeedUpdate::Through(page.cursor));
                 }
                 Err(problem) if !problem.is_transient() => {
                     return (Vec::new(), FeedUpdate::Refused(problem));

@@ -29,12 +29,22 @@ mod newcomers;
 mod origin;
 mod read_quota;
 mod routes;
+mod selection;
 mod submission;
 mod survey;
 mod threads;
 mod tokens;
 mod unread_bodies;
 mod woken;
+
+/// What the event stream is made of, for other readers of events.
+pub mod events {
+    pub use crate::{
+        cursor::{START, StreamCursor},
+        feed::{FeedUpdate, Feeds, Follower},
+        selection::{Selection, Types},
+    };
+}
 
 use std::{
     fs,
@@ -162,7 +172,7 @@ pub async fn run_on_threads(
         known_tokens: KnownTokens::default(),
         cluster_json: ClusterJson::default(),
         long_polls: Semaphore::new(connections_max / 5),
-        feeds: Feeds::new(),
+        feeds: Feeds::default(),
         stopping: CancellationToken::new(),
     });
     let (mut clients, mut handlers, ended) = (Vec::new(), Vec::new(), CancellationToken::new());

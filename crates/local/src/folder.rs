@@ -13,7 +13,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -221,14 +221,6 @@ fn write_whole(path: &Path, text: &str) -> Result<()> {
     if fs::read_to_string(path).is_ok_and(|saved| saved == text) {
         return Ok(());
     }
-    let write = || {
-        // Two operators may be writing the same file.
-        let draft = path.with_extension(format!("{}.draft", std::process::id()));
-        let mut file = File::create(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(path.with_file_name("."))?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
+    tollgate_wire::durable::replace_file(path, text.as_bytes())
+        .with_context(|| format!("cannot write {}", path.display()))
 }

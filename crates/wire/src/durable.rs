@@ -1,9 +1,9 @@
-//! Folders that outlast a power cut. Syncing a file saves what it holds, but not its name, which
+//! Files and folders that outlast a power cut. Syncing a file saves what it holds, but not its name, which
 //! belongs to its folder. The same is true of that folder's name, and so on up.
 
 use std::{
     fs::{self, DirBuilder, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, MetadataExt},
     path::Path,
 };
@@ -60,4 +60,15 @@ pub fn sync_folder(dir: &Path) -> io::Result<()> {
         ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported => Ok(()),
         _ => Err(error),
     })
+}
+
+/// Writes a file so that a crash leaves either the old one or the new.
+pub fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    // Two operators may be writing the same file.
+    let draft = path.with_extension(format!("{}.draft", std::process::id()));
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }

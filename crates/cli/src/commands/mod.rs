@@ -25,6 +25,7 @@ mod trust_disk;
 mod up;
 mod wallet;
 mod watch;
+mod webhook;
 
 use anyhow::Result;
 use tokio::runtime;
@@ -55,6 +56,8 @@ pub enum Command {
     Lookup(lookup::Args),
     /// Print events as they happen
     Watch(watch::Args),
+    /// Deliver committed events to a URL, signed, at least once and in each shard's order
+    Webhook(webhook::Args),
 
     /// Show every shard, replica and gateway
     Status(status::Args),
@@ -140,6 +143,7 @@ impl Command {
             Self::NewKey => transfer::print_new_key(),
             Self::Lookup(args) => light(lookup::run(args)),
             Self::Watch(args) => light(watch::run(args)),
+            Self::Webhook(args) => webhook::run(args),
             Self::Status(args) => light(status::run(args)),
             Self::Ready(args) => light(ready::run(args)),
             Self::Audit(args) => light(audit::run(args)),

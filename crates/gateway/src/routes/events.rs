@@ -3,7 +3,7 @@
 //! Every message's `id` is a cursor that covers exactly what has been sent up to and including it,
 //! so a reader that resumes from the last `id` that it saw misses nothing and repeats nothing.
 
-use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
@@ -15,22 +15,21 @@ use axum::{
 };
 use futures::{
     Stream, StreamExt,
-    future::join_all,
     stream::{self, BoxStream, SelectAll},
 };
-use serde::{Deserialize, Serialize, de::value::StrDeserializer};
+use serde::{Deserialize, Serialize};
 use tokio::{sync::OwnedSemaphorePermit, time::Interval};
-use tollgate_client::Client;
 use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
-use tollgate_wire::{Cursor, FeedItem};
+use tollgate_wire::FeedItem;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Code, Event, EventType, NewTerm, Place, Positive, Problem},
-    cursor::{START, StreamCursor},
+    api::{Event, NewTerm, Place, Positive, Problem},
+    cursor::StreamCursor,
     extract::{Caller, Query},
-    feed::{self, FeedUpdate, Start},
+    feed::FeedUpdate,
+    selection::{Selection, Types},
     tokens,
 };
 
@@ -46,7 +45,8 @@ pub struct Subscription {
     /// Only this shard, so that several readers can share the work.
     #[param(value_type = Option<u16>)]
     shard: Option<ShardId>,
-    /// Only these types of transfer event, separated by commas.
+    /// Only these types of transfer event, separated by commas. `any_credit` stands for every event
+    /// that raises a final balance, and `any_debit` for every one that lowers one.
     #[param(example = "reverted,withdrawn")]
     types: Option<String>,
     /// Go on after the message with this `id`, or from the oldest event with `start`. A
@@ -91,30 +91,19 @@ pub async fn events(
     Query(query): Query<Subscription>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Problem> {
-    let (cluster, wallet) = (client.cluster(), query.wallet.map(WalletId::from));
-    let shards = query.shards(cluster.shard_count())?;
-    let types = query.types.as_deref().map(parse_types).transpose()?;
+    let wallet = query.wallet.map(WalletId::from);
+    let types = Types::parse(query.types.as_deref())?;
     let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
     let resumed = header.as_deref().filter(|id| !id.is_empty()).or(query.cursor.as_deref());
-    let from_start = resumed == Some(START);
-    let resumed =
-        resumed.map(|text| parse_cursor(text, &cluster.id, shards.clone())).transpose()?;
+    let selection = Selection::new(&client, wallet, query.shard, resumed)?;
 
     tokens::authorize(&client, Scope::Read).await?;
-    let room = gateway.feeds.reserve(shards.len())?;
-    let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
-    let places = starts.iter().map(|start| start.cursor);
-    let mut cursor = StreamCursor::new(&cluster.id, shards.start, places);
-    for (shard, start) in shards.clone().zip(&starts) {
-        start.guessed_at_ms.inspect(|&at_ms| cursor.mark_guess(shard, at_ms));
-    }
-    let feeds = shards.zip(starts).map(|(shard, start)| {
-        gateway
-            .feeds
-            .follow(client.clone(), shard, start, wallet)
-            .map(move |news| (shard, news))
-            .boxed()
-    });
+    let room = gateway.feeds.reserve(selection.shards.len())?;
+    let (cursor, followers) = selection.open(&client, &gateway.feeds).await?;
+    let feeds = selection
+        .shards
+        .zip(followers)
+        .map(|(shard, follower)| follower.into_stream().map(move |news| (shard, news)).boxed());
     let reader = Reader {
         feeds: stream::select_all(feeds),
         cursor,
@@ -134,69 +123,6 @@ pub async fn events(
     Ok((headers, Sse::new(messages)))
 }
 
-impl Subscription {
-    fn shards(&self, count: u16) -> Result<Range<ShardId>, Problem> {
-        let shard = match (self.wallet, self.shard) {
-            (None, None) => return Ok(0..count),
-            (Some(wallet), None) => WalletId::from(wallet).shard(count),
-            (None, Some(shard)) if shard < count => shard,
-            _ => {
-                let detail = format_args!("give a wallet, or a shard below {count}, or neither");
-                return Err(Problem::new(Code::InvalidInput, detail));
-            }
-        };
-        Ok(shard..shard + 1)
-    }
-}
-
-fn parse_types(list: &str) -> Result<Vec<EventType>, Problem> {
-    let parse =
-        |name| EventType::deserialize(StrDeserializer::<serde::de::value::Error>::new(name));
-    let types: Result<_, _> = list.split(',').map(parse).collect();
-    types.map_err(|error| Problem::new(Code::InvalidInput, format_args!("types: {error}")))
-}
-
-fn parse_cursor(text: &str, id: &str, shards: Range<ShardId>) -> Result<StreamCursor, Problem> {
-    let detail = "that cursor is not from this stream; pass an `id` as it was given, or `start`";
-    StreamCursor::parse(text, id, shards).ok_or_else(|| Problem::new(Code::InvalidCursor, detail))
-}
-
-/// Where each shard's feed starts. Notices are for those who are there, so they always start now.
-async fn starts(
-    client: &Client,
-    shards: Range<ShardId>,
-    resumed: Option<&StreamCursor>,
-    from_start: bool,
-) -> Result<Vec<Start>, Problem> {
-    let ends = feed::ends(client, shards.clone()).await;
-    let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
-    let none_answered = ends.iter().all(Result::is_err);
-    if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
-        return Err(problem.clone());
-    }
-    let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
-    let answered: Vec<_> = answered.collect();
-    let must_guess = answered.len() < shards.len() && (from_start || resumed.is_none());
-    let date_ms =
-        if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
-    let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
-        let place = match (resumed, &end) {
-            (_, Ok(_)) if from_start => feed::beginning(client, shard).await?,
-            (_, Err(_)) if from_start => feed::before_beginning(client, shard).await,
-            (Some(resumed), _) => resumed.place(shard),
-            (None, Ok(end)) => *end,
-            (None, Err(_)) => feed::before_end(client, shard).await,
-        };
-        let guessed_at_ms = match resumed {
-            Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
-            Some(_) | None => date_ms.filter(|_| end.is_err()),
-        };
-        let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
-        Ok(Start { cursor, guessed_at_ms })
-    };
-    join_all(shards.zip(ends).map(start)).await.into_iter().collect()
-}
-
 fn heartbeat() -> Interval {
     let mut interval = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -208,7 +134,7 @@ struct Reader {
     cursor: StreamCursor,
     heartbeat: Interval,
     wallet: Option<WalletId>,
-    types: Option<Vec<EventType>>,
+    types: Types,
     _room: OwnedSemaphorePermit,
 }
 
@@ -268,7 +194,7 @@ impl Reader {
                 return Some(self.message("error", Data::Error(problem)));
             }
         };
-        let wanted = self.types.as_ref().is_none_or(|types| types.contains(&event.r#type));
+        let wanted = self.types.matches(&event);
         wanted.then(|| self.message(event.r#type.name(), Data::Event(event)))
     }
 

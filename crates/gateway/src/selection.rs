@@ -1,0 +1,167 @@
+//! Which events a reader wants, and where it begins. The event stream and webhooks share this.
+
+use std::ops::Range;
+
+use futures::future::join_all;
+use serde::{Deserialize, de::value::StrDeserializer};
+use tollgate_client::Client;
+use tollgate_ledger::{ShardId, WalletId};
+use tollgate_wire::Cursor;
+
+use crate::{
+    api::{Code, Event, EventType, Problem},
+    cursor::{START, StreamCursor},
+    feed::{self, Feeds, Follower, Start},
+};
+
+/// A filter for the events about transfers.
+#[derive(Clone, Debug, Default)]
+pub struct Types(Option<Vec<Wanted>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Wanted {
+    Named(EventType),
+    /// Whatever raises a final balance, under any name.
+    AnyCredit,
+    /// Whatever lowers one.
+    AnyDebit,
+}
+
+impl Types {
+    /// Reads names that are separated by commas. Without a list, every event passes.
+    pub fn parse(list: Option<&str>) -> Result<Self, Problem> {
+        let parse = |name| match name {
+            "any_credit" => Ok(Wanted::AnyCredit),
+            "any_debit" => Ok(Wanted::AnyDebit),
+            _ => EventType::deserialize(StrDeserializer::new(name)).map(Wanted::Named),
+        };
+        let types = list.map(|list| list.split(',').map(parse).collect()).transpose();
+        types.map(Self).map_err(|error: serde::de::value::Error| {
+            let detail = format_args!("types: {error}, `any_credit`, `any_debit`");
+            Problem::new(Code::InvalidInput, detail)
+        })
+    }
+
+    /// The types that the list names.
+    pub fn named(&self) -> impl Iterator<Item = EventType> {
+        self.0.iter().flatten().filter_map(|wanted| match wanted {
+            Wanted::Named(name) => Some(*name),
+            Wanted::AnyCredit | Wanted::AnyDebit => None,
+        })
+    }
+
+    /// Whether every event of this type passes.
+    pub fn includes(&self, name: EventType) -> bool {
+        self.0.as_ref().is_none_or(|list| list.contains(&Wanted::Named(name)))
+    }
+
+    /// Whether this event passes.
+    pub fn matches(&self, event: &Event) -> bool {
+        let matches = |wanted: &Wanted| match *wanted {
+            Wanted::Named(name) => name == event.r#type,
+            Wanted::AnyCredit => event.credit.is_some(),
+            Wanted::AnyDebit => event.debit.is_some(),
+        };
+        self.0.as_ref().is_none_or(|list| list.iter().any(matches))
+    }
+}
+
+/// The feeds that a reader asks for, checked but not yet opened.
+pub struct Selection {
+    /// The shards that it covers.
+    pub shards: Range<ShardId>,
+    wallet: Option<WalletId>,
+    resumed: Option<StreamCursor>,
+    from_start: bool,
+}
+
+impl Selection {
+    /// One wallet, one shard or everything, after a cursor, from [`START`], or else from now.
+    pub fn new(
+        client: &Client,
+        wallet: Option<WalletId>,
+        shard: Option<ShardId>,
+        cursor: Option<&str>,
+    ) -> Result<Self, Problem> {
+        let shards = shards(wallet, shard, client.shard_count())?;
+        let parse = |text| {
+            let detail =
+                "that cursor is not from this stream; pass an `id` as it was given, or `start`";
+            StreamCursor::parse(text, &client.cluster().id, shards.clone())
+                .ok_or_else(|| Problem::new(Code::InvalidCursor, detail))
+        };
+        let resumed = cursor.map(parse).transpose()?;
+        Ok(Self { shards, wallet, resumed, from_start: cursor == Some(START) })
+    }
+
+    /// The reader's first cursor, and a follower for each of its shards, in their order.
+    pub async fn open(
+        &self,
+        client: &Client,
+        feeds: &Feeds,
+    ) -> Result<(StreamCursor, Vec<Follower>), Problem> {
+        let shards = self.shards.clone();
+        let starts = starts(client, shards.clone(), self.resumed.as_ref(), self.from_start).await?;
+        let places = starts.iter().map(|start| start.cursor);
+        let mut cursor = StreamCursor::new(&client.cluster().id, shards.start, places);
+        let follow = |(shard, start): (ShardId, Start)| {
+            start.guessed_at_ms.inspect(|&at_ms| cursor.mark_guess(shard, at_ms));
+            feeds.follow(client.clone(), shard, start, self.wallet)
+        };
+        let followers = shards.zip(starts).map(follow).collect();
+        Ok((cursor, followers))
+    }
+}
+
+fn shards(
+    wallet: Option<WalletId>,
+    shard: Option<ShardId>,
+    count: u16,
+) -> Result<Range<ShardId>, Problem> {
+    let shard = match (wallet, shard) {
+        (None, None) => return Ok(0..count),
+        (Some(wallet), None) => wallet.shard(count),
+        (None, Some(shard)) if shard < count => shard,
+        _ => {
+            let detail = format_args!("give a wallet, or a shard below {count}, or neither");
+            return Err(Problem::new(Code::InvalidInput, detail));
+        }
+    };
+    Ok(shard..shard + 1)
+}
+
+/// Where each shard's feed starts. Notices are for those who are there, so they always start now.
+async fn starts(
+    client: &Client,
+    shards: Range<ShardId>,
+    resumed: Option<&StreamCursor>,
+    from_start: bool,
+) -> Result<Vec<Start>, Problem> {
+    let ends = feed::ends(client, shards.clone()).await;
+    let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
+    let none_answered = ends.iter().all(Result::is_err);
+    if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
+        return Err(problem.clone());
+    }
+    let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
+    let answered: Vec<_> = answered.collect();
+    let must_guess = answered.len() < shards.len() && (from_start || resumed.is_none());
+    let date_ms =
+        if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
+    let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
+        let place = match (resumed, &end) {
+            (_, Ok(_)) if from_start => feed::beginning(client, shard).await?,
+            (_, Err(_)) if from_start => feed::before_beginning(client, shard).await,
+            (Some(resumed), _) => resumed.place(shard),
+            (None, Ok(end)) => *end,
+            (None, Err(_)) => feed::before_end(client, shard).await,
+        };
+        let guessed_at_ms = match resumed {
+            Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
+            Some(_) | None => date_ms.filter(|_| end.is_err()),
+        };
+        let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
+        Ok(Start { cursor, guessed_at_ms })
+    };
+    join_all(shards.zip(ends).map(start)).await.into_iter().collect()
+}

@@ -1,0 +1,144 @@
+//! Delivers committed events to a URL, at least once and in each shard's order.
+//!
+//! It is an ordinary reader of the shards' feeds, and asks for a page only once the last one has been
+//! delivered. So the archives are its queue, and a receiver that is down costs the cluster nothing.
+
+#![warn(missing_docs)]
+
+mod message;
+mod progress;
+mod receiver;
+mod signature;
+
+use std::{
+    convert::Infallible,
+    num::NonZeroU16,
+    path::PathBuf,
+    pin::pin,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+pub use receiver::Receiver;
+pub use signature::Secrets;
+use tokio::task::JoinSet;
+use tollgate_client::Client;
+use tollgate_gateway::{
+    api::{Code, EventType, Problem},
+    events::{FeedUpdate, Feeds, Follower, START, Selection, StreamCursor, Types},
+};
+use tollgate_ledger::{ShardId, WalletId};
+
+use crate::{message::Composer, progress::Progress};
+
+/// After a crash, what was delivered in about this long is delivered again.
+const SAVE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What to deliver.
+pub struct Options {
+    /// The folder that keeps the cursor.
+    pub dir: PathBuf,
+    /// Only what concerns this wallet.
+    pub wallet: Option<WalletId>,
+    /// Only this shard.
+    pub shard: Option<ShardId>,
+    /// Only these types, from [`parse_types`].
+    pub types: Types,
+    /// Whether a new folder begins with the oldest event, and not with the next.
+    pub from_start: bool,
+    /// Sends lists of up to this many events, in place of single ones.
+    pub batch: Option<NonZeroU16>,
+}
+
+/// Reads a list of types as the event stream does, but refuses those that are never committed.
+pub fn parse_types(list: &str) -> Result<Types> {
+    let types = Types::parse(Some(list)).map_err(explain)?;
+    let notices = [EventType::Tentative, EventType::Pending, EventType::Withdrawn];
+    if let Some(notice) = types.named().find(|name| notices.contains(name)) {
+        bail!("`{}` events are not committed, so only the event stream has them", notice.name());
+    }
+    Ok(types)
+}
+
+/// Delivers until `stop` ends, or until the cluster or the receiver refuses for good.
+pub async fn run(
+    client: &Client,
+    receiver: Receiver,
+    Options { dir, wallet, shard, types, from_start, batch }: Options,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
+    let fresh = Selection::new(client, wallet, shard, from_start.then_some(START));
+    let mut selection = fresh.map_err(explain)?;
+    let mut progress = Progress::open(&dir, wallet, shard)
+        .with_context(|| format!("cannot use the folder {}", dir.display()))?;
+    if progress.cursor().is_some() {
+        selection = Selection::new(client, wallet, shard, progress.cursor()).map_err(explain)?;
+    }
+    let (cursor, followers) = selection.open(client, &Feeds::default()).await.map_err(explain)?;
+    // Otherwise a crash before the first delivery would move the beginning.
+    progress.save(cursor.text())?;
+    tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
+
+    let composer = Composer { cluster_id: client.cluster().id.clone(), wallet, types, batch };
+    let webhook = Arc::new(Webhook { receiver, composer, delivered: Mutex::new(cursor) });
+    let shards = selection.shards.zip(followers);
+    let mut shards: JoinSet<_> =
+        shards.map(|(shard, follower)| webhook.clone().follow(shard, follower)).collect();
+    let mut stop = pin!(stop);
+    loop {
+        let end = tokio::select! {
+            () = tokio::time::sleep(SAVE_INTERVAL) => None,
+            () = &mut stop => Some(Ok(())),
+            Some(ended) = shards.join_next() => Some(ended?.map(|never| match never {})),
+        };
+        let cursor = webhook.delivered().text();
+        progress.save(cursor)?;
+        if let Some(end) = end {
+            return end;
+        }
+    }
+}
+
+struct Webhook {
+    receiver: Receiver,
+    composer: Composer,
+    delivered: Mutex<StreamCursor>,
+}
+
+impl Webhook {
+    fn delivered(&self) -> MutexGuard<'_, StreamCursor> {
+        self.delivered.lock().expect("nothing panics while it holds the cursor")
+    }
+
+    async fn follow(self: Arc<Self>, shard: ShardId, mut follower: Follower) -> Result<Infallible> {
+        loop {
+            let (page, update) = follower.next_page().await;
+            let after = self.delivered().place(shard);
+            for message in self.composer.compose(shard, after, page) {
+                self.receiver.deliver(&message).await?;
+                self.delivered().advance(shard, message.through);
+            }
+            match update {
+                FeedUpdate::Through(cursor) => self.delivered().advance(shard, cursor),
+                FeedUpdate::Stalled => tracing::warn!("waiting for shard {shard}"),
+                FeedUpdate::Refused(problem) => {
+                    return Err(explain(problem).context(format!("cannot read shard {shard}")));
+                }
+                FeedUpdate::Item(_) => unreachable!("items come in the page"),
+            }
+        }
+    }
+}
+
+fn explain(Problem { code, detail, .. }: Problem) -> anyhow::Error {
+    match code {
+        Code::InvalidCursor => anyhow!("the cursor in --dir is damaged, or from another cluster"),
+        Code::CursorExpired => anyhow!(
+            "events that were not delivered have been forgotten, or a delivered one has been lost; \
+             read the wallets afresh, and begin again with a new --dir"
+        ),
+        Code::Unauthenticated => anyhow!("no valid token; set TOLLGATE_TOKEN to one that may read"),
+        _ => anyhow!(detail),
+    }
+}

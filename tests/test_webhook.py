@@ -1,0 +1,287 @@
+"""`tollgate webhook`, against receivers that check it with the Standard Webhooks library."""
+
+import base64
+import json
+import os
+import re
+import socket
+import ssl
+import subprocess
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import httpx
+import pytest
+import trustme
+from conftest import BINARY, PATIENCE_S, ROOT, SHARDS, dev_cluster
+from standardwebhooks import Webhook
+
+from tollgate import new_key
+
+SECRET, OTHER_SECRET = ("whsec_" + base64.b64encode(os.urandom(32)).decode() for _ in range(2))
+
+
+class Receiver(ThreadingHTTPServer):
+    """Notes each request. `answer` gives its status and headers, or None to hang up."""
+
+    def __init__(self):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}/hook"
+        self.attempts, self.accepted = [], []
+        self.answer = lambda payload: (200, {})
+
+    def payloads(self, secret=SECRET):
+        return [Webhook(secret).verify(body, headers) for headers, body in list(self.accepted)]
+
+    def events(self):
+        lists = (it["data"] if it["type"] == "batch" else [it["data"]] for it in self.payloads())
+        return [event for events in lists for event in events]
+
+    def amounts(self):
+        return [event["amount"] for event in self.events()]
+
+
+class Handler(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["content-length"]))
+        self.server.attempts.append((time.monotonic(), self.headers["webhook-id"], self.path))
+        if answer := self.server.answer(json.loads(body)):
+            status, headers = answer
+            if status < 300:
+                self.server.accepted.append((dict(self.headers), body))
+            self.send_response_only(status)
+            for header in headers.items():
+                self.send_header(*header)
+            self.end_headers()
+
+
+@contextmanager
+def serving(server):
+    threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+    with server:
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def receiver():
+    with serving(Receiver()) as server:
+        yield server
+
+
+@pytest.fixture
+def start(dev, tmp_path):
+    """Starts a webhook. Unless it is to fail, waits until it has begun."""
+    started = []
+
+    def start(*words, fails=False, **env):
+        env = {"TOLLGATE_URL": dev.url, "TOLLGATE_WEBHOOK_SECRET": SECRET} | env
+        log = tmp_path / f"{len(started)}.log"
+        with log.open("w") as file:
+            command = [BINARY, "webhook", *map(str, words)]
+            process = subprocess.Popen(command, env=env, cwd=tmp_path, stdout=file, stderr=file)
+        process.said = log.read_text
+        started.append(process)
+        until(lambda: "delivering" in process.said() or process.poll() is not None)
+        assert process.wait(PATIENCE_S) if fails else process.poll() is None, process.said()
+        return process
+
+    yield start
+    for process in started:
+        crash(process)
+
+
+def crash(process):
+    process.kill()
+    process.wait()
+
+
+def until(condition):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def pay(dev, payer, payee, *amounts):
+    with dev.client() as ledger:
+        for amount in amounts:
+            paid = ledger.transfer(key=new_key(), payer=payer, payee=payee, amount=amount)
+            assert paid.status == "completed"
+
+
+@pytest.mark.parametrize("batch", [[], ["--batch=7"]])
+def test_nothing_is_missed_or_reordered_through_failures_of_all_three(dev, receiver, start, batch):
+    wallets = [dev.wallet(shard % SHARDS, 10_000) for shard in range(SHARDS + 1)]
+    failures = {3: None, 5: (500, {})}
+    receiver.answer = lambda _: failures.get(len(receiver.attempts) % 17, (204, {}))
+    webhook = start(receiver.url, *batch)
+    for turn, payer in enumerate(wallets):
+        for payee in set(wallets) - {payer}:
+            pay(dev, payer, payee, *range(1, 4 + turn))
+        crash(webhook)
+        if turn == 2:
+            dev.fault("kill-leader", 1)
+        pay(dev, payer, wallets[turn - 1], 100 * (turn + 1))
+        webhook = start(receiver.url, *batch)
+
+    def first_sightings():
+        return {(event["shard"], event["number"]): event for event in receiver.events()}
+
+    def mirror():
+        balances = dict.fromkeys(wallets, 10_000)
+        for event in first_sightings().values():
+            for side, sign in ("debit", -1), ("credit", 1):
+                if event.get(side):
+                    balances[event[side]] += sign * event["amount"]
+        return balances
+
+    with dev.client() as ledger:
+        finals = {wallet: ledger.wallet(wallet).final for wallet in wallets}
+    until(lambda: mirror() == finals)
+    for shard in range(SHARDS):
+        numbers = [number for its_shard, number in first_sightings() if its_shard == shard]
+        assert numbers == list(range(numbers[0], numbers[-1] + 1))
+    messages = {(headers["webhook-id"], body) for headers, body in list(receiver.accepted)}
+    ids, bodies = zip(*messages, strict=True)
+    assert len(set(ids)) == len(set(bodies)) == len(messages)
+    if batch:
+        assert max(len(payload["data"]) for payload in receiver.payloads()) <= 7
+
+
+def test_a_receiver_that_hangs_holds_up_neither_payments_nor_other_shards(dev, receiver, start):
+    stuck, payee, other = dev.wallet(0, 100), dev.wallet(0), dev.wallet(1)
+    is_back = threading.Event()
+
+    def answer(payload):
+        if payload["data"]["shard"] != 0 or is_back.is_set():
+            return 200, {}
+        is_back.wait(PATIENCE_S)
+
+    receiver.answer = answer
+    webhook = start(receiver.url, "--types=any_credit", "--timeout=1s")
+    pay(dev, stuck, payee, 1, 2)
+    pay(dev, stuck, other, 3)
+    until(lambda: receiver.amounts() and "timed out" in webhook.said())
+    is_back.set()
+    until(lambda: 2 in receiver.amounts())
+    assert list(dict.fromkeys(receiver.amounts())) == [3, 1, 2]
+
+
+def test_pauses_grow_and_a_redirect_is_no_delivery(dev, receiver, start):
+    answers = [(503, {"retry-after": "1"}), (307, {"location": "/else"}), (404, {}), (200, {})]
+    receiver.answer = lambda _: answers.pop(0)
+    start(receiver.url, "--wallet", dev.wallet(0, 5), "--from-start", "--types=credited")
+    until(receiver.amounts)
+    times, ids, paths = zip(*receiver.attempts, strict=True)
+    assert (len(ids), len(set(ids)), set(paths)) == (4, 1, {"/hook"})
+    assert times[1] - times[0] >= 1
+    assert times[3] - times[2] >= 0.5
+
+
+def test_gone_ends_it_and_a_restart_goes_on_from_that_event(dev, receiver, start):
+    payer, payee = dev.wallet(0, 100), dev.wallet(0)
+    receiver.answer = lambda payload: (410 if payload["data"]["amount"] == 2 else 200, {})
+    webhook = start(receiver.url, "--types=any_debit")
+    pay(dev, payer, payee, 1, 2, 3)
+    assert webhook.wait(PATIENCE_S) == 1
+    assert "410" in webhook.said()
+    receiver.answer = lambda _: (200, {})
+    webhook = start(receiver.url, "--types=any_debit", "--from-start", "--batch=5")
+    until(lambda: 3 in receiver.amounts())
+    assert (receiver.amounts(), len(receiver.accepted)) == ([1, 2, 3], 2)
+    webhook.terminate()
+    assert webhook.wait(PATIENCE_S) == 0
+
+
+def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):
+    authority, context, server = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Receiver()
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    server.socket = context.wrap_socket(server.socket, server_side=True)
+    (tmp_path / "secrets").write_bytes(f"{SECRET}\r\n{OTHER_SECRET}\r\n".encode("utf-8-sig"))
+    url = server.url.replace("http://", "https://user:hunter2@")
+    words = url, "--secret-file=secrets", "--types=any_credit"
+    with serving(server):
+        doubter = start(*words)
+        dev.wallet(2, 9)
+        until(lambda: "certificate" in doubter.said())
+        crash(doubter)
+        assert not server.attempts
+        assert "hunter2" not in doubter.said()
+        start(*words, SSL_CERT_FILE="ca.pem")
+        until(server.amounts)
+    assert server.payloads(OTHER_SECRET)[0]["data"]["amount"] == 9
+
+
+@pytest.mark.parametrize(
+    ("words", "secret", "cause"),
+    [
+        ("URL", "", "it is empty"),
+        ("URL", "hunter2", "must begin with whsec_"),
+        ("URL", "whsec_hunter2!", "not base64"),
+        ("URL", "whsec_c2hvcnQ=", "24 to 64 bytes"),
+        ("URL --secret-file=utf16", SECRET, "save it as UTF-8"),
+        ("localhost:8000/hook", SECRET, "must look like https://"),
+        ("URL --types=pending", SECRET, "not committed"),
+        ("URL --types=credit", SECRET, "any_credit"),
+        ("URL --shard=4", SECRET, "a shard below 4"),
+        ("URL --batch=0", SECRET, "--batch"),
+        ("URL --timeout=0s", SECRET, "above 0"),
+    ],
+    ids=lambda value: "secret" if value == SECRET else value,
+)
+def test_bad_input_is_named_and_changes_nothing(receiver, start, tmp_path, words, secret, cause):
+    (tmp_path / "utf16").write_text(SECRET, "utf-16")
+    words = words.replace("URL", receiver.url).split()
+    said = start(*words, fails=True, TOLLGATE_WEBHOOK_SECRET=secret).said()
+    assert cause in said
+    assert "hunter2" not in said
+    assert not (tmp_path / "tollgate-webhook").exists()
+
+
+def test_a_folder_serves_only_the_webhook_that_made_it(receiver, start, tmp_path):
+    first = start(receiver.url)
+    assert "another webhook is using it" in start(receiver.url, fails=True).said()
+    crash(first)
+    file = tmp_path / "tollgate-webhook/cursor.json"
+    saved = file.read_text()
+    assert "its own folder" in start(receiver.url, "--shard=1", fails=True).said()
+    with dev_cluster(f"--shards={SHARDS}", "--replicas=1") as other:
+        assert "another cluster" in start(receiver.url, fails=True, TOLLGATE_URL=other.url).said()
+    assert file.read_text() == saved
+    file.write_text(saved[:20])
+    assert "damaged" in start(receiver.url, fails=True).said()
+
+
+def test_the_stream_gives_every_credit_under_any_name(dev):
+    payer, near, far = dev.wallet(0, 100), dev.wallet(0), dev.wallet(1)
+    with dev.client() as ledger:
+        with httpx.stream("GET", f"{dev.url}/v1/events?types=any_credit", timeout=30) as raw:
+            pay(dev, payer, near, 1)
+            pay(dev, payer, far, 2)
+            ledger.issue(key=new_key(), to=far, amount=3)
+            ledger.transfer(key=new_key(), payer=payer, payee=SHARDS + 1, amount=4)
+            lines = (json.loads(it[5:]) for it in raw.iter_lines() if '"amount"' in it)
+            seen = {(it["amount"], it["type"]) for it in (next(lines) for _ in range(4))}
+        assert seen == {(1, "completed"), (2, "credited"), (3, "completed"), (4, "refunded")}
+
+
+def test_the_guide_works_as_written(dev, tmp_path):
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        guide = (ROOT / "docs/webhooks.md").read_text().replace("8000", str(free.getsockname()[1]))
+    blocks = dict(re.findall(r"```(\w+)\n(.*?)```", guide, re.DOTALL))
+    (tmp_path / "receiver.py").write_text(blocks["python"])
+    wait = (
+        f"until grep -q 'wallet 101 received 500' out || ((SECONDS > {PATIENCE_S})); do sleep 0.1"
+    )
+    script = f"exec >out\n{blocks['sh']}{wait}; done; kill $(jobs -p)"
+    path = os.pathsep.join([str(BINARY.parent), os.path.dirname(sys.executable), os.defpath])
+    env = {"PATH": path, "TOLLGATE_URL": dev.url}
+    subprocess.run(["bash", "-c", script], cwd=tmp_path, env=env, check=True)
+    assert "wallet 101 received 500" in (tmp_path / "out").read_text()
