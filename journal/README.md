@@ -75,6 +75,7 @@ in the repository.
 | [one-start-command](one-start-command.md) | When an empty disk may be founded without an operator; a pod's readiness and its mark |
 | [python-client](python-client.md) | One logic serves both Python clients, on their own sockets; what threads and tasks can reach |
 | [typescript-client](typescript-client.md) | The TypeScript client's libraries, how it avoids the Python client's bugs, and what it costs |
+| [webhooks](webhooks.md) | Why webhooks are a command without a queue, what a message's ID must cover, and what they cost |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
