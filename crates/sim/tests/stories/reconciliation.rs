@@ -677,9 +677,8 @@ fn a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again() {
     );
 }
 
-/// Bug 279, which is open if the next leader is lost too before its followers have heard of a commit.
+/// Bug 279. The next leader is lost too before its followers have heard of a commit.
 #[test]
-#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
 fn and_the_next_leader_too() {
     tollgate_sim::tell(
         "
@@ -720,9 +719,8 @@ fn alice_loses_a_replica_after_a_rejoin_without_a_leader(fault: &str) {
     ));
 }
 
-/// This wait came with the fix of bug 301, and is open as a part of bug 279.
+/// A wait that came with the fix of bug 301.
 #[test]
-#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
 fn a_disk_that_was_emptied_between_two_leaders_does_not_make_its_shard_ask_the_others() {
     alice_loses_a_replica_after_a_rejoin_without_a_leader(
         "hold elections at seat 1 of alice; hold elections at seat 2 of alice
@@ -730,9 +728,7 @@ fn a_disk_that_was_emptied_between_two_leaders_does_not_make_its_shard_ask_the_o
     );
 }
 
-/// The same wait.
 #[test]
-#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
 fn nor_does_a_rebooted_one_that_has_missed_a_term() {
     alice_loses_a_replica_after_a_rejoin_without_a_leader(
         "hand over leader of alice to seat 1
