@@ -1,4 +1,4 @@
-# Bug 301: a disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open)
+# Bug 301: a disk with a forgotten term won an election, and served without a reconciliation
 
 **How it showed.** By reading the fix of [bug 279](bug-279-reconciled-but-not-told.md), and then in a story. The leader of Bob's shard takes a credit of 80, and wins two more terms without a commit. Seat 2 hears none of that.
 The other two volumes go back, and so do all of Alice's. The wall clocks are wrong, so his shard reconciles in a term below the forgotten ones, and she redeems the 80.
@@ -23,7 +23,7 @@ The README lists that wait with bug 279. No format changes.
 
 ## The wait that it added
 
-**This is open**, as a part of [bug 279](bug-279-reconciled-but-not-told.md). It is an outage that the code did not have before this fix, and it needs no reboot of a majority.
+This has since been ended by [the second fix of bug 279](bug-279-reconciled-but-not-told.md#the-second-fix). It was an outage that the code did not have before this fix, and it needs no reboot of a majority.
 
 **How it showed.** Seed 981001464 failed the liveness check at `f6b2154`. The leader of shard 1, in seat 1, was wiped at 17.00 s. The empty disk took its floor from its two marked peers at 17.28 s, just before they elected seat 0.
 It had no commit of their term 6, so it was unreconciled. Seat 0 was cut off at 17.33 s, before either follower had a commit of term 7. Seat 1 copied the books and the log from seat 2, and elected it at 18.39 s.

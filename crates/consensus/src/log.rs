@@ -70,6 +70,17 @@ impl Log {
         }
     }
 
+    /// The last position up to `index` whose leader has an entry here that is not known to be empty.
+    pub fn end_of_last_proposer(&self, mut index: u64) -> Option<Position> {
+        let mut end = self.position(index)?;
+        while index > self.base.index && self.read(index - 1, index, 0).any(|it| it.data.is_empty())
+        {
+            index -= 1;
+            end = self.position(index).filter(|it| !it.has_leader_of(end)).unwrap_or(end);
+        }
+        Some(end)
+    }
+
     /// The last of our positions that a log which ends at `theirs` could also hold.
     pub fn last_match(&self, theirs: Position) -> Option<Position> {
         let could_match = |ours: &Position| ours.index <= theirs.index && ours.may_precede(theirs);
