@@ -13,6 +13,12 @@ pub(crate) use tollgate_shard::Record;
 
 use crate::witnesses::short_nonce;
 
+/// Whether the `books` know of the leader whose entry was `applied` last. A term's first entry is empty, and
+/// only the next tells them where the term before has ended. Until then they cannot show that a commit is lost.
+pub(crate) fn has_begun_term(applied: Position, books: &Books) -> bool {
+    applied.nonce == 0 || books.last_leader() == (applied.term, short_nonce(applied.nonce))
+}
+
 /// Whether a replica of the recorded shard has that commit, in its `books` or in the rest of its log.
 pub(crate) fn is_held(
     record: &Record,
@@ -25,8 +31,15 @@ pub(crate) fn is_held(
     // Entries that it only relays are not its own.
     let positions = consensus.unapplied_after(applied).map(|entry| entry.position);
     let mut rest = positions.filter(|&it| consensus.can_continue(it));
+    let is_applied = match has_begun_term(applied, books) {
+        true => record.commit <= (applied.term, applied.index),
+        false => {
+            term < books.last_leader().0
+                || (index <= applied.index && consensus.term_at(index) == Some(term))
+        }
+    };
     record.precedes_restore(consensus.last_position().term)
-        || (record.commit <= (applied.term, applied.index) && !record.contradicts(books))
+        || (is_applied && !record.contradicts(books))
         || rest.any(|it| it.term == term && it.index >= index && is_its_leader(it))
 }
 
@@ -161,5 +174,30 @@ impl Tail {
             }
         }
         (index == span.1.index).then_some(Self { span, channels })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use tollgate_consensus::{self as consensus, Config, Disk, Entry, Recovered};
+    use tollgate_ledger::MemoryArchive;
+
+    use super::*;
+
+    #[test]
+    fn a_commit_beyond_the_end_of_a_term_is_not_held_before_the_next_has_begun() {
+        let at = |term, index| Position { term, index, nonce: term };
+        let mut recovered = Recovered::new(Disk::Founding, Position::default());
+        for position in [at(1, 1), at(1, 2), at(2, 3)] {
+            recovered.replay(consensus::Record::Entry(Entry { position, data: [][..].into() }));
+        }
+        let consensus = Consensus::new(Config::new(0, 3), recovered, 1, Instant::now());
+        let (mut books, leader) = (Books::new(0, 2), (1, short_nonce(1)));
+        books.apply(&Op::Begin(1, [7; 32], leader.1), 0, &mut MemoryArchive::default()).unwrap();
+        let holds =
+            |index| is_held(&Record { commit: (1, index), leader }, (at(2, 3), &books), &consensus);
+        assert_eq!([2, 3, 9].map(holds), [true, false, false]);
     }
 }

@@ -24,6 +24,7 @@ const REMINDER_PAUSE: Duration = Duration::from_millis(500);
 pub(crate) struct Gossip {
     pub cluster: Arc<Cluster>,
     digest: u64,
+    epoch: u64,
     node: Node,
     turns: usize,
     /// None while nobody has been told of this digest.
@@ -39,6 +40,7 @@ impl Gossip {
     pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
         Self {
             digest: cluster.digest(),
+            epoch: cluster.epoch(),
             cluster,
             node,
             turns: 0,
@@ -85,7 +87,8 @@ impl Gossip {
         let Some(merged) = merged.map_err(|flaw| Refusal::Invalid(flaw.to_string()))? else {
             return Ok(false);
         };
-        (self.digest, self.cluster, self.told_at) = (merged.digest(), Arc::new(merged), None);
+        (self.digest, self.epoch) = (merged.digest(), merged.epoch());
+        (self.cluster, self.told_at) = (Arc::new(merged), None);
         Ok(true)
     }
 
@@ -96,14 +99,14 @@ impl Gossip {
             // The host may have heard it from a greeting, and then no neighbour spreads it for us.
             let own = usize::from(self.node.shard);
             self.told_at.take_if(|_| cluster.shards[own] != self.cluster.shards[own]);
-            (self.digest, self.cluster) = (digest, cluster.clone());
+            (self.digest, self.epoch, self.cluster) = (digest, cluster.epoch(), cluster.clone());
         }
         is_another
     }
 
     /// Answers a peer's digest. A file is large, so only the one with the later epoch sends its own.
     pub fn compare(&self, with: Node, (digest, epoch): (u64, u64), out: &mut Output) {
-        if epoch > self.cluster.epoch() {
+        if epoch > self.epoch {
             self.tell(with, out);
         } else {
             self.offer(with, digest, out);
@@ -183,7 +186,7 @@ impl Gossip {
     }
 
     pub fn tell(&self, to: Node, out: &mut Output) {
-        let (digest, epoch) = (self.digest, self.cluster.epoch());
+        let (digest, epoch) = (self.digest, self.epoch);
         out.peers.push((to, Body::ClusterDigest { digest, epoch }.into()));
     }
 }

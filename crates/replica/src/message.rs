@@ -34,11 +34,11 @@ pub(crate) enum Body {
     /// Among the replicas of two shards whose leaders cannot reach each other.
     Routing(RoutingMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got? If that is part of an
-    /// inquiry, the receiver passes it on to its peers. They pass it on to their leader, and name it in `via`.
+    /// inquiry, the receiver passes it on to its peers. They pass a repeat on to their leader, and name it in `via`.
     /// To get round one-way paths, the sender may name one of its own peers as `asker`, and one of the receiver's in `via`.
     Summons { asker: Node, inquiry: Option<Question>, via: Option<Seat> },
     /// The answer, which goes back to the receiver of the question, and from there through `via` to the asker.
-    Testimony(Testimony),
+    Testimony(Box<Testimony>),
     /// Within a shard: which other shards have answered.
     Inquiry(Progress),
     /// From a joiner to the seats of its shard.

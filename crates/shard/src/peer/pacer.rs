@@ -18,6 +18,10 @@ use tollgate_wire::Settings;
 
 use super::link::{Priority, ScheduleChange};
 
+/// A token bucket for a leader's hellos. At a start, hundreds of leaders each look for hundreds of others,
+/// and that must not hold up the heartbeats of their servers.
+const HELLO_GAP: Duration = Duration::from_millis(5);
+const HELLOS_IN_A_BURST: u32 = 150;
 /// How many frames of unused budget can be saved up.
 const BURST_FRAMES: u32 = 16;
 /// How many times `ride_along_ms` anything may wait, whatever the budget.
@@ -60,6 +64,8 @@ pub(super) struct Pacer {
     is_in_batch: bool,
     patience: Duration,
     hello_at: Option<Instant>,
+    /// When the hellos so far would have been sent, at one in each [`HELLO_GAP`].
+    hellos_paid_at: Instant,
 }
 
 impl Pacer {
@@ -74,6 +80,7 @@ impl Pacer {
             is_in_batch: false,
             patience: ride_along * PATIENCE_RIDES,
             hello_at: Some(now),
+            hellos_paid_at: now,
         }
     }
 
@@ -129,8 +136,11 @@ impl Pacer {
         self.hello_at.is_some_and(|due| due <= now)
     }
 
-    pub fn set_next_hello(&mut self, at: Option<Instant>) {
-        self.hello_at = at;
+    /// It has just `sent` so many hellos, and a link wants the next `at` that time.
+    pub fn set_next_hello(&mut self, now: Instant, sent: u32, at: Option<Instant>) {
+        self.hellos_paid_at = self.hellos_paid_at.max(now) + HELLO_GAP * sent;
+        let wait = (self.hellos_paid_at - now).saturating_sub(HELLO_GAP * HELLOS_IN_A_BURST);
+        self.hello_at = at.map(|at| at.max(now + wait));
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

@@ -83,7 +83,7 @@ impl Sources {
     pub fn tell(&self, books: &Books, to: ShardId, told: &mut Version) -> [Option<WitnessItem>; 2] {
         let since = std::mem::replace(told, self.version);
         let changes = (self.version - since) as usize;
-        if changes == 0 {
+        if changes == 0 || planted::bug("no-sources") {
             [None, None]
         } else if changes <= self.recent.len() || (since > 0 && planted::bug("only-recent-sources"))
         {

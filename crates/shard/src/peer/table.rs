@@ -236,12 +236,15 @@ impl Peers {
     /// Sends the hellos and frames that are due. The log has `committed` through that index.
     pub(crate) fn flush(&mut self, cx: &mut Context, committed: u64, strain: Option<Duration>) {
         if self.pacer.is_hello_due(cx.now) {
+            let mut sent = 0;
             for peer in self.all.iter_mut().filter(|peer| peer.shard != self.own) {
                 if let Some(hello) = peer.link.poll_hello(cx.now) {
                     cx.network.send(peer.node(), hello);
+                    sent += 1;
                 }
             }
-            self.pacer.set_next_hello(self.iter().filter_map(|peer| peer.link.hello_at()).min());
+            let next = self.iter().filter_map(|peer| peer.link.hello_at()).min();
+            self.pacer.set_next_hello(cx.now, sent, next);
         }
         while let Some(shard) = self.pacer.next_frame(cx.now) {
             self.send_frame(cx, shard, committed, strain);
