@@ -25,6 +25,7 @@ in the repository.
 | [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [lost-machines](lost-machines.md) | The seats of a machine that does not return are vacated, and count as empty disks |
+| [many-shards-start](many-shards-start.md) | A window for an inquiry's questions and a budget for hellos let 256 shards start without a storm of elections |
 | [rolled-back-shards](rolled-back-shards.md) | Seeds roll whole shards back, and the oracle demands that those which serve are part of one consistent cut |
 | [forgotten-terms](forgotten-terms.md) | After a rollback, a leader's nonce and the log's lineage tell two histories apart, and the term jumps to the clock; and more ways in which a rollback lost a commit |
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
@@ -388,7 +389,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [275](bugs/bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
 | [277](bugs/bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
 | [278](bugs/bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
-| [279](bugs/bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again (open) |
+| [279](bugs/bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again |
 | [280](bugs/bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |
 | [281](bugs/bug-281-money-that-was-passed-on.md) | Money that had been passed on was spent again when two shards went back together |
 | [282](bugs/bug-282-follower-led-to-a-removed-machine.md) | A follower could lead a client to a machine that the client knew to be removed |
@@ -410,7 +411,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [298](bugs/bug-298-done-with-a-seat-on-the-removed-machine.md) | `shrink` said "Done" although a seat had just reached the machine that it removed |
 | [299](bugs/bug-299-shard-that-went-on-in-a-lower-term.md) | Money that was passed on was spent again if the first shard went on in a lower term |
 | [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
-| [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open) |
+| [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation |
 | [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
 | [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
 | [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
@@ -431,4 +432,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [316](bugs/bug-316-advice-named-vouch-first.md) | The advice after a power cut named a remedy that can create money |
 | [318](bugs/bug-318-first-address-drops-packets.md) | A name's first address hid the others if it dropped packets |
 | [321](bugs/bug-321-two-moves-call-each-other-off.md) | Two moves of one shard that were retried at once called each other off for a minute |
+| [322](bugs/bug-322-term-ended-unseen.md) | Books did not show where a term had ended, and money was spent twice after two rollbacks |
 | [319](bugs/bug-319-python-outlives-its-deadline.md) | A Python call outlived its deadline, and a redirect raised `JSONDecodeError` |

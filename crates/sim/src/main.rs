@@ -39,6 +39,9 @@ struct Args {
     /// Run only clusters whose shards are rolled back whole.
     #[arg(long, conflicts_with_all = ["fuzz", "lost"])]
     rollbacks: bool,
+    /// Run only clusters in which one shard pays others in two histories.
+    #[arg(long, conflicts_with_all = ["fuzz", "lost", "rollbacks"])]
+    forks: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -64,12 +67,14 @@ fn main() -> ExitCode {
         streams,
         lost,
         rollbacks,
+        forks,
         layout,
         paths,
         hunt,
         oracle_only,
     } = Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, lost, rollbacks, layout });
+    let mut batch =
+        Batch::new(Mode { trace, fuzz, cancels, streams, lost, rollbacks, forks, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -80,7 +80,7 @@ impl Run {
     }
 
     /// Checks the books of those that lead now, and still do after a time that no deposed leader outlasts.
-    fn check_serving(&mut self, lasting: Micros) {
+    pub(super) fn check_serving(&mut self, lasting: Micros) {
         let before = self.leaders();
         self.pass(lasting);
         let after = self.leaders();

@@ -75,13 +75,20 @@ impl Workload {
         self.restart(world, client, MS..SECOND);
     }
 
+    /// The same for every client.
+    pub fn restart_clients(&mut self, world: &mut World) {
+        self.restart_all(world, MS..SECOND);
+    }
+
+    fn restart_all(&mut self, world: &mut World, waits: Range<Micros>) {
+        self.act(world);
+        (0..world.shape.clients).for_each(|client| self.restart(world, client, waits.clone()));
+    }
+
     /// Restarts every client. After `wait` they empty their payers' wallets and send what was acknowledged
     /// again, and only after as long again do they show their tickets.
     pub fn resend_before_showing_tickets(&mut self, world: &mut World, wait: Micros) {
-        self.act(world);
-        for client in 0..world.shape.clients {
-            self.restart(world, client, 2 * wait..3 * wait);
-        }
+        self.restart_all(world, 2 * wait..3 * wait);
         let mut calls = Vec::from_iter(&self.calls);
         calls.sort_unstable_by_key(|(tag, _)| **tag);
         for (_, call) in calls {

@@ -172,12 +172,25 @@ impl Workload {
         if self.streams {
             self.open_streams(world);
         }
+        self.fund_wallets(world);
+        self.agenda = Agenda::default();
+        self.agenda.add(world.now, Chore::Act);
+    }
+
+    pub fn fund_wallets(&mut self, world: &mut World) {
         for id in self.wallets.clone() {
             let amount = self.dice.scale(1..FUNDING_MAX);
             self.send_new(world, id, Kind::Issue, amount, Tier::Safe);
         }
-        self.agenda = Agenda::default();
-        self.agenda.add(world.now, Chore::Act);
+    }
+
+    /// Has the richest wallet of one shard pay a part of its money to another shard.
+    pub fn pass_money_on(&mut self, world: &mut World, from: ShardId, to: ShardId) {
+        let own = self.wallets.iter().copied().filter(|&id| world.shard_of(id) == from);
+        let payer = own.max_by_key(|&id| balance(world, id)).expect("it has wallets");
+        let amount = self.dice.within(1..balance(world, payer) / 3 + 2);
+        let (kind, tier) = (Kind::Payment(self.wallet_on(to)), self.tier());
+        self.send_new(world, payer, kind, amount, tier);
     }
 
     /// Makes up no more work, and sees through what is under way.

@@ -71,6 +71,39 @@ fn nor_if_it_is_passed_on_after_the_third_shard_has_answered() {
     ));
 }
 
+/// The same, but the entry with which her new leader begins its term travels apart from the empty one before it.
+fn the_money_is_passed_on_late_to(third: &str, election: &str) {
+    let save = all("save", &["alice", "bob"]);
+    let (alice, bob) = (all("swap", &["alice"]), all("swap", &["bob"]));
+    tollgate_sim::tell(&format!(
+        "
+        set eager_followers 0
+        send one entry at a time
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1; wait 200ms; {save}
+        pay alice bob 80 safe          => completed
+        separate alice from bob; {alice}; wait 1000ms
+        pay bob {third} 80 safe        => completed
+        {bob}; reconnect; {election} wait 5000ms => breaks P12
+        redeem {third} 81              => completed
+        redeem alice 100               => no answer
+        "
+    ));
+}
+
+/// Bug 322. A follower that has applied only the empty entry helps with the reconciliation.
+#[test]
+fn nor_if_the_replica_that_compares_the_books_has_yet_to_begin_the_term() {
+    ["carol", "dave"].into_iter().for_each(|third| the_money_is_passed_on_late_to(third, ""));
+}
+
+/// Bug 322. The next leader inherits only the empty entry.
+#[test]
+fn nor_if_the_first_leader_after_the_rollback_never_begins_its_term() {
+    let election =
+        "wait 10ms; wait for an entry at seat 0 of alice; cut 0 of alice from 1,2 of alice;";
+    the_money_is_passed_on_late_to("carol", election);
+}
+
 /// Her lost history has `lost` elections, and the one in which she spends the money again has `later` ones.
 fn carol_returns_after_alice_has_spent_it_again(lost: usize, later: usize) {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
