@@ -79,6 +79,7 @@ in the repository.
 | [webhooks](webhooks.md) | Why webhooks are a command without a queue, what a message's ID must cover, and what they cost |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
+| [certificate-rotation](certificate-rotation.md) | Certificates bear a series, and `ca.pem` says which is the oldest that counts |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
 | [live-settings](live-settings.md) | Caps change through each shard's log, and status asks the leaders what they enforce |
 | [saying-why](saying-why.md) | A replica says why it is not serving; founding judges a folder by its contents; an unreadable entry stops its replica |

@@ -200,7 +200,23 @@ A reader who had not written that compared it with the original: the liar has it
 
 **A further reading** of the same paths found two ways by which a removed machine was believed by one that knew of the removal: [bug 280](bug-280-file-check-merged-a-removed-machines-file.md) and [bug 282](bug-282-follower-led-to-a-removed-machine.md). Both are fixed.
 
+## The bound that a rotation sets
+
+Four attempts had tried to judge what a deceived machine says. A [rotation](../certificate-rotation.md) stops hearing it instead. Every machine that takes part refuses all earlier keys. Those are the removed machine's,
+and that of every machine which could still accept the removed one's. So no new lie reaches a machine that has rotated, whatever file it is later started with, and no clock is needed.
+It is the variant "quarantine every machine that did not confirm, and let an operator release it" from above. Its price was that an honest shard stops. The operator now chooses the time, and the command refuses to leave out a majority of any shard.
+
+`a_rotation_contains_the_lies_of_a_removed_machine` is the story of the expected failure with real processes, in both layouts, and with a rotation after the removal. It passes. Without the rotation the same steps spread the lie, as `forged_moves_destroy_no_payment` shows.
+
+| what is left | its test |
+|---|---|
+| Between the removal and the end of the rotation, all that the next section says. Without a rotation, the removed machine can open no connection once its certificate has expired | `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is expected to fail |
+| A machine that missed both, and is admitted with the folder in which it was deceived, passes the lies on. `cert admit` says to move that folder aside, but cannot check it | `a_deceived_machine_that_is_admitted_with_its_folder_passes_no_lie_on` is expected to fail |
+| That machine can give wrong answers to HTTP clients, and to native clients with an old `ca.pem`, and their tokens can reach the removed machine | None, since [no design ends that](../no-fix.md#the-lies-of-a-removed-machine) for a client that has heard nothing |
+
 ## What remains
+
+All of this holds until the certificates are rotated, and afterwards only as the table above says.
 
 **A machine that has missed a removal can still be deceived.** The file check does not help in these cases:
 

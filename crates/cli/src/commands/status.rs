@@ -10,7 +10,7 @@ use std::{
 };
 
 use anstyle::Style;
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use tokio::time::sleep;
 use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::{Outage, Presence, Remote};
@@ -64,12 +64,17 @@ pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect_with(options.clone()).await?;
     let start = Instant::now();
     let health = loop {
-        let mut status = tollgate_gateway::status(&client).await?;
+        let status = tollgate_gateway::status(&client).await;
         let cluster = client.cluster();
         let (gateways, mut certificates) = tokio::join!(
             gateways::survey(&cluster, options.clone(), &exempt),
             certificates::survey(&cluster, options.ca_file.as_ref()),
         );
+        // Once certificates have expired no replica can be asked, and only their warning says why.
+        let explain = |error| {
+            anyhow!("{}", format!("{error:#}\n{}", certificates.warnings().join("\n")).trim_end())
+        };
+        let mut status = status.map_err(explain)?;
         certificates.add_companies(&gateways);
         status.warnings.extend(certificates.warnings());
         // A gateway takes a moment to start, and to find a new leader.

@@ -46,6 +46,7 @@ impl Authority {
             issuer: subject.clone(),
             subject,
             public_key,
+            has_names: true,
             names_an_address: false,
         };
         Ok(Self { key, own })

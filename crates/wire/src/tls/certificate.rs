@@ -23,6 +23,7 @@ pub struct Certificate {
     pub(super) subject: String,
     pub(super) issuer: String,
     pub(super) public_key: Vec<u8>,
+    pub(super) has_names: bool,
     pub(super) names_an_address: bool,
 }
 
@@ -40,6 +41,7 @@ impl Certificate {
             subject: common_name(parsed.subject()),
             issuer: common_name(parsed.issuer()),
             public_key: parsed.public_key().raw.to_vec(),
+            has_names: !names.is_empty(),
             names_an_address: names.iter().any(|name| matches!(name, GeneralName::IPAddress(_))),
         })
     }

@@ -42,6 +42,8 @@ pub enum TlsError {
     KeyType,
     #[error("the key belongs to none of the certificates")]
     WrongKey,
+    #[error("the certificate has no subject alternative name, so no caller would be shown it")]
+    Nameless,
     #[error("the {} certificate expired at {}; {}", .0.name(), date(*.1), .0.remedy())]
     Expired(Kind, SystemTime),
     #[error("the certificate is not valid until {}; check this machine's clock", date(*.0))]

@@ -34,6 +34,9 @@ impl CompanyCertificate {
                 TlsError::Damaged => error.in_file(&chain),
                 _ => error.in_file(&key),
             })?;
+            if !identity.own.has_names {
+                return Err(TlsError::Nameless.in_file(&chain));
+            }
             // One that has expired must not keep a machine from starting. The status warns of it.
             if std::mem::replace(&mut is_renewal, true) {
                 identity.own.check_dates(Kind::Company).map_err(|error| error.in_file(&chain))?;

@@ -39,8 +39,7 @@ impl Rotation {
 
     /// Adds a second authority to `ca.pem`, unless one is already waiting there. It signs nothing yet.
     pub fn add_authority(&self, cluster: &Cluster) -> Result<(), TlsError> {
-        let signs = |next: &Authority| self.dir.authority().is_ok_and(|it| it.own == next.own);
-        if self.next_authority().is_ok_and(|next| !signs(&next)) {
+        if self.waiting_authority().is_some() {
             return Ok(());
         }
         let next = Authority::generate(cluster)?;
@@ -87,18 +86,26 @@ impl Rotation {
 
     /// Makes `ca.pem` refuse every earlier series, and every authority whose key we have given up.
     pub fn revoke_before(&self, series: Series) -> Result<(), TlsError> {
-        let authority = self.dir.authority()?;
-        let mut text = authority.pem(series)?;
-        if let Some(next) = self.next_authority().ok().filter(|next| next.own != authority.own) {
+        let mut text = self.dir.authority()?.pem(series)?;
+        if let Some(next) = self.waiting_authority() {
             text += &next.pem(series)?;
         }
         self.write([(CA, text)])
     }
 
-    /// Ends a change of authority. Until then, the command that makes it can be run again.
+    /// Ends any change of authority. Until then, the command that makes it can be run again.
     pub fn finish_switch(&self) -> Result<(), TlsError> {
         let path = self.dir.0.join(NEXT_CA_KEY);
+        if !path.exists() || self.waiting_authority().is_some() {
+            return Ok(());
+        }
         fs::remove_file(&path).map_err(|error| TlsError::Unwritable(path, error))
+    }
+
+    /// The one that was added, unless it has begun to sign.
+    fn waiting_authority(&self) -> Option<Authority> {
+        let signs = |next: &Authority| self.dir.authority().is_ok_and(|it| it.own == next.own);
+        self.next_authority().ok().filter(|next| !signs(next))
     }
 
     fn next_authority(&self) -> Result<Authority, TlsError> {

@@ -73,9 +73,7 @@ pub(super) async fn run(site: &Site, plan: &Plan) -> Result<()> {
     rotation.revoke_before(series)?;
     println!("Refusing the old keys: each machine needs the new {dir}/ca.pem.");
     rollout.deliver(series).await?;
-    if plan.new_authority {
-        rotation.finish_switch()?;
-    }
+    rotation.finish_switch()?;
     let names = rollout.names().join(", ");
     let when = if plan.unchecked { "Once they have those files" } else { "From now on" };
     println!("Done. {when}, {names} use series {series}, and refuse every earlier key.");

@@ -55,6 +55,11 @@ async fn a_companys_certificate_is_served_and_renewed_with_no_restart() {
     save("chain.pem", &expired.chain);
     save("key.pem", &first.key);
     Ran::of(site.up_command("a", flags)).await.says(1, "key.pem: the key belongs to none");
+    let nameless = Company::new(&[], 3000);
+    save("both.pem", &(nameless.chain + &nameless.key));
+    Ran::of(site.up_command("a", "--gateway-cert both.pem"))
+        .await
+        .says(1, "no subject alternative");
     assert!(!dir.join("a").exists());
 
     // The ledger must start although this one has expired.

@@ -212,11 +212,19 @@ async fn expiry_is_announced_and_a_cluster_that_has_expired_can_be_recovered() {
     site.run("status").await.says(0, "Warning: The machine certificate on a");
     assert!(site.get_from_a("/v1/status").await.contains("so run `tollgate cert rotate`"));
 
+    // A process takes up only a certificate that is still valid, so a busy machine gets longer ones.
+    let mut lifetime = Duration::from_secs(2);
+    let let_expire = async || {
+        lifetime *= 2;
+        let rotation = Rotation::open(&SecretsDir::new(site.scratch.path().join("secrets")));
+        rotation.unwrap().issue(&site.cluster().machines, 1, lifetime).unwrap();
+        tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
+        site.run("status").await
+    };
+    until(let_expire, |status| status.code == Some(1)).await.says(1, " expired at ");
     for name in MACHINES {
         site.stop(name, Signal::KILL).await;
     }
-    let rotation = Rotation::open(&SecretsDir::new(site.scratch.path().join("secrets")));
-    rotation.unwrap().issue(&site.cluster().machines, 1, Duration::ZERO).unwrap();
     let refused = site.run("up --machine a --dir a").await;
     refused.says(1, "certificate expired at").says(1, "run `tollgate cert rotate`");
     site.run("cert rotate --unchecked").await.says(0, "Done");
