@@ -34,7 +34,8 @@ We ran five shared servers with two loops each, 8 shards, and `bench --rate 500 
 
 We had guessed that closing would withdraw pending value and cause reverts, since a lost peer drops its link. At this rate it only cost the link's allowance for a moment.
 Clients' connections are simply closed, since the router sends its requests again. One run through gateways, and one with a process for each replica at 200 a second, had no failure either.
-Of two more runs with a process for each replica, one had an election that we did not explain.
+Seven more runs with a process for each replica reverted nothing, but three had elections. In the two whose logs we read, leaders had handed over because they seemed slow, with 40 processes on two cores. We made no such run without rotations.
+Another downgraded 91 transfers by the age cap, and had a sync of 396 ms.
 A rotation took 5 to 6 s, of which 4 s are fixed waits. The slowest answer was 133 ms against 61 ms without rotations, and 158 against 119 ms through gateways, in one pair of runs each. The machine was too busy to say more.
 
 ## What trying it as a user found
