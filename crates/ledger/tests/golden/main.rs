@@ -166,11 +166,11 @@ fn nor_is_a_version_or_a_section_of_a_later_release() {
 }
 
 #[test]
-fn the_variants_that_are_kept_for_a_token_mean_nothing_else() {
+fn nor_is_an_op_or_an_event_of_a_later_release() {
     for filler in [[0; 200], [1; 200]] {
-        let entry = [&[0, 1, 20], &filler[..]].concat();
+        let entry = [&[0, 1, 99], &filler[..]].concat();
         assert_eq!(postcard::from_bytes::<Batch>(&entry), Err(postcard::Error::SerdeDeCustom));
-        let event = [&[0, 4], &filler[..]].concat();
+        let event = [&[0, 99], &filler[..]].concat();
         assert_eq!(postcard::from_bytes::<Event>(&event), Err(postcard::Error::SerdeDeCustom));
     }
 }
