@@ -1,11 +1,12 @@
-//! A backup as three CSV files that reconcile: each wallet's changes in `history.csv` add up to
+//! A backup as CSV files that reconcile: each wallet's changes in `history.csv` add up to
 //! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued. What a
-//! retention has forgotten is brought forward, as one row for each wallet.
+//! retention has forgotten is brought forward, as one row for each wallet. `holds.csv` lists the active
+//! holds, whose money is part of the balances, and `frozen.csv` the frozen wallets.
 //!
 //! Only a reference can hold a comma, a quote or a line break. It is the last column, and is quoted.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::{self, Display, Write as _},
     fs::File,
     io::{self, BufWriter, Write},
@@ -15,7 +16,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_ledger::{
-    Books, Change, Event, Fact, Kind, Reason, Receipt, Reference, ShardId, Step, Transfer,
+    Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, Transfer, WalletId,
 };
 use tollgate_wire::durable;
 
@@ -30,6 +31,8 @@ pub struct Exported {
     pub balances: u64,
     pub history: u64,
     pub escrow: u64,
+    pub holds: u64,
+    pub frozen: u64,
 }
 
 /// One large sync would hold up those of any replica that shares the disk.
@@ -46,10 +49,17 @@ impl Backup {
         );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
+        let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,reference");
+        let mut holds = Table::create(dir, "holds", columns)?;
+        let mut frozen = Table::create(dir, "frozen", format_args!("wallet"))?;
         for shard in 0..self.shard_count() {
             let books = self.books(shard)?;
             write_balances(&mut balances, &books)?;
             escrow.add(&books);
+            write_holds(&mut holds, &books)?;
+            BTreeSet::from_iter(books.frozen())
+                .iter()
+                .try_for_each(|id| frozen.row(format_args!("{id}")))?;
             let forgotten = books.horizon().forgotten();
             if forgotten > 0 {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
@@ -60,8 +70,9 @@ impl Backup {
         }
         let escrow = escrow.write(dir)?.finish()?;
         let (balances, history) = (balances.finish()?, history.finish()?);
+        let (holds, frozen) = (holds.finish()?, frozen.finish()?);
         durable::sync_folder(dir).with_context(|| unwritable(dir))?;
-        Ok(Exported { balances, history, escrow })
+        Ok(Exported { balances, history, escrow, holds, frozen })
     }
 }
 
@@ -71,6 +82,30 @@ fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
     wallets
         .into_iter()
         .try_for_each(|(id, it)| table.row(format_args!("{id},{},{}", it.balance, it.closed)))
+}
+
+fn write_holds(table: &mut Table, books: &Books) -> Result<()> {
+    books.holds_by_expiry(None).try_for_each(
+        |Hold { authorization, remaining, expires_at_ms, .. }| {
+            let Transfer { id, amount, .. } = authorization;
+            let reference = Blank(authorization.reference().map(Quoted));
+            table.row(format_args!(
+                "{id},{},{amount},{remaining},{expires_at_ms},{reference}",
+                id.wallet
+            ))
+        },
+    )
+}
+
+/// A row of `history.csv` that is about no transfer.
+fn write_bare(
+    table: &mut Table,
+    (wallet, change): (WalletId, i128),
+    step: &str,
+    at_ms: Option<u64>,
+    number: u64,
+) -> Result<()> {
+    table.row(format_args!("{wallet},{change},{step},,,,,,,,{},{number},", Blank(at_ms)))
 }
 
 /// The balances before the first of `events`, which end at `books`.
@@ -90,15 +125,22 @@ fn bring_forward(
     }
     let number = books.horizon().forgotten();
     balances.into_iter().filter(|&(_, balance)| balance != 0).try_for_each(|(wallet, balance)| {
-        table.row(format_args!("{wallet},{balance},brought_forward,,,,,,,,,{number},"))
+        write_bare(table, (wallet, balance), "brought_forward", None, number)
     })
 }
 
 /// One row for each wallet that the event concerns.
 fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> Result<()> {
-    let Fact::Transfer { transfer, step, .. } = &event.fact else { return Ok(()) };
-    let (name, (reason, cause)) = (name(step), step.failure());
-    let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
+    let (transfer, step) = match event.fact {
+        Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
+        Fact::Freeze(wallet, frozen, _) => {
+            let step = if frozen { "frozen" } else { "unfrozen" };
+            return write_bare(table, (wallet, 0), step, Some(event.at_ms), number);
+        }
+        Fact::Term(..) => return Ok(()),
+    };
+    let (name, (_, cause)) = (name(step), step.failure());
+    let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
@@ -122,6 +164,8 @@ fn name(step: &Step) -> &'static str {
         Step::Refunded(_) => "refunded",
         Step::Reverted(..) => "reverted",
         Step::Rejected(_) => "rejected",
+        Step::Held(_) => "held",
+        Step::Released(_) => "released",
     }
 }
 
@@ -204,6 +248,7 @@ impl Display for Columns<'_> {
             Kind::Payment(_) | Kind::Split => "payment",
             Kind::Issue => "issue",
             Kind::Redemption => "redemption",
+            Kind::Hold { .. } => "hold",
         };
         write!(f, "{id},{kind},{from},{to},{}", self.0.amount)
     }

@@ -10,7 +10,7 @@ use anstyle::{AnsiColor, Style};
 use serde::Serialize;
 use tollgate_client::Outcome;
 use tollgate_gateway::api::{self, EventType};
-use tollgate_ledger::{Leg, Status};
+use tollgate_ledger::{HoldEnd, Leg, Status};
 
 use crate::exit::Exit;
 
@@ -53,7 +53,11 @@ impl Format {
 
     /// Prints how far a transfer has got, and says whether that is good news.
     pub fn outcome(self, outcome: &Outcome) -> Exit {
-        self.report(&api::Outcome::from(outcome.clone()), describe(outcome));
+        if outcome.transfer.is_hold() {
+            self.report(&api::Hold::from(outcome.clone()), describe_hold(outcome));
+        } else {
+            self.report(&api::Outcome::from(outcome.clone()), describe(outcome));
+        }
         Exit::unless(outcome.status.reason().is_none())
     }
 
@@ -61,7 +65,10 @@ impl Format {
     pub fn event(self, event: &api::Event) -> io::Result<()> {
         let style = match event.r#type {
             EventType::Completed | EventType::Credited => GREEN,
-            EventType::Tentative | EventType::Pending | EventType::Debited => YELLOW,
+            EventType::Tentative | EventType::Pending | EventType::Debited | EventType::Held => {
+                YELLOW
+            }
+            EventType::Released => DIM,
             _ => RED,
         };
         let why = match (&event.caused_by, &event.reason) {
@@ -99,6 +106,19 @@ fn describe(outcome: &Outcome) -> String {
     lines.join("\n")
 }
 
+fn describe_hold(outcome: &Outcome) -> String {
+    let Some(state) = &outcome.hold else { return describe(outcome) };
+    let (id, movement) = (&outcome.transfer.id, movement(&outcome.transfer.clone().into()));
+    let rest = match state.end {
+        None => format!("{} remaining until {}", state.remaining, time(Some(state.expires_at_ms))),
+        Some(_) => format!("{} released", state.released),
+    };
+    format!(
+        "{BOLD}{}{BOLD:#}  {id}  {movement}\n  {rest}",
+        state.end.map_or("active", HoldEnd::name)
+    )
+}
+
 fn style_of(status: &Status) -> Style {
     match status {
         Status::Completed => GREEN,
@@ -127,6 +147,9 @@ fn movement(movement: &api::Movement) -> String {
         (None, Some(to)) => format!("{amount} issued to {}", to.0),
         (Some(from), None) if movement.kind == api::TransferKind::Payment => {
             format!("{amount} from {}", from.0)
+        }
+        (Some(from), None) if movement.kind == api::TransferKind::Hold => {
+            format!("a hold on {amount} in {}", from.0)
         }
         (Some(from), None) => format!("{amount} redeemed from {}", from.0),
         (None, None) => amount.to_string(),

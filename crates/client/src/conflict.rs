@@ -38,6 +38,7 @@ impl fmt::Display for Conflict {
             Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),
             Kind::Split => format!("a payment of {amount} in {} legs", transfer.legs().len()),
             Kind::Issue => format!("an issue of {amount}"),
+            Kind::Hold { .. } => format!("a hold on {amount}"),
             Kind::Redemption => format!("a redemption of {amount}"),
         };
         let what = match transfer.reference() {

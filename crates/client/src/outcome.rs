@@ -1,6 +1,6 @@
 //! What a client is told about a transfer.
 
-use tollgate_ledger::{Leg, PartId, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{HoldState, Leg, PartId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Answer, Cap, Ticket};
 
 use crate::Error;
@@ -24,16 +24,28 @@ pub struct Outcome {
     /// Whether the client sent it again before its first answer, in doubt about an earlier sending.
     /// That answer may then be about either sending, and is never tentative.
     pub resent: bool,
+    /// If it is an authorisation that was granted: what has become of the hold.
+    pub hold: Option<Box<HoldState>>,
     /// The status of each leg of a split, or none if each has that of the whole. See [`Self::legs`].
     pub leg_statuses: Box<[Status]>,
 }
 
 impl Outcome {
     pub(crate) fn new(transfer: Transfer, tier: Tier, answer: Answer) -> Self {
-        let Answer { status, downgraded, seal, depends_on, legs: leg_statuses, .. } = answer;
+        let Answer { status, downgraded, seal, depends_on, legs: leg_statuses, hold, .. } = answer;
         let seal = seal.filter(|_| status == Status::Tentative);
         let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
-        Self { transfer, status, tier, downgraded, ticket, depends_on, resent: false, leg_statuses }
+        Self {
+            transfer,
+            status,
+            tier,
+            downgraded,
+            ticket,
+            depends_on,
+            resent: false,
+            hold,
+            leg_statuses,
+        }
     }
 
     /// Each leg of a split, with its ID and its status.

@@ -34,6 +34,7 @@ impl PendingTracker {
                 FeedItem::NoticesLost => self.withdraw_all(&mut items),
                 FeedItem::Event(_, event) => match &event.fact {
                     Fact::Term(..) => self.withdraw_all(&mut items),
+                    Fact::Freeze(..) => {}
                     Fact::Transfer { transfer, step, .. } => {
                         if ends_pending(step) {
                             self.shown.swap_remove(transfer);
@@ -60,7 +61,12 @@ impl PendingTracker {
 fn ends_pending(step: &Step) -> bool {
     match step {
         Step::Completed | Step::Credited | Step::Reverted(..) => true,
-        Step::Debited(_) | Step::Settled | Step::Refunded(_) | Step::Rejected(_) => false,
+        Step::Debited(_)
+        | Step::Settled
+        | Step::Refunded(_)
+        | Step::Rejected(_)
+        | Step::Held(_)
+        | Step::Released(_) => false,
     }
 }
 

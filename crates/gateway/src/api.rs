@@ -5,6 +5,7 @@
 
 mod event;
 mod fault;
+mod hold;
 mod problem;
 mod readiness;
 mod scalar;
@@ -12,8 +13,9 @@ mod status;
 mod transfer;
 mod wallet;
 
-pub use event::{Event, EventType, History, NewTerm, Place};
+pub use event::{Event, EventType, Freeze, History, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
+pub use hold::{Hold, HoldRequest, HoldStatus};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use scalar::{Object, Positive, Sum, Text};
@@ -23,4 +25,4 @@ pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,
     RedemptionRequest, Status, TransferKind, TransferRequest,
 };
-pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet, Wallets};
+pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet, WalletChange, Wallets};

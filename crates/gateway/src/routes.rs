@@ -4,6 +4,7 @@ mod cluster;
 mod dashboard;
 mod events;
 mod faults;
+mod holds;
 mod ready;
 pub mod transfers;
 pub mod wallets;
@@ -73,8 +74,11 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(transfers::lookup))
         .routes(routes!(transfers::issue))
         .routes(routes!(transfers::redeem))
+        .routes(routes!(holds::authorize))
+        .routes(routes!(holds::hold))
+        .routes(routes!(holds::void))
         .routes(routes!(wallets::open, wallets::wallets))
-        .routes(routes!(wallets::wallet, wallets::close))
+        .routes(routes!(wallets::wallet, wallets::change, wallets::close))
         .routes(routes!(wallets::history))
         .routes(routes!(events::events))
         .routes(routes!(cluster::status))

@@ -8,7 +8,7 @@
 //! nothing for such a wallet, since anybody can name any number of them. Its events join one of a
 //! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
-use crate::{Cap, Mark, Nonce, Reason, Term, TermStart, Transfer, TransferId, WalletId};
+use crate::{Cap, Mark, Nonce, Reason, Release, Term, TermStart, Transfer, TransferId, WalletId};
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
 pub(crate) const SHARED: u64 = 1 << 63;
@@ -49,6 +49,8 @@ pub enum Fact {
     /// A new leader took the lead. Every attempt of an earlier term that has no event by now is lost.
     /// It has that leader's nonce, and the earlier starts that a [search](crate::TermSearch) finds here.
     Term(Term, Nonce, Vec<TermStart>),
+    /// A wallet was frozen, or unfrozen. It has the number of that wallet's previous event.
+    Freeze(WalletId, bool, u64),
 }
 
 /// A step in a transfer's life.
@@ -69,6 +71,10 @@ pub enum Step {
     Reverted(Reason, Option<Box<TransferId>>),
     /// It was never accepted.
     Rejected(Reason),
+    /// Of an authorisation: the hold was granted, and expires at this Unix time.
+    Held(u64),
+    /// Of an authorisation: the hold has ended.
+    Released(Box<Release>),
 }
 
 impl Step {
@@ -86,8 +92,23 @@ impl Step {
         match self {
             Self::Refunded(reason) | Self::Rejected(reason) => (Some(*reason), None),
             Self::Reverted(reason, cause) => (Some(*reason), cause.as_deref()),
-            Self::Completed | Self::Debited(_) | Self::Credited | Self::Settled => (None, None),
+            Self::Completed
+            | Self::Debited(_)
+            | Self::Credited
+            | Self::Settled
+            | Self::Held(_)
+            | Self::Released(_) => (None, None),
         }
+    }
+
+    /// The word that users see for why the transfer did not go through, or for how the hold has ended.
+    pub fn reason_name(&self) -> Option<&'static str> {
+        self.failure().0.map(Reason::name).or(self.release().map(|it| it.end.name()))
+    }
+
+    /// The end of a hold, if it is that.
+    pub fn release(&self) -> Option<Release> {
+        if let Self::Released(release) = self { Some(**release) } else { None }
     }
 
     /// Whether the step belongs in the payer's history.
@@ -99,7 +120,9 @@ impl Step {
             | Self::Settled
             | Self::Refunded(_)
             | Self::Reverted(..)
-            | Self::Rejected(_) => true,
+            | Self::Rejected(_)
+            | Self::Held(_)
+            | Self::Released(_) => true,
         }
     }
 
@@ -109,7 +132,12 @@ impl Step {
         match self {
             Self::Reverted(..) if planted::bug("revert-skips-payee") => false,
             Self::Completed | Self::Credited | Self::Reverted(..) => true,
-            Self::Debited(_) | Self::Settled | Self::Refunded(_) | Self::Rejected(_) => false,
+            Self::Debited(_)
+            | Self::Settled
+            | Self::Refunded(_)
+            | Self::Rejected(_)
+            | Self::Held(_)
+            | Self::Released(_) => false,
         }
     }
 }
@@ -120,11 +148,15 @@ impl Event {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,
-            Step::Refunded(_) => Some((Mark::returned(transfer), &transfer.id)),
+            Step::Refunded(_) | Step::Released(_) => Some((Mark::returned(transfer), &transfer.id)),
             Step::Reverted(Reason::Superseded, _) => {
                 Some((Mark::superseded(transfer), &transfer.id))
             }
-            Step::Completed | Step::Debited(_) | Step::Reverted(..) | Step::Rejected(_) => {
+            Step::Completed
+            | Step::Debited(_)
+            | Step::Reverted(..)
+            | Step::Rejected(_)
+            | Step::Held(_) => {
                 let is_first = transfer.leg().is_none_or(|place| place.index == 0);
                 is_first.then_some((Mark::Decision, &transfer.id))
             }
@@ -134,6 +166,9 @@ impl Event {
     /// If this event is in `wallet`'s history, the number of the one before it in that
     /// wallet's chain, or 0.
     pub fn earlier(&self, wallet: WalletId) -> Option<u64> {
+        if let Fact::Freeze(id, _, earlier) = self.fact {
+            return (id == wallet).then_some(earlier);
+        }
         let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
@@ -149,7 +184,7 @@ impl Event {
     /// those of other wallets.
     pub fn earlier_in_chain(&self, wallet: WalletId) -> Option<u64> {
         let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {
-            return None;
+            return self.earlier(wallet);
         };
         let shared = |other: Option<WalletId>, link: u64| {
             let is_same = link & SHARED != 0 && shared_chain(other?) == shared_chain(wallet);

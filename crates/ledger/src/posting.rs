@@ -68,12 +68,14 @@ impl Transfer {
     #[inline]
     pub fn source(&self) -> Account {
         match self.kind {
-            Kind::Payment(_) | Kind::Split | Kind::Redemption => Account::Wallet(self.id.wallet),
+            Kind::Payment(_) | Kind::Split | Kind::Redemption | Kind::Hold { .. } => {
+                Account::Wallet(self.id.wallet)
+            }
             Kind::Issue => Account::Supply,
         }
     }
 
-    /// What it does if it completes. The amounts add up to the transfer's.
+    /// What it does if it completes. The amounts add up to the transfer's, but a hold has none.
     #[inline]
     pub fn postings(&self) -> impl Iterator<Item = Posting> + Clone {
         let from = self.source();
@@ -82,14 +84,14 @@ impl Transfer {
         self.posting().into_iter().chain(self.legs().iter().map(of_leg))
     }
 
-    /// Its only posting, unless it is a split. Each of a split's [parts](Self::parts) has one.
+    /// Its only posting, unless it is a split or a hold. Each of a split's [parts](Self::parts) has one.
     #[inline]
     pub fn posting(&self) -> Option<Posting> {
         let to = match self.kind {
             Kind::Payment(payee) => Account::Wallet(payee),
             Kind::Issue => Account::Wallet(self.id.wallet),
             Kind::Redemption => Account::Supply,
-            Kind::Split => return None,
+            Kind::Split | Kind::Hold { .. } => return None,
         };
         Some(Posting { from: self.source(), to, amount: self.amount })
     }
@@ -128,7 +130,11 @@ impl Step {
                 Self::Debited(_) => (from.wallet(), None),
                 Self::Credited => (None, to.wallet()),
                 Self::Refunded(_) => (None, from.wallet()),
-                Self::Settled | Self::Reverted(..) | Self::Rejected(_) => (None, None),
+                Self::Settled
+                | Self::Reverted(..)
+                | Self::Rejected(_)
+                | Self::Held(_)
+                | Self::Released(_) => (None, None),
             };
             Change { debit, credit, amount }
         })

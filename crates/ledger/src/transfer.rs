@@ -29,6 +29,8 @@ pub enum Kind {
     Redemption,
     /// To the payee of each of its [legs](Transfer::legs).
     Split,
+    /// Nowhere yet. It is [held](crate::Hold) in the wallet, for at most this long.
+    Hold { expires_in_ms: u64 },
 }
 
 impl Transfer {
@@ -74,10 +76,7 @@ impl Transfer {
 
     /// What makes this no transfer at all, whatever the books hold.
     pub fn flaw(&self) -> Option<&'static str> {
-        if self.capture().is_some() {
-            return Some("this release cannot capture holds");
-        }
-        if let Some(flaw) = self.legs_flaw() {
+        if let Some(flaw) = self.legs_flaw().or_else(|| self.hold_flaw()) {
             return Some(flaw);
         }
         self.postings().find_map(|Posting { from, to, amount }| {
@@ -240,6 +239,14 @@ pub enum Reason {
     Superseded,
     /// Its sender cancelled it before it was accepted.
     Cancelled,
+    /// The hold that it captures has ended, or was never granted.
+    HoldNotActive,
+    /// It captures more than its hold has left.
+    ExceedsHold,
+    /// The shard has as many active holds as its settings allow.
+    HoldLimit,
+    /// The payer's wallet is frozen.
+    PayerFrozen,
 }
 
 impl Reason {
@@ -256,6 +263,10 @@ impl Reason {
             Self::LeaderLost => "leader_lost",
             Self::FundsWithdrawn => "funds_withdrawn",
             Self::Superseded => "superseded",
+            Self::HoldNotActive => "hold_not_active",
+            Self::ExceedsHold => "exceeds_hold",
+            Self::HoldLimit => "hold_limit",
+            Self::PayerFrozen => "payer_frozen",
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::{
 /// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
 pub(crate) const OPENING_BYTES: usize = 64;
 /// How many changes may wait to be asked for again. One that is forgotten starts over.
-const ASKED_MAX: usize = 64;
+const ASKED_MAX: usize = 1_024;
 
 /// The wallets that a request has asked to open, and how many of them are new.
 pub(crate) struct Opening {
@@ -52,16 +52,18 @@ impl Admin {
         cx.answer(permit.caller, Ok(reply));
     }
 
-    /// Keeps a change of settings or of joiner that was held up from undoing a later one.
+    /// Keeps a change of settings, of joiner or of a freeze that was held up from undoing a later one.
     ///
     /// A client sends a request again if its first sending goes unanswered, and that sending may still
     /// arrive, long after the command has ended. So a change must be asked for twice on one connection,
     /// in one term, with no other change in between. The first time, the client is told to ask again,
-    /// which it does only if it still waits for that sending.
+    /// which it does only if it still waits for that sending. Each wallet's freezes count by themselves.
     pub fn admit_change(&mut self, session: Session, change: Request) -> Result<(), Refusal> {
         let request = (session, change);
         if self.asked.contains(&request) {
-            self.asked.clear();
+            let wallet =
+                |it: &Request| if let Request::Freeze(id, _) = *it { Some(id) } else { None };
+            self.asked.retain(|(_, other)| wallet(other) != wallet(&request.1));
             return Ok(());
         }
         if self.asked.len() == ASKED_MAX {
@@ -94,7 +96,7 @@ impl Admin {
     }
 }
 
-/// Whether a wallet that a client wants closed is closed already.
+/// Whether a wallet that a client wants closed or frozen is closed already.
 pub(crate) fn is_closed(
     books: &Books,
     speculation: &Speculation,

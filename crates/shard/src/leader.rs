@@ -25,6 +25,7 @@ use crate::{
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     cuts::{self, Cuts},
     handover::Handover,
+    holds::{HoldRequests, answer_late_void},
     inflight::{InFlightTable, Need},
     peer::{
         Disagreement, Frame, LinkMessage, Peers, Priority,
@@ -64,6 +65,7 @@ pub struct Leader {
     cuts: Cuts,
     retention: Retention,
     admin: Admin,
+    holds: HoldRequests,
     tokens: Tokens,
     handover: Handover,
     budgets: Budgets,
@@ -97,10 +99,12 @@ impl Leader {
         let mut retention = Retention::new(now, settings, books);
         let mut proposer = Proposer::new(now, settings);
         proposer.extend(retention.advance([]));
+        let mut speculation = Speculation::new(term, limits(settings));
+        speculation.set_clock(now, wall_ms);
         Self {
             term,
             settings: settings.clone(),
-            speculation: Speculation::new(term, limits(settings)),
+            speculation,
             roll: RollCalls::new(now, term, &peers),
             peers,
             admission: Admission::new(now),
@@ -112,6 +116,7 @@ impl Leader {
             cuts: Cuts::new(now, books),
             retention,
             admin: Admin::default(),
+            holds: HoldRequests::default(),
             tokens: Tokens::default(),
             handover: Handover::new(seat, seats),
             budgets,
@@ -132,6 +137,7 @@ impl Leader {
             .chain(self.reads.into_callers())
             .chain(self.subscriptions.into_callers())
             .chain(self.admin.into_callers())
+            .chain(self.holds.into_callers())
             .chain(self.cuts.into_callers());
         callers.for_each(|caller| cx.answer(caller, Err(Refusal::Deposed(successor))));
     }
@@ -290,7 +296,9 @@ impl Leader {
             Request::Lots | Request::Grants | Request::CutFrom { .. } => {
                 self.read(cx, caller, (Class::Audit, 0), request)?;
             }
-            Request::Close(wallet) => {
+            Request::Close(wallet)
+            | Request::Freeze(wallet, _)
+            | Request::Void(TransferId { wallet, .. }) => {
                 check_wallets(cx.books, &[wallet])?;
                 self.read(cx, caller, (Class::Wallets, 0), request)?;
             }
@@ -877,6 +885,9 @@ impl Leader {
                         Destination::Supply => _ = self.inflight.tell(cx, &part, Status::Completed),
                     }
                 }
+                if transfer.capture().is_some() {
+                    self.holds.applied(cx);
+                }
             }
             Op::Credit { source, receipt, .. } => {
                 if let Some(returned) = receipt.returned {
@@ -893,6 +904,8 @@ impl Leader {
                 self.inflight.reverted(cx, transfer, *reason, cause.clone())
             }
             Op::Supersede(transfer) => self.inflight.superseded(cx, transfer),
+            Op::Release(..) => self.holds.applied(cx),
+            Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.speculation, *wallet),
             Op::Open(_) | Op::Close(_) | Op::Set(_) => self.admin.finish(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
@@ -1048,9 +1061,47 @@ impl Leader {
                 }
                 self.begin_admin_request(cx.now, permit, None);
             }
+            Request::Void(id) => return self.void(cx, permit, id, cost),
+            Request::Freeze(id, _) if admin::is_closed(books, &self.speculation, id)? => {
+                return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);
+            }
+            Request::Freeze(id, _) if self.speculation.is_freezing(id) => {
+                return Err(Refusal::Undecided);
+            }
+            Request::Freeze(id, frozen) => {
+                self.admit_change(permit.caller, request)?;
+                self.speculation.freeze(id, frozen);
+                self.holds.await_freeze(id, permit);
+                self.collect(cx.now);
+                self.proposer.mark_urgent();
+            }
             other => unreachable!("{other:?} is not a read"),
         }
         Ok(None)
+    }
+
+    fn void(
+        &mut self,
+        cx: &Context,
+        permit: Permit,
+        id: TransferId,
+        cost: &mut Cost,
+    ) -> Result<Option<Reply>, Refusal> {
+        *cost += LOOKUP_COST;
+        self.check_load(cx)?;
+        if self.speculation.void(cx.books, &id) {
+            self.holds.await_end(id, permit);
+            self.collect(cx.now);
+            self.proposer.mark_urgent();
+            Ok(None)
+        } else if let Some(answer) = answer_late_void(cx, &id) {
+            answer.map(Some)
+        } else if self.inflight.contains(&id) {
+            Err(Refusal::Undecided)
+        } else {
+            self.retention.key_rules(self.wall_ms).check_unexpired(cx.books, &id)?;
+            Err(Refusal::NotFound)
+        }
     }
 }
 
@@ -1067,6 +1118,10 @@ impl Leader {
         self.polled_at = cx.now;
         self.wall_ms = wall_ms;
         self.unwind(cx);
+        self.speculation.set_clock(cx.now, wall_ms);
+        self.speculation.expire_holds(cx.now, cx.books);
+        self.speculation.resume_freezes();
+        self.collect(cx.now);
         self.review_waiting(cx);
         if planted::bug("read-without-barrier") {
             self.handle_read_index(cx, u64::MAX);
@@ -1093,6 +1148,7 @@ impl Leader {
         let timers = [
             self.stirred,
             self.speculation.next_unwind(self.polled_at),
+            self.speculation.next_expiry(),
             self.admission.next_wake(),
             self.roll.next_review(),
             self.roll.next_hub_work(),
@@ -1173,5 +1229,6 @@ fn limits(settings: &Settings) -> Limits {
     Limits {
         caps: settings.caps,
         pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
+        holds_max: settings.holds_max,
     }
 }

@@ -30,6 +30,7 @@ mod context;
 mod cuts;
 mod fair_queue;
 mod handover;
+mod holds;
 mod inflight;
 mod leader;
 mod peer;

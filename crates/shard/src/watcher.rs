@@ -26,7 +26,7 @@ impl Submission {
     pub fn tier(transfer: &Transfer, asked: Tier) -> Tier {
         match transfer.kind {
             Kind::Payment(_) | Kind::Split => asked,
-            Kind::Issue | Kind::Redemption => Tier::Safe,
+            Kind::Issue | Kind::Redemption | Kind::Hold { .. } => Tier::Safe,
         }
     }
 
@@ -50,9 +50,15 @@ pub(crate) struct Inquiry {
 impl Inquiry {
     /// Answers at once if the answer can never change. Otherwise it must wait for a read index.
     pub fn answer_if_terminal(&mut self, cx: &mut Context) -> Wait {
+        let is_active_hold = |it: &Transfer| {
+            it.is_hold()
+                && cx.books.hold(&it.id).is_some()
+                && !planted::bug("hold-read-without-index")
+        };
         match cx.books.outcome(&self.id, cx.archive) {
             Some((transfer, status, parts))
-                if status.is_terminal() || self.watcher.conflicts(&transfer) =>
+                if (status.is_terminal() && !is_active_hold(&transfer))
+                    || self.watcher.conflicts(&transfer) =>
             {
                 self.watcher.recall_downgrade(cx, &self.id);
                 let answer = Answer::of_parts(parts.into_iter().map(|part| part.status));
@@ -166,6 +172,9 @@ impl Watcher {
         if matches!(self.interest, Interest::Sender) && !self.told {
             cx.counters.latency[self.wait as usize]
                 .record((cx.now - self.since).as_micros() as u64);
+        }
+        if transfer.is_hold() {
+            answer.hold = cx.books.hold_state(&transfer.id, cx.archive).map(Box::new);
         }
         let follows = matches!(self.interest, Interest::Sender | Interest::Resender(..));
         let stays = follows && !answer.status.is_terminal();

@@ -13,6 +13,8 @@
 mod admit;
 mod anticipate;
 mod caps;
+mod freezes;
+mod holds;
 mod lot_set;
 mod lots;
 mod overlay;
@@ -38,6 +40,8 @@ pub use self::{
     overlay::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
+    freezes::Freezes,
+    holds::Holds,
     lots::{Dependent, Lot, LotId},
     overlay::WalletOverlays,
     unshown::Unshown,
@@ -106,6 +110,8 @@ pub struct Limits {
     pub caps: Caps,
     /// How long a lot is shown without its receipt.
     pub pending_timeout: Duration,
+    /// The most active holds.
+    pub holds_max: u64,
 }
 
 /// What a revert could take back, now.
@@ -146,6 +152,8 @@ pub struct Speculation {
     overlays: WalletOverlays,
     opening: HashSet<WalletId>,
     closing: HashSet<WalletId>,
+    holds: Holds,
+    freezes: Freezes,
     issuing: Amount,
     /// When each uncommitted instant debit was proposed, in log order.
     proposed_at: VecDeque<Instant>,
@@ -177,6 +185,8 @@ impl Speculation {
             overlays: WalletOverlays::default(),
             opening: HashSet::default(),
             closing: HashSet::default(),
+            holds: Holds::default(),
+            freezes: Freezes::new(),
             issuing: Amount::ZERO,
             proposed_at: VecDeque::new(),
             lots: RingMap::default(),
@@ -198,6 +208,7 @@ impl Speculation {
     pub fn trim(&mut self) {
         self.overlays.trim();
         self.lots.trim();
+        self.holds.trim();
     }
 
     /// Goes by these limits from now on. What was accepted under the old ones stays accepted.
@@ -286,6 +297,7 @@ impl Speculation {
     pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
         let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
+            && !self.is_freezing(id)
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
             && !books.has_escrow(id, |peer| others.reported(peer));
         if closable {
@@ -336,6 +348,8 @@ impl Speculation {
             }
             Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
             Op::Close(id) => _ = self.closing.remove(id),
+            Op::Release(id, end) => self.released(books, id, *end),
+            Op::Freeze(id, _) => _ = self.freezes.remove(id),
             // That transfer was an earlier leader's.
             Op::Revert(_, Reason::LeaderLost, _) => {}
             Op::Revert(transfer, ..) => self.release_exposure(transfer),
@@ -359,7 +373,7 @@ impl Speculation {
 
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.source() {
-            Account::Wallet(payer) => self.overlays.debited(payer, transfer.amount),
+            Account::Wallet(_) => self.took_funds(books, transfer),
             Account::Supply => self.issuing -= transfer.amount,
         }
         for posting in transfer.postings() {
@@ -393,7 +407,7 @@ impl Speculation {
         depth: u8,
     ) {
         match transfer.source() {
-            Account::Wallet(payer) => self.overlays.debit(books, payer, transfer.amount),
+            Account::Wallet(_) => self.take_funds(books, transfer),
             Account::Supply => self.issuing += transfer.amount,
         }
         let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };

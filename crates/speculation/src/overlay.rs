@@ -41,9 +41,11 @@ impl ops::SubAssign for Pending {
 
 #[derive(Debug, Default)]
 pub(crate) struct WalletOverlay {
-    /// The balance once everything proposed has committed. A deposed leader can be paid money that
-    /// it thinks it still has, so this may be more than exists.
+    /// The unheld balance once everything proposed has committed. A deposed leader can be paid money
+    /// that it thinks it still has, so this may be more than exists.
     ahead: u128,
+    /// What the proposed ends of holds have added to `ahead`.
+    releasing: u128,
     /// The part of `ahead` that dependent debits have been promised.
     pub reserved: Amount,
     /// How many debits are dependent.
@@ -66,10 +68,10 @@ impl WalletOverlay {
     }
 
     pub fn only_shows_lots(&self) -> bool {
-        self.dependent == 0 && self.debits == 0 && self.credits.is_none()
+        self.dependent == 0 && self.debits == 0 && self.releasing == 0 && self.credits.is_none()
     }
 
-    /// The part of the final `balance` that no uncommitted debit has been promised.
+    /// The part of the final, unheld `balance` that no uncommitted debit has been promised.
     pub fn unpromised(&self, balance: Amount) -> Amount {
         let promised = self.debits + u128::from(self.reserved.0);
         balance.beyond(Amount(u64::try_from(promised).unwrap_or(u64::MAX)))
@@ -148,7 +150,7 @@ impl WalletOverlays {
 
     fn slot(&mut self, books: &Books, id: WalletId) -> usize {
         self.by_wallet.slot_or_insert_with(id, || {
-            let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
+            let ahead = books.unheld(id).0.into();
             WalletOverlay { ahead, ..WalletOverlay::default() }
         })
     }
@@ -189,6 +191,17 @@ impl WalletOverlays {
         self.credits.push_back(Credit { id: transfer.clone(), depth, next: None });
     }
 
+    pub fn release(&mut self, books: &Books, id: WalletId, amount: Amount) {
+        self.change(books, id, |overlay| {
+            overlay.ahead += u128::from(amount.0);
+            overlay.releasing += u128::from(amount.0);
+        });
+    }
+
+    pub fn released(&mut self, books: &Books, id: WalletId, amount: Amount) {
+        self.change(books, id, |overlay| overlay.releasing -= u128::from(amount.0));
+    }
+
     pub fn debited(&mut self, id: WalletId, amount: Amount) {
         self.commit(id, |overlay| overlay.debits -= u128::from(amount.0));
     }
@@ -216,12 +229,14 @@ pub struct View {
 }
 
 impl Speculation {
-    /// How a wallet whose final balance is `balance` looks from here, naming at most
+    /// How a wallet whose final, unheld balance is `balance` looks from here, naming at most
     /// `depends_on_max` of the transfers behind its pending value.
     pub fn view(&self, id: WalletId, balance: Amount, depends_on_max: usize) -> View {
         let Some(overlay) = self.overlays.get(id) else { return View::default() };
         let unpromised = overlay.unpromised(balance);
-        let proposed = overlay.ahead() - overlay.reserved - unpromised;
+        // Money that is being released is final already, and shows as held until that commits.
+        let releasing = Amount(u64::try_from(overlay.releasing).unwrap_or(u64::MAX));
+        let proposed = (overlay.ahead() - overlay.reserved - unpromised).beyond(releasing);
         let credits = self.overlays.credits(overlay).filter(|_| !proposed.is_zero());
         let lots = overlay.lots.iter().map(|lot| &self.lots[lot].transfer.id);
         View {

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use serde::Serialize;
 use tollgate_gateway::{
-    api::{Event, EventType, NewTerm, Place},
+    api::{Event, EventType, Freeze, NewTerm, Place},
     events::Types,
 };
 use tollgate_ledger::{Fact, ShardId, WalletId};
@@ -39,6 +39,7 @@ struct Payload<T> {
 enum Data {
     Event(Event),
     Term(NewTerm),
+    Freeze(Freeze),
 }
 
 struct Selected {
@@ -76,6 +77,10 @@ impl Composer {
                 let is_wanted = self.types.includes(EventType::Reverted);
                 is_wanted.then_some(Data::Term(NewTerm { term, place }))
             }
+            Fact::Freeze(wallet, frozen, _) => {
+                let freeze = Freeze::new(place, wallet, frozen);
+                self.types.includes(freeze.r#type).then_some(Data::Freeze(freeze))
+            }
             Fact::Transfer { transfer, step, .. } => {
                 let event = Event::committed(place, transfer, step, self.wallet);
                 self.types.matches(&event).then_some(Data::Event(event))
@@ -94,6 +99,7 @@ impl Composer {
             let r#type = match &last.data {
                 Data::Event(event) => event.r#type.name(),
                 Data::Term(_) => "term",
+                Data::Freeze(freeze) => freeze.r#type.name(),
             };
             serde_json::to_vec(&Payload { r#type, timestamp, data: &last.data })
         };

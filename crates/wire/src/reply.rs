@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Cut, Event, Grant, Nonce, Scope, ShardId, Status, Term, Transfer, TransferId,
-    WalletId,
+    Amount, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status, Term, Transfer,
+    TransferId, WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
@@ -64,6 +64,8 @@ pub struct Answer {
     pub depends_on: Vec<TransferId>,
     /// The transfer itself, in the answer to a lookup.
     pub transfer: Option<Box<Transfer>>,
+    /// If it is an authorisation that was granted: what has become of the hold.
+    pub hold: Option<Box<HoldState>>,
     /// The status of each leg of a split. If there are none here, each has that of the whole.
     pub legs: Box<[Status]>,
 }
@@ -90,6 +92,7 @@ impl From<Status> for Answer {
             seal: None,
             depends_on: Vec::new(),
             transfer: None,
+            hold: None,
             legs: Box::default(),
         }
     }
@@ -108,6 +111,10 @@ pub struct Balance {
     pub depends_on: Vec<TransferId>,
     /// Whether the wallet is closed.
     pub closed: bool,
+    /// The part of the committed balance that its active holds have left.
+    pub held: Amount,
+    /// Whether the wallet is frozen.
+    pub frozen: bool,
 }
 
 /// Pending value from one tentative transfer.

@@ -32,6 +32,8 @@ pub struct Settings {
     pub window: Option<u32>,
     /// The most wallets that one shard may have. Closed ones count, since they stay in memory.
     pub wallets_max: u64,
+    /// The most active holds that one shard may have.
+    pub holds_max: u64,
     /// How often a checkpoint is cut.
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
@@ -80,6 +82,7 @@ impl Default for Settings {
             funds_wait_ms: 250,
             window: None,
             wallets_max: 5_000_000,
+            holds_max: 2_000_000,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
             copy_mib_per_s: 8,
@@ -119,6 +122,7 @@ impl Settings {
         "funds_wait_ms",
         "window",
         "wallets_max",
+        "holds_max",
         "checkpoint_interval_ms",
     ];
 
@@ -214,6 +218,7 @@ impl Settings {
             (matches!(self.window, None | Some(1..=100_000)), "window must be from 1 to 100000"),
             // A page of the books then has 3 MB at most, which any frame can carry.
             (self.wallets_max <= 100_000_000, "wallets_max must be at most 100000000"),
+            (self.holds_max <= 20_000_000, "holds_max must be at most 20000000"),
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
             (

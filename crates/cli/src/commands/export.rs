@@ -37,7 +37,7 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
         None => Backup::take(&remote.connect().await?, scratch.path()).await?,
     };
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
-    let Exported { balances, history, escrow } = backup.export(&dir)?;
+    let Exported { balances, history, escrow, holds, frozen } = backup.export(&dir)?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let line = |name, rows| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));
     let lines = [
@@ -45,8 +45,11 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
         line("balances.csv", balances),
         line("history.csv", history),
         line("escrow.csv", escrow),
+        line("holds.csv", holds),
+        line("frozen.csv", frozen),
     ];
-    let rows = json!({ "balances": balances, "history": history, "escrow": escrow });
+    let rows = json!({ "balances": balances, "history": history, "escrow": escrow,
+        "holds": holds, "frozen": frozen });
     let report = json!({ "checkpoint": checkpoint, "at_ms": at_ms, "rows": rows });
     format.report(&report, lines.join("\n"));
     if let Some(flaw) = &flaw {

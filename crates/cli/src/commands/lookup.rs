@@ -1,8 +1,8 @@
 //! `tollgate lookup`: what became of a transfer.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tollgate_client::{Effect, Error, ErrorKind};
-use tollgate_ledger::{PartId, Tier};
+use tollgate_ledger::{PartId, Tier, TransferId};
 use tollgate_local::Remote;
 use tollgate_wire::{Refusal, Ticket};
 
@@ -34,11 +34,13 @@ pub async fn run(Args { id, ticket, wait, format, remote }: Args) -> Result<Exit
     let PartId { transfer: id, leg } = id.expect("one is required");
     let outcome = remote.connect().await?.lookup(id.clone(), ticket, wait).await;
     let no_such_leg = Error { kind: ErrorKind::Refused(Refusal::NotFound), effect: Effect::None };
-    match outcome.and_then(|outcome| outcome.into_part(leg).ok_or(no_such_leg)) {
-        Ok(outcome) => Ok(format.outcome(&outcome)),
-        Err(error) if error.refusal().is_some_and(|it| *it != Refusal::NotFound) => {
-            Err(error).context(NoVerdict(id))
-        }
-        Err(error) => Err(error).context(id),
-    }
+    let outcome = outcome.and_then(|outcome| outcome.into_part(leg).ok_or(no_such_leg));
+    Ok(format.outcome(&outcome.map_err(|error| without_verdict(id, error))?))
+}
+
+/// Of all refusals of a question about `id`, only `NotFound` says anything about it.
+pub fn without_verdict(id: TransferId, error: Error) -> anyhow::Error {
+    let says_nothing = error.refusal().is_some_and(|it| *it != Refusal::NotFound);
+    let error = anyhow::Error::new(error);
+    if says_nothing { error.context(NoVerdict(id)) } else { error.context(id) }
 }

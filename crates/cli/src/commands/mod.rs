@@ -10,6 +10,7 @@ mod export;
 mod fault;
 mod found;
 mod gateway;
+mod hold;
 mod init;
 mod lookup;
 mod lost;
@@ -50,6 +51,9 @@ pub enum Command {
     Redeem(transfer::RedeemArgs),
     /// Pay from one wallet to another
     Transfer(transfer::Args),
+    /// Set money aside, and then capture it or let it go
+    #[command(subcommand)]
+    Hold(hold::Command),
     /// Print a new key for a transfer: a UUIDv7, which every cluster takes
     NewKey,
     /// Find out what became of a transfer
@@ -140,6 +144,7 @@ impl Command {
             Self::Issue(args) => light(transfer::issue(args)),
             Self::Redeem(args) => light(transfer::redeem(args)),
             Self::Transfer(args) => light(transfer::run(args)),
+            Self::Hold(command) => light(hold::run(command)),
             Self::NewKey => transfer::print_new_key(),
             Self::Lookup(args) => light(lookup::run(args)),
             Self::Watch(args) => light(watch::run(args)),

@@ -81,15 +81,15 @@ pub struct RedeemArgs {
 }
 
 #[derive(clap::Args)]
-struct Funding {
+pub struct Funding {
     /// Up to 8 transfers whose money this one may need. While one of them may still arrive, a lack
     /// of funds is not recorded as a rejection: the command tries again for 10 s, and then exits with 5
     #[arg(long, value_name = "ID", value_delimiter = ',', value_parser = funding)]
-    after: Vec<TransferId>,
+    pub after: Vec<TransferId>,
 }
 
 #[derive(clap::Args)]
-struct Common {
+pub struct Common {
     /// Names it within the wallet, so that sending it again cannot pay twice. Use something of
     /// your own, such as an order's number, or what `tollgate new-key` prints
     #[arg(long)]
@@ -107,7 +107,7 @@ pub fn tiers() -> impl TypedValueParser<Value = Tier> {
     PossibleValuesParser::new(Tier::ALL.map(Tier::name)).try_map(|name| name.parse::<Tier>())
 }
 
-fn amount(text: &str) -> Result<Amount, String> {
+pub fn amount(text: &str) -> Result<Amount, String> {
     let amount = text.parse().map(|amount: NonZeroU64| Amount(amount.get()));
     amount.map_err(|_| format!("an amount is a whole number from 1 to {}", u64::MAX))
 }
@@ -149,7 +149,11 @@ pub fn print_new_key() -> Result<Exit> {
 }
 
 impl Common {
-    fn transfer(&self, wallet: WalletId, make: impl FnOnce(TransferId) -> Transfer) -> Transfer {
+    pub fn transfer(
+        &self,
+        wallet: WalletId,
+        make: impl FnOnce(TransferId) -> Transfer,
+    ) -> Transfer {
         make(TransferId { wallet, key: self.key.clone() }).with_reference(self.reference.clone())
     }
 
@@ -165,7 +169,7 @@ impl Common {
         }
     }
 
-    async fn send(
+    pub async fn send(
         &self,
         transfer: Transfer,
         tier: Tier,

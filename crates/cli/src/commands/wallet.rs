@@ -7,7 +7,7 @@ use tollgate_client::Client;
 use tollgate_gateway::api::{self, Place};
 use tollgate_ledger::{Fact, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::{Balance, Request};
+use tollgate_wire::{Balance, Refusal, Request};
 
 use crate::{
     exit::Exit,
@@ -32,10 +32,14 @@ pub struct Args {
 enum Command {
     /// Open wallets. Opening one twice changes nothing
     Open(Wallets),
-    /// Show final, reserved and pending value
+    /// Show final, reserved, pending and held value
     Show(Wallets),
     /// Close empty wallets, for good
     Close(Wallets),
+    /// Stop wallets from paying. They can still be paid
+    Freeze(Wallets),
+    /// Let frozen wallets pay again
+    Unfreeze(Wallets),
     /// List a wallet's committed events, newest first
     History {
         /// Which wallet
@@ -81,6 +85,8 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
         Command::Open(wallets) => open(&client, wallets, format).await,
         Command::Show(wallets) => show(&client, wallets, format).await,
         Command::Close(wallets) => close(&client, wallets, format).await,
+        Command::Freeze(wallets) => freeze(&client, wallets, true, format).await,
+        Command::Unfreeze(wallets) => freeze(&client, wallets, false, format).await,
         Command::History { wallet, limit } => history(&client, wallet, limit, format).await,
     }
 }
@@ -123,13 +129,19 @@ async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
 }
 
 fn describe(wallet: WalletId, balance: &Balance) -> String {
-    let Balance { r#final: total, reserved, pending, depends_on, closed } = balance;
+    let Balance { r#final: total, reserved, pending, depends_on, closed, held, frozen } = balance;
     if *closed {
         return format!("wallet {wallet}  closed");
     }
-    let head = format!(
+    let mut head = format!(
         "wallet {wallet}  final {BOLD}{total}{BOLD:#}  reserved {reserved}  pending {pending}"
     );
+    if !held.is_zero() {
+        head += &format!("  held {held}");
+    }
+    if *frozen {
+        head += "  frozen";
+    }
     depends_on.iter().fold(head, |text, id| format!("{text}\n  depends on {id}"))
 }
 
@@ -142,6 +154,23 @@ async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit
         format.report(&closed, format_args!("wallet {wallet}  closed"));
     }
     Ok(Exit::Done)
+}
+
+async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format) -> Result<Exit> {
+    let mut exit = Exit::Done;
+    for wallet in wallets.chunks().flatten() {
+        let balance = match client.set_frozen(wallet, frozen).await {
+            Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
+            result => Some(result.with_context(|| format!("cannot change wallet {wallet}"))?),
+        };
+        if let Some(balance) = balance.filter(|it| !it.closed) {
+            format.report(&api::Wallet::new(wallet, balance.clone()), describe(wallet, &balance));
+        } else {
+            warn(format_args!("wallet {wallet} is not open"));
+            exit = Exit::No;
+        }
+    }
+    Ok(exit)
 }
 
 async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format) -> Result<Exit> {

@@ -96,6 +96,11 @@ fn print(shard: ShardId, item: FeedItem, &Args { wallet, format, .. }: &Args) ->
         Fact::Transfer { transfer, step, .. } => {
             format.event(&api::Event::committed(place, transfer, step, wallet))
         }
+        Fact::Freeze(wallet, frozen, _) => {
+            let (time, freeze) = (time(Some(event.at_ms)), api::Freeze::new(place, wallet, frozen));
+            format
+                .print(&freeze, format_args!("{time}  {:9}  wallet {wallet}", freeze.r#type.name()))
+        }
         Fact::Term(term, ..) => {
             let time = time(Some(event.at_ms));
             let text = "what it had not committed by now is reverted";

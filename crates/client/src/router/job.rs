@@ -142,7 +142,7 @@ impl Job {
         let debited = answer.status != Status::Tentative;
         let Some(told) = &mut self.told else {
             let tier = match transfer.kind {
-                Kind::Issue | Kind::Redemption => Tier::Safe,
+                Kind::Issue | Kind::Redemption | Kind::Hold { .. } => Tier::Safe,
                 Kind::Payment(_) | Kind::Split if answer.downgraded.is_some() => Tier::Fast,
                 Kind::Payment(_) | Kind::Split => *tier,
             };

@@ -10,7 +10,7 @@ use tollgate_ledger::{ShardId, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::Notice;
 use utoipa::ToSchema;
 
-use super::{Movement, Positive, Status, Text};
+use super::{Movement, Positive, Status, Sum, Text};
 
 /// What happened to a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +34,14 @@ pub enum EventType {
     Credited,
     /// For the payee: it is shown as pending no longer. Not committed.
     Withdrawn,
+    /// A hold was granted.
+    Held,
+    /// A hold has ended.
+    Released,
+    /// A wallet was frozen. This is the type of a `Freeze`, and of no `Event`.
+    Frozen,
+    /// The same for a wallet that was unfrozen.
+    Unfrozen,
 }
 
 impl EventType {
@@ -49,6 +57,10 @@ impl EventType {
             Self::Pending => "pending",
             Self::Credited => "credited",
             Self::Withdrawn => "withdrawn",
+            Self::Held => "held",
+            Self::Released => "released",
+            Self::Frozen => "frozen",
+            Self::Unfrozen => "unfrozen",
         }
     }
 
@@ -61,7 +73,7 @@ impl EventType {
             Self::Refunded => Some(Status::Refunded),
             Self::Reverted => Some(Status::Reverted),
             Self::Rejected => Some(Status::Rejected),
-            Self::Withdrawn => None,
+            Self::Withdrawn | Self::Held | Self::Released | Self::Frozen | Self::Unfrozen => None,
         }
     }
 }
@@ -74,9 +86,9 @@ pub struct Event {
     /// To which transfer.
     #[serde(flatten)]
     pub transfer: Movement,
-    /// Its status after this step. Null for `withdrawn`, which proves none.
+    /// Its status after this step. Null for `withdrawn`, which proves none, and for `held` and `released`.
     pub status: Option<Status>,
-    /// Why it was rejected, refunded or reverted.
+    /// Why it was rejected, refunded or reverted. For `released`: `captured`, `voided` or `expired`.
     #[schema(value_type = Option<String>)]
     pub reason: Option<Cow<'static, str>>,
     /// In a cascade: the transfer whose revert undid this one.
@@ -86,6 +98,12 @@ pub struct Event {
     pub debit: Option<Positive>,
     /// The wallet whose final balance this step raised by `amount`.
     pub credit: Option<Positive>,
+    /// For `held`: when the hold expires, in Unix time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at_ms: Option<u64>,
+    /// For `released`: the part of `amount` that was not captured.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub released: Option<Sum>,
     /// Where it happened.
     #[schema(value_type = u16)]
     pub shard: ShardId,
@@ -121,10 +139,14 @@ impl Event {
             Step::Refunded(_) => EventType::Refunded,
             Step::Reverted(..) => EventType::Reverted,
             Step::Rejected(_) => EventType::Rejected,
+            Step::Held(_) => EventType::Held,
+            Step::Released(_) => EventType::Released,
         };
-        let (reason, cause) = step.failure();
+        let (_, cause) = step.failure();
         Self {
-            reason: reason.map(|reason| reason.name().into()),
+            reason: step.reason_name().map(Cow::from),
+            expires_at_ms: if let Step::Held(at_ms) = step { Some(at_ms) } else { None },
+            released: step.release().map(|it| it.amount.into()),
             caused_by: cause.cloned().map(Text),
             debit: debit.map(Positive::from),
             credit: credit.map(Positive::from),
@@ -153,6 +175,8 @@ impl Event {
             caused_by: None,
             debit: None,
             credit: None,
+            expires_at_ms: None,
+            released: None,
             shard,
             number: None,
             at_ms: None,
@@ -172,6 +196,24 @@ pub struct NewTerm {
     /// Where and when.
     #[serde(flatten)]
     pub place: Place,
+}
+
+/// A wallet was frozen or unfrozen. Streams have this, and histories do not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Freeze {
+    /// `frozen` or `unfrozen`.
+    pub r#type: EventType,
+    pub wallet: Positive,
+    /// Where and when.
+    #[serde(flatten)]
+    pub place: Place,
+}
+
+impl Freeze {
+    pub fn new(place: Place, wallet: WalletId, frozen: bool) -> Self {
+        let r#type = if frozen { EventType::Frozen } else { EventType::Unfrozen };
+        Self { r#type, wallet: wallet.into(), place }
+    }
 }
 
 /// One page of a wallet's committed events.

@@ -183,6 +183,8 @@ pub enum TransferKind {
     Payment,
     Issue,
     Redemption,
+    /// The authorisation of a hold, which moves nothing.
+    Hold,
 }
 
 /// What a transfer is, whatever becomes of it.
@@ -225,6 +227,7 @@ impl From<Transfer> for Movement {
                 Kind::Payment(_) | Kind::Split => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,
                 Kind::Redemption => TransferKind::Redemption,
+                Kind::Hold { .. } => TransferKind::Hold,
             },
             from: transfer.payer().map(Positive::from),
             to: transfer.payee().map(Positive::from),
@@ -430,6 +433,7 @@ mod tests {
                 ticket: None,
                 depends_on: Vec::new(),
                 resent: false,
+                hold: None,
                 leg_statuses: Box::default(),
             };
             let cause = Some(ids[1].clone().into());

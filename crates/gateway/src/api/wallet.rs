@@ -61,6 +61,14 @@ pub struct Closed {
     pub closed: bool,
 }
 
+/// What to change about a wallet.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct WalletChange {
+    /// A frozen wallet can be paid. Its payments, redemptions, holds and captures are rejected.
+    pub frozen: bool,
+}
+
 /// A wallet, now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Wallet {
@@ -77,6 +85,10 @@ pub struct Wallet {
     pub depends_on: Vec<Text<TransferId>>,
     /// Whether it has been closed.
     pub closed: bool,
+    /// The part of `final` that its active holds have left. It is no part of `reserved`.
+    pub held: Sum,
+    /// Whether it is frozen.
+    pub frozen: bool,
 }
 
 /// Many wallets, each as it was at some moment during the request.
@@ -96,6 +108,8 @@ impl Wallet {
             pending: balance.pending.into(),
             depends_on: balance.depends_on.into_iter().map(Text).collect(),
             closed: balance.closed,
+            held: balance.held.into(),
+            frozen: balance.frozen,
         }
     }
 }

@@ -25,7 +25,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Event, NewTerm, Place, Positive, Problem},
+    api::{Event, Freeze, NewTerm, Place, Positive, Problem},
     cursor::StreamCursor,
     extract::{Caller, Query},
     feed::FeedUpdate,
@@ -58,9 +58,11 @@ pub struct Subscription {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 #[schema(as = StreamData)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is an event")]
 enum Data {
     Event(Event),
     Term(NewTerm),
+    Freeze(Freeze),
     Marker(Marker),
     Error(Problem),
 }
@@ -78,8 +80,9 @@ enum Marker {
 
 /// Follow events
 ///
-/// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`, and
-/// that of `term` a `NewTerm`. `cursor` comes first and then every 10 s, `stalled` says that a
+/// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`,
+/// that of `term` a `NewTerm`, and that of `frozen` or `unfrozen` a `Freeze`.
+/// `cursor` comes first and then every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Subscription),
@@ -174,6 +177,12 @@ impl Reader {
                 match event.fact {
                     Fact::Term(term, ..) => {
                         return Some(self.message("term", Data::Term(NewTerm { term, place })));
+                    }
+                    Fact::Freeze(wallet, frozen, _) => {
+                        let freeze = Freeze::new(place, wallet, frozen);
+                        let wanted = self.types.includes(freeze.r#type);
+                        return wanted
+                            .then(|| self.message(freeze.r#type.name(), Data::Freeze(freeze)));
                     }
                     Fact::Transfer { transfer, step, .. } => {
                         Event::committed(place, transfer, step, self.wallet)

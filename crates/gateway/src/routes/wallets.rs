@@ -15,7 +15,7 @@ use crate::{
     Gateway,
     api::{
         Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
-        Wallet, Wallets,
+        Wallet, WalletChange, Wallets,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
@@ -138,6 +138,25 @@ pub async fn wallets(
     let balances = client.balances(ids.clone()).await?;
     let wallets = ids.into_iter().zip(balances).map(|(id, it)| Some(Wallet::new(id, it?)));
     Ok(Json(Wallets { wallets: wallets.collect() }))
+}
+
+/// Freeze a wallet, or unfreeze it
+///
+/// Answers once that is committed. Payments that had been acknowledged go ahead first, so a freeze
+/// reverts none. Needs the `admin` scope.
+#[utoipa::path(patch, path = "/v1/wallets/{id}", tag = "wallets", request_body = WalletChange,
+    params(("id" = Positive, Path, description = "The wallet's number")),
+    responses((status = 200, description = "The wallet, as it now is", body = Wallet)))]
+pub async fn change(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+    Body(WalletChange { frozen }): Body<WalletChange>,
+) -> Result<Json<Wallet>, Problem> {
+    let balance = client.set_frozen(id.into(), frozen).await?;
+    if balance.closed {
+        return Err(Problem::new(Code::WalletClosed, format_args!("wallet {} is closed", id.0)));
+    }
+    Ok(Json(Wallet::new(id.into(), balance)))
 }
 
 /// Close a wallet, for good

@@ -4,8 +4,8 @@
 
 use super::{Books, Breach, require};
 use crate::{
-    Acceptance, Account, Amount, Archive, Attempt, Destination, Receipt, Report, Return, ShardId,
-    Step, Term, Transfer, Wallet, WalletId,
+    Acceptance, Account, Amount, Archive, Attempt, Destination, Kind, Receipt, Report, Return,
+    ShardId, Step, Term, Transfer, Wallet, WalletId,
 };
 
 const NOT_OPEN: Breach = Breach("no such open wallet");
@@ -20,6 +20,10 @@ impl Books {
         at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
+        if let Kind::Hold { expires_in_ms } = transfer.kind {
+            return self.authorize(transfer, expires_in_ms, archive);
+        }
+        let hold = self.check_restraints(transfer)?;
         for payee in transfer.payees() {
             if self.remote(payee).is_none() && self.returns_leg(transfer, payee).is_none() {
                 let wallet = self.wallet(payee).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
@@ -44,6 +48,9 @@ impl Books {
                 }
                 self.record(&transfer.part(index), Step::Refunded(reason), None, archive);
             }
+        }
+        if let Some(hold) = &hold {
+            self.capture(hold, transfer, archive);
         }
         Ok(())
     }

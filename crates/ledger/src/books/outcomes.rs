@@ -27,7 +27,12 @@ impl Books {
 
     /// What has become of the transfer that has this ID.
     pub fn outcome(&self, id: &TransferId, archive: &dyn Archive) -> Option<Outcome> {
-        let first = self.find(Mark::Decision, id, archive)?;
+        let Some(first) = self.find(Mark::Decision, id, archive) else {
+            // A hold may outlast the retention.
+            let authorization = self.hold(id)?.authorization.clone();
+            let part = PartOutcome { status: Status::Completed, receipt: None };
+            return Some((authorization, Status::Completed, [part].into()));
+        };
         let (mut transfer, step, _) = read(first, id, archive);
         let mut parts = SmallVec::from([self.part_outcome(&transfer, step, archive)]);
         if let Some(place) = transfer.leg() {
@@ -48,8 +53,8 @@ impl Books {
             Step::Rejected(reason) => Status::Rejected(reason),
             Step::Reverted(reason, cause) => Status::Reverted { reason, cause },
             Step::Debited(sequence) => return self.debit_outcome(part, sequence, archive),
-            Step::Completed => Status::Completed,
-            Step::Credited | Step::Settled | Step::Refunded(_) => {
+            Step::Completed | Step::Held(_) => Status::Completed,
+            Step::Credited | Step::Settled | Step::Refunded(_) | Step::Released(_) => {
                 panic!("the archive leads from {} to {decision:?}, which decides nothing", part.id)
             }
         };

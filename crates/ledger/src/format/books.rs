@@ -24,6 +24,9 @@ struct StoredWallet {
     balance: Amount,
     last_event: u64,
     closed: bool,
+    /// It follows from the holds and the frozen wallets, which have sections of their own.
+    #[serde(skip)]
+    restrained: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Cap, Event, Fact, Reason, Step, TermStart, TransferId};
+use crate::{Cap, Event, Fact, Reason, Release, Step, TermStart, TransferId, WalletId};
 
 stored_as! {
     Event => StoredEvent,
@@ -19,9 +19,6 @@ struct StoredEvent {
 
 /// It holds a transfer `T`, a step `S` or the starts of terms `C`, which are borrowed for writing. What
 /// is rare has a variant of its own, so that it adds no byte to other events.
-///
-/// The next variant, number 4, is kept for an event that names the token of its request: the first
-/// eight bytes of the token's hash, and then any other fact. Only an op that names a token may yield one.
 #[derive(Serialize, Deserialize)]
 enum StoredFact<T, S, C> {
     Transfer(T, S, u64, u64),
@@ -29,6 +26,7 @@ enum StoredFact<T, S, C> {
     BareTerm(u64),
     Downgraded(T, S, u64, u64, Cap),
     Term(u64, u32, C),
+    Freeze(WalletId, bool, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +39,8 @@ enum StoredStep {
     Refunded(Reason),
     Reverted(Reason, Option<Box<TransferId>>),
     Rejected(Reason),
+    Held(u64),
+    Released(Box<Release>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +64,7 @@ impl Serialize for Fact {
             }
             Self::Term(term, 0, ref children) if children.is_empty() => StoredFact::BareTerm(term),
             Self::Term(term, nonce, ref children) => StoredFact::Term(term, nonce, children),
+            Self::Freeze(wallet, frozen, earlier) => StoredFact::Freeze(wallet, frozen, earlier),
         };
         stored.serialize(serializer)
     }
@@ -77,6 +78,7 @@ impl<'de> Deserialize<'de> for Fact {
             }
             StoredFact::BareTerm(term) => Self::Term(term, 0, Vec::new()),
             StoredFact::Term(term, nonce, children) => Self::Term(term, nonce, children),
+            StoredFact::Freeze(wallet, frozen, earlier) => Self::Freeze(wallet, frozen, earlier),
             StoredFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

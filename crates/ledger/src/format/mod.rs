@@ -32,6 +32,7 @@ mod books;
 mod digest;
 mod encode;
 mod event;
+mod hold;
 mod op;
 mod pages;
 pub mod plain;

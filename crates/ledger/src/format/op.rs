@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, Attempt, Batch, Cap, Grant, Op, Reason, Receipt, Report, Scope, Stretch, Transfer,
-    TransferId, WalletId,
+    Acceptance, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope, Stretch,
+    Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -24,8 +24,6 @@ struct StoredBatch {
     ops: Vec<Op>,
 }
 
-/// The next variant, number 20, is kept for an op that names the token of its request: the first
-/// eight bytes of the token's hash, and then any other op. So the token stays out of a transfer's bytes.
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Op")]
 enum StoredOp {
@@ -49,6 +47,8 @@ enum StoredOp {
     Lineage(u16, Vec<Stretch>),
     Succeed(Stretch),
     WitnessAll(Vec<(u16, (u64, u64))>),
+    Release(TransferId, HoldEnd),
+    Freeze(WalletId, bool),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,8 @@
 //!
 //! A page travels in one frame, so whatever clients can make large is spread evenly. The first page
 //! has the version of them all, and what is small. Each of the others has one bucket of wallets, and an
-//! equal share of every channel's receipts. All are made of [sections](super::sections).
+//! equal share of every channel's receipts, of the holds and of the frozen wallets.
+//! All are made of [sections](super::sections).
 
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +14,9 @@ use super::{
     sections::{Reader, Writer},
 };
 use crate::{
-    Books, Escrowed, ShardId, Wallet, WalletId,
+    Books, Escrowed, Hold, ShardId, Wallet, WalletId,
     books::Front,
+    restraints::Restraints,
     wallets::{BUCKETS, Wallets},
 };
 
@@ -44,6 +46,8 @@ mod tag {
     // On the others.
     pub const WALLETS: Tag = 64;
     pub const RECEIPTS: Tag = 65;
+    pub const HOLDS: Tag = 66;
+    pub const FROZEN: Tag = 67;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -68,10 +72,13 @@ struct StoredCounters {
 }
 
 /// What one of the later pages holds.
+#[derive(Default)]
 pub(super) struct Share {
     pub wallets: Vec<(WalletId, Wallet)>,
     /// Each with its peer.
     pub receipts: Vec<(ShardId, Escrowed)>,
+    pub holds: Vec<Hold>,
+    pub frozen: Vec<WalletId>,
 }
 
 impl Books {
@@ -88,6 +95,8 @@ impl Books {
     pub(super) fn beside_wallets(&self, bucket: usize) -> Writer {
         let mut page = Writer::default();
         page.put_each(tag::RECEIPTS, self.receipts_beside(bucket));
+        page.put_each(tag::HOLDS, self.restraints.holds_beside(bucket));
+        page.put_each(tag::FROZEN, self.restraints.frozen_beside(bucket));
         page
     }
 
@@ -165,8 +174,12 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
 
 fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
     let mut page = Reader::new(sections)?;
-    let share =
-        Share { wallets: page.take(tag::WALLETS)?, receipts: page.take_each(tag::RECEIPTS)? };
+    let share = Share {
+        wallets: page.take(tag::WALLETS)?,
+        receipts: page.take_each(tag::RECEIPTS)?,
+        holds: page.take_each(tag::HOLDS)?,
+        frozen: page.take_each(tag::FROZEN)?,
+    };
     page.finish().map(|()| share)
 }
 
@@ -175,6 +188,7 @@ fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
 pub struct Binder {
     front: Front,
     wallets: Wallets,
+    restraints: Restraints,
     pages: usize,
     /// Set if the pages are of version 1.
     released: Option<released::Version1>,
@@ -202,13 +216,16 @@ impl Binder {
         };
         if let Some(secret) = &self.front.secret {
             self.wallets = self.wallets.keyed_by(secret);
+            self.restraints = self.restraints.keyed_by(secret);
         }
         Ok(())
     }
 
     fn add_share(&mut self, page: &[u8]) -> Result<(), BadPage> {
         let read = if self.released.is_some() { released::read_share } else { read_share };
-        let Share { wallets, receipts } = read(page)?;
+        let Share { wallets, receipts, holds, frozen } = read(page)?;
+        holds.into_iter().for_each(|hold| self.restraints.insert(hold));
+        frozen.into_iter().for_each(|id| _ = self.restraints.set_frozen(id, true));
         self.wallets.add_bucket(self.pages - 1, wallets);
         for (peer, escrowed) in receipts {
             let channel = self.front.channels.get_mut(usize::from(peer));
@@ -219,12 +236,13 @@ impl Binder {
 
     /// The books, if the pages were all there.
     pub fn finish(self) -> Result<Books, BadPage> {
-        let Self { front, wallets, pages, released: _ } = self;
+        let Self { front, wallets, restraints, pages, released: _ } = self;
         let sound = pages == PAGES
             && usize::from(front.shard) < front.channels.len()
             && front.channels.len() <= usize::from(u16::MAX)
             && front.channels.iter().all(|each| each.outbox.len() as u64 <= each.sent.sequence);
-        if sound { Ok(Books { wallets, front }) } else { Err(BadPage::Malformed) }
+        let mut books = Books { wallets, restraints, front };
+        if sound && books.mark_restrained() { Ok(books) } else { Err(BadPage::Malformed) }
     }
 
     /// The same, with the digest that the release which wrote the pages gives to those books.

@@ -71,7 +71,7 @@ pub(super) fn read_front(mut page: &[u8]) -> Result<Front, BadPage> {
 
 /// A list of wallets, and then receipts until the page ends.
 pub(super) fn read_share(mut page: &[u8]) -> Result<Share, BadPage> {
-    Ok(Share { wallets: next(&mut page)?, receipts: each(page)? })
+    Ok(Share { wallets: next(&mut page)?, receipts: each(page)?, ..Share::default() })
 }
 
 /// What must be remembered of such pages in order to give their digest, since nothing writes them any more.

@@ -41,6 +41,7 @@ enum StoredKind {
     Issue,
     Redemption,
     Split,
+    Hold { expires_in_ms: u64 },
 }
 
 /// Details are stored as a list of those that are set, in this order. A new one goes at the end, and
@@ -180,6 +181,10 @@ enum StoredReason {
     FundsWithdrawn,
     Superseded,
     Cancelled,
+    HoldNotActive,
+    ExceedsHold,
+    HoldLimit,
+    PayerFrozen,
 }
 
 #[derive(Serialize, Deserialize)]

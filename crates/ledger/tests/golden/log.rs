@@ -1,8 +1,8 @@
 //! A log of shard 0 of two, with every variant of every type that d3b4137 stored. Only add to its end.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Batch, Cap, Grant, Head, Kind, Leg, Op, Reason, Receipt, Report,
-    Return, Scope, Stretch, Transfer, WalletId,
+    Acceptance, Amount, Attempt, Batch, Cap, Capture, Grant, Head, HoldEnd, Kind, Leg, Op, Reason,
+    Receipt, Report, Return, Scope, Stretch, Transfer, TransferId, WalletId,
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -70,6 +70,29 @@ fn details(attempt: Attempt) -> Vec<Op> {
     ]
 }
 
+/// An ID that the horizon does not bar, and that differs for each name.
+fn hold_id(name: &str) -> TransferId {
+    dated(START_MS + 2 * DAY_MS + name.bytes().map(u64::from).sum::<u64>()).parse().unwrap()
+}
+
+fn hold(name: &str) -> Op {
+    post(Transfer::new(hold_id(name), Kind::Hold { expires_in_ms: 5_000 }, Amount(5_100)))
+}
+
+fn capture(name: &str, keep: bool) -> Op {
+    let payment = Transfer::new(hold_id(&name.repeat(2)), Kind::Payment(wallet(4)), Amount(520));
+    post(payment.with_capture(Some(Capture { hold: hold_id(name).key, keep })))
+}
+
+fn rejections_for_restraints() -> Vec<Op> {
+    use Reason::*;
+    let reject = |reason: Reason| {
+        let redemption = Transfer::new(hold_id(reason.name()), Kind::Redemption, Amount(5_300));
+        Op::Reject(redemption, reason, None)
+    };
+    [HoldNotActive, ExceedsHold, HoldLimit, PayerFrozen].map(reject).into()
+}
+
 fn grant(token: u8, scopes: &[Scope]) -> Op {
     let (name, scopes) = (format!("token {token}"), scopes.into());
     Op::Grant(Grant { token: [token; 32], name, scopes }.into())
@@ -117,6 +140,17 @@ pub fn log() -> Vec<Batch> {
         vec![Op::Begin(TERM + 1, [2; 32], 2_400)],
         vec![Op::WitnessAll(vec![(0, (TERM, 2_500)), (1, (1_900, 2_600))])],
         details(attempt),
+        ["kept", "captured", "voided", "expired"].map(hold).into(),
+        vec![capture("kept", true), capture("captured", false)],
+        [("voided", HoldEnd::Voided), ("expired", HoldEnd::Expired)]
+            .map(|(name, end)| Op::Release(hold_id(name), end))
+            .into(),
+        vec![
+            Op::Freeze(wallet(2), true),
+            Op::Freeze(wallet(4), true),
+            Op::Freeze(wallet(2), false),
+        ],
+        rejections_for_restraints(),
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

@@ -52,8 +52,13 @@ impl Reservations {
     const NONE: Self = Self { counted: 0, total: 0, holds_from: 0, holds_below: u128::MAX };
 
     fn count(&mut self, waiter: &Waiter, expected: u128) {
-        let with_it = self.total + u128::from(waiter.submission.transfer.amount.0);
+        let transfer = &waiter.submission.transfer;
+        let with_it = self.total + u128::from(transfer.amount.0);
         self.counted += 1;
+        if transfer.capture().is_some() {
+            // Its hold has the money.
+            return;
+        }
         if waiter.unanswered {
             self.total = with_it;
         } else if with_it <= expected {

@@ -1,7 +1,7 @@
 //! Reads of wallets. A read of many is gathered over several steps, so each wallet is linearizable
 //! by itself, but they are not all from one moment.
 
-use tollgate_ledger::{Books, WalletId};
+use tollgate_ledger::{Books, Restraint, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
 use tollgate_wire::{Balance, Reply};
 
@@ -40,21 +40,34 @@ impl BalancesRead {
         let depends_on_max = depends_on_max(self.wallets.len());
         for id in books.anticipating(&self.wallets[self.balances.len()..]).take(STEP_WALLETS) {
             *cost += ITEM_COST;
-            self.balances.push(books.wallet(id).map(|wallet| {
-                let view = speculation.view(id, wallet.balance, depends_on_max);
-                *cost += ITEM_COST * view.depends_on.len();
-                Balance {
-                    r#final: wallet.balance,
-                    reserved: view.reserved,
-                    pending: view.pending.face_value(),
-                    depends_on: view.depends_on,
-                    closed: wallet.closed,
-                }
-            }));
+            let balance = read_balance(books, speculation, id, depends_on_max);
+            *cost += ITEM_COST * balance.as_ref().map_or(0, |it| it.depends_on.len());
+            self.balances.push(balance);
         }
         let is_complete = self.balances.len() == self.wallets.len();
         is_complete.then(|| Reply::Balances(std::mem::take(&mut self.balances)))
     }
+}
+
+#[inline]
+pub(crate) fn read_balance(
+    books: &Books,
+    speculation: &Speculation,
+    id: WalletId,
+    depends_on_max: usize,
+) -> Option<Balance> {
+    let wallet = books.wallet(id)?;
+    let Restraint { held, frozen } = books.restraint(id, wallet);
+    let view = speculation.view(id, wallet.balance - held, depends_on_max);
+    Some(Balance {
+        r#final: wallet.balance,
+        reserved: view.reserved,
+        pending: view.pending.face_value(),
+        depends_on: view.depends_on,
+        closed: wallet.closed,
+        held,
+        frozen,
+    })
 }
 
 fn depends_on_max(wallets: usize) -> usize {

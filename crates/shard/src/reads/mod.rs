@@ -9,7 +9,10 @@ use tollgate_ledger::{Event, Query};
 use tollgate_wire::{Request, Response};
 
 use self::disk::DiskReads;
-pub(crate) use self::{balances::BalancesRead, history::HistoryRead};
+pub(crate) use self::{
+    balances::{BalancesRead, read_balance},
+    history::HistoryRead,
+};
 use crate::{
     Caller, Context,
     budgets::Permit,
@@ -80,7 +83,7 @@ impl Reads {
                 Task::History(read) => read.query(cx.books),
                 Task::Feed(reader) => feed_query(reader),
                 // A ticket is how a payer hears of a revert, so it does not queue behind readers.
-                Task::Request(Request::Lookup { id, ticket: None, .. }) => {
+                Task::Request(Request::Lookup { id, ticket: None, .. } | Request::Void(id)) => {
                     Some(Query::Transfer(id.clone()))
                 }
                 Task::Request(_) | Task::Confirmed(_) | Task::Inquiry(_) | Task::Balances(_) => {

@@ -34,6 +34,8 @@ enum Flow {
     Loop,
     /// Never adds to it, but may show as pending. It is over once it may no longer.
     Ghost,
+    /// Never takes from it, but may keep it from being spent. When that ends is not recorded.
+    Hold,
 }
 
 struct Movement {
@@ -68,7 +70,7 @@ impl Sums {
 type Span = (u64, u64);
 
 /// All the movements of one balance, by flow: when they began, and when they were over.
-struct Account([(Sums, Sums); 4]);
+struct Account([(Sums, Sums); 5]);
 
 impl Account {
     fn new(movements: &[Movement]) -> Self {
@@ -198,6 +200,7 @@ fn movements(header: &Header, story: &Story) -> [Option<Movement>; 2] {
     };
     match transfer.kind {
         Kind::Payment(payee) => [debit(wallet), credit(payee.get())],
+        Kind::Hold { .. } => [movement(wallet, Flow::Hold, NEVER).filter(|_| !dead), None],
         Kind::Issue => [credit(SUPPLY), credit(wallet)],
         Kind::Redemption => [debit(wallet), debit(SUPPLY)],
         Kind::Split => unreachable!("each leg has a story of its own"),
@@ -274,6 +277,7 @@ impl Subject {
                 && (story.sent_us()..NEVER).contains(&funding.credited_us)
         });
         let least = least + on_its_way.map(|it| i128::from(it.transfer.amount.0)).sum::<i128>();
+        let least = least - self.account.open(Flow::Hold, (story.sent_us(), story.terminal_us));
         if !story.calls.is_empty() && least >= story.transfer.amount.0.into() {
             let detail = format!("{story} was rejected while its payer had at least {least}");
             verdict.add(Rule::FalseRejection, detail);

@@ -16,6 +16,7 @@ enum Content {
     Term(Term),
     /// With the index of its story.
     Step(Step, usize),
+    Restraint,
 }
 
 struct Reader {
@@ -58,6 +59,7 @@ impl Feeds {
         }
         let content = match news {
             News::Term(term) => Content::Term(term),
+            News::Restraint => Content::Restraint,
             News::Step(step, transfer) => Content::Step(step, stories.index(transfer)),
         };
         if let Content::Step(step, index) = content {
@@ -70,6 +72,7 @@ impl Feeds {
             }
             Entry::Vacant(place) => match *place.insert(content) {
                 Content::Term(term) => self.terms.entry(shard).or_default().push((number, term)),
+                Content::Restraint => {}
                 Content::Step(step, index) => stories.all[index].steps.push((step, number)),
             },
         }

@@ -200,6 +200,7 @@ impl fmt::Display for Story {
         match kind {
             Kind::Payment(payee) => write!(f, "{id} ({amount} to {payee})"),
             Kind::Split => write!(f, "{id} (a split of {amount})"),
+            Kind::Hold { .. } => write!(f, "{id} (a hold on {amount})"),
             Kind::Issue => write!(f, "{id} (an issue of {amount})"),
             Kind::Redemption => write!(f, "{id} (a redemption of {amount})"),
         }

@@ -226,6 +226,8 @@ pub enum News {
     Term(Term),
     /// A transfer took a step.
     Step(Step, #[serde(with = "spelling::transfer")] Transfer),
+    /// A hold has ended, or a wallet was frozen or unfrozen. Neither moves money.
+    Restraint,
 }
 
 /// A step in a transfer's life, as the feed names it.
@@ -247,10 +249,12 @@ impl From<&ledger::Event> for News {
     fn from(event: &ledger::Event) -> Self {
         let (transfer, step) = match &event.fact {
             Fact::Term(term, ..) => return Self::Term(*term),
+            Fact::Freeze(..) => return Self::Restraint,
             Fact::Transfer { transfer, step, .. } => (transfer, step),
         };
         let step = match step {
-            ledger::Step::Completed => Step::Completed,
+            ledger::Step::Released(_) => return Self::Restraint,
+            ledger::Step::Completed | ledger::Step::Held(_) => Step::Completed,
             ledger::Step::Debited(_) => Step::Debited,
             ledger::Step::Credited => Step::Credited,
             ledger::Step::Settled => Step::Settled,

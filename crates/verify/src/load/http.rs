@@ -186,7 +186,7 @@ fn read_wallet(answer: &HttpAnswer) -> Result<Result<Option<Balance>, SmolStr>> 
     let Wallet { r#final, reserved, pending, depends_on, closed } =
         serde_json::from_slice(&answer.body)?;
     let (r#final, reserved, pending) = (amount(r#final)?, amount(reserved)?, amount(pending)?);
-    Ok(Ok(Some(Balance { r#final, reserved, pending, depends_on, closed })))
+    Ok(Ok(Some(Balance { r#final, reserved, pending, depends_on, closed, ..Balance::default() })))
 }
 
 /// Learns a transfer's end from its leader, so that the gateways see one request a transfer.

@@ -36,7 +36,7 @@ mod tag {
 }
 
 /// The fields of a plain answer that follow its seal, which are all empty.
-const ANSWER_END: [u8; 3] = [tag::NONE; 3];
+const ANSWER_END: [u8; 4] = [tag::NONE; 4];
 
 /// Appends a [`ClientFrame::Call`].
 #[inline]
@@ -88,6 +88,7 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             seal,
             depends_on,
             transfer: None,
+            hold: None,
             legs,
         })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
         Err(Refusal::Overloaded) => {

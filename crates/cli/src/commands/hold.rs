@@ -1,0 +1,68 @@
+//! `tollgate hold`: authorize, capture, show, void.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tollgate_client::authorization;
+use tollgate_ledger::{Amount, HoldEnd, Tier, TransferId, WalletId};
+use tollgate_local::Remote;
+
+use super::{
+    lookup::without_verdict,
+    transfer::{Common, Funding, amount},
+};
+use crate::{exit::Exit, output::Format};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Set money aside in a wallet, for payments that capture it
+    #[command(alias = "authorise")]
+    Authorize {
+        /// The wallet whose money is held
+        #[arg(long, value_name = "WALLET")]
+        from: WalletId,
+        /// In the currency's smallest unit
+        #[arg(long, value_parser = amount, allow_negative_numbers = true)]
+        amount: Amount,
+        /// How long it lasts, such as 15m, and at most 365d
+        #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
+        expires_in: Duration,
+        #[command(flatten)]
+        funding: Funding,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Show what has become of a hold
+    Show(Named),
+    /// End a hold, and release what it has left. Exits with 3 if a capture has ended it first
+    Void(Named),
+}
+
+#[derive(clap::Args)]
+pub struct Named {
+    /// The hold, as WALLET:KEY
+    id: TransferId,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(command: Command) -> Result<Exit> {
+    match command {
+        Command::Authorize { from, amount, expires_in, funding, common } => {
+            let hold = common.transfer(from, |id| authorization(id, amount, expires_in));
+            common.send(hold, Tier::Safe, false, funding.after, false).await
+        }
+        Command::Show(Named { id, format, remote }) => {
+            let hold = remote.connect().await?.hold(id.clone()).await;
+            Ok(format.outcome(&hold.map_err(|error| without_verdict(id, error))?))
+        }
+        Command::Void(Named { id, format, remote }) => {
+            let outcome = remote.connect().await?.void(id.clone()).await;
+            let outcome = outcome.with_context(|| format!("cannot void {id}"))?;
+            format.outcome(&outcome);
+            Ok(Exit::unless(outcome.hold.is_none_or(|it| it.end != Some(HoldEnd::Captured))))
+        }
+    }
+}

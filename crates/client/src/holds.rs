@@ -1,0 +1,51 @@
+//! Holds, and freezing wallets.
+//!
+//! A capture is a payment [with a capture](Transfer::with_capture), and is submitted like any other.
+
+use std::time::Duration;
+
+use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_wire::{Balance, Refusal, Reply, Request};
+
+use crate::{Client, Effect, Error, ErrorKind, Outcome};
+
+/// The transfer that authorises a hold on `amount`, in the wallet of `id`.
+pub fn authorization(id: TransferId, amount: Amount, expires_in: Duration) -> Transfer {
+    let expires_in_ms = u64::try_from(expires_in.as_millis()).unwrap_or(u64::MAX);
+    Transfer::new(id, Kind::Hold { expires_in_ms }, amount)
+}
+
+impl Client {
+    /// Submits an [`authorization`]. Unless it is rejected, the outcome has the [`hold`](Outcome::hold).
+    pub async fn authorize(&self, authorization: Transfer) -> Result<Outcome, Error> {
+        if !authorization.is_hold() {
+            return Err(Error::config("that transfer is no authorisation: use submit"));
+        }
+        self.submit(authorization, Tier::Safe, false).acknowledged().await
+    }
+
+    /// Reads a hold, linearizably. An ID that is no authorisation's is refused as `NotFound`.
+    pub async fn hold(&self, id: TransferId) -> Result<Outcome, Error> {
+        let outcome = Some(self.lookup(id, None, Tier::Instant).await?);
+        let not_found = Error { kind: ErrorKind::Refused(Refusal::NotFound), effect: Effect::None };
+        outcome.filter(|outcome| outcome.transfer.is_hold()).ok_or(not_found)
+    }
+
+    /// Ends a hold, and releases what it has left. If it has ended already, the outcome says how.
+    pub async fn void(&self, id: TransferId) -> Result<Outcome, Error> {
+        match self.ask(self.shard_of(id.wallet), Request::Void(id)).await? {
+            Reply::Answer(answer) => Outcome::of_lookup(answer).ok_or_else(Error::wrong_reply),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// Freezes a wallet or unfreezes it, and gives it as it then is. A closed one stays as it was.
+    pub async fn set_frozen(&self, wallet: WalletId, frozen: bool) -> Result<Balance, Error> {
+        match self.ask(self.shard_of(wallet), Request::Freeze(wallet, frozen)).await? {
+            Reply::Balances(mut balances) => {
+                balances.pop().flatten().ok_or_else(Error::wrong_reply)
+            }
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Holds: what is asked, and what has become of it.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{
+    self as ledger, Amount, HoldEnd, HoldState, Key, Kind, PartId, Reference, Transfer, TransferId,
+};
+use utoipa::ToSchema;
+
+use super::{Positive, Problem, Sum, Text, TransferIdText};
+use crate::idempotency::IdempotencyKey;
+
+/// Money to set aside in a wallet, for payments that name the hold.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(example = json!({"key": "cart-17", "from": 1, "amount": 25, "expires_in_ms": 900_000}))]
+pub struct HoldRequest {
+    /// Names it within the wallet, among its transfers too. **Required**, unless the
+    /// `Idempotency-Key` header carries it.
+    #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
+    pub key: Option<Text<Key>>,
+    /// The wallet whose money is held.
+    pub from: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Positive,
+    /// How long it lasts from when it is granted: 7 days unless given, and at most 365. A resend must
+    /// repeat it.
+    #[schema(minimum = 1, maximum = 31_536_000_000_u64)]
+    pub expires_in_ms: Option<u64>,
+    /// Up to 128 bytes of your own text. A resend must repeat it.
+    #[schema(value_type = Option<String>, max_length = 128)]
+    pub reference: Option<Text<Reference>>,
+    /// Up to 8 IDs of transfers whose money it may need, as for a payment.
+    #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
+    pub after: Option<Vec<Text<PartId>>>,
+}
+
+impl HoldRequest {
+    pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
+        let id = TransferId { wallet: self.from.into(), key: header.merge(self.key)? };
+        let expires_in_ms = self.expires_in_ms.unwrap_or(ledger::Hold::LIFETIME_MS_DEFAULT);
+        let authorization = Transfer::new(id, Kind::Hold { expires_in_ms }, self.amount.into());
+        Ok(authorization.with_reference(self.reference.map(|text| text.0)))
+    }
+}
+
+/// How a hold stands. All but `active` are terminal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldStatus {
+    Active,
+    Captured,
+    Voided,
+    Expired,
+    Rejected,
+}
+
+/// A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Hold {
+    /// `<from>:<key>`. A payment captures the hold by naming this as its `hold`.
+    #[schema(value_type = String, example = "1:cart-17")]
+    pub id: Text<TransferId>,
+    /// The client's name for it.
+    #[schema(value_type = String)]
+    pub key: Text<Key>,
+    /// The wallet whose money is held.
+    pub from: Positive,
+    /// What was authorised.
+    pub amount: Sum,
+    /// The sender's own text, if it gave any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub reference: Option<Text<Reference>>,
+    pub status: HoldStatus,
+    /// Why it was rejected, such as `insufficient_funds`.
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<Cow<'static, str>>,
+    /// What can still be captured.
+    pub remaining: Sum,
+    /// What committed captures have taken.
+    pub captured: Sum,
+    /// What its end has freed for the wallet to spend.
+    pub released: Sum,
+    /// When it expires, or was to, in Unix time. Null if it was rejected.
+    pub expires_at_ms: Option<u64>,
+}
+
+impl From<tollgate_client::Outcome> for Hold {
+    fn from(
+        tollgate_client::Outcome { transfer, status, hold, .. }: tollgate_client::Outcome,
+    ) -> Self {
+        let hold = hold.as_deref();
+        let sum = |of: &dyn Fn(&HoldState) -> Amount| hold.map_or(Amount::ZERO, of).into();
+        Self {
+            key: Text(transfer.id.key.clone()),
+            from: transfer.id.wallet.into(),
+            amount: transfer.amount.into(),
+            reference: transfer.reference().cloned().map(Text),
+            status: match hold.map(|it| it.end) {
+                None => HoldStatus::Rejected,
+                Some(None) => HoldStatus::Active,
+                Some(Some(HoldEnd::Captured)) => HoldStatus::Captured,
+                Some(Some(HoldEnd::Voided)) => HoldStatus::Voided,
+                Some(Some(HoldEnd::Expired)) => HoldStatus::Expired,
+            },
+            reason: status.reason().map(|reason| reason.name().into()),
+            remaining: sum(&|it| it.remaining),
+            captured: sum(&|it| transfer.amount.beyond(it.remaining).beyond(it.released)),
+            released: sum(&|it| it.released),
+            expires_at_ms: hold.map(|it| it.expires_at_ms),
+            id: Text(transfer.id),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Holds: money that stays in a wallet, and that only a payment which names the hold can spend.
+//!
+//! A hold is made by its *authorisation*, which is a [`Transfer`] of [`Kind::Hold`]. So it has a key, a
+//! reference and an outcome, and waits for funds, as any transfer does. It ends in one of three
+//! [ways](HoldEnd), and what has not been captured by then is released. At all times, what is captured,
+//! released and remaining adds up to what was authorised.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, Kind, Transfer, TransferId};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// A hold that has not ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hold {
+    /// It is kept whole, because a hold may outlast the retention of its events.
+    pub authorization: Transfer,
+    /// The number of the event that made it.
+    pub event: u64,
+    /// In Unix time.
+    pub expires_at_ms: u64,
+    /// What can still be captured, which is never zero.
+    pub remaining: Amount,
+}
+
+impl Hold {
+    /// How long a hold lasts if its caller does not say.
+    pub const LIFETIME_MS_DEFAULT: u64 = 7 * DAY_MS;
+    pub const LIFETIME_MS_MAX: u64 = 365 * DAY_MS;
+}
+
+/// How a hold has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HoldEnd {
+    /// By a capture that did not keep the rest, or that left none.
+    Captured,
+    Voided,
+    Expired,
+}
+
+impl HoldEnd {
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Captured => "captured",
+            Self::Voided => "voided",
+            Self::Expired => "expired",
+        }
+    }
+}
+
+/// The end of a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Release {
+    pub end: HoldEnd,
+    /// What had not been captured, and can be spent again.
+    pub amount: Amount,
+    /// When the hold was to expire, in Unix time.
+    pub expires_at_ms: u64,
+}
+
+/// What has become of a hold that was granted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldState {
+    /// None while it is active.
+    pub end: Option<HoldEnd>,
+    pub remaining: Amount,
+    pub released: Amount,
+    /// In Unix time.
+    pub expires_at_ms: u64,
+}
+
+impl From<&Hold> for HoldState {
+    fn from(&Hold { remaining, expires_at_ms, .. }: &Hold) -> Self {
+        Self { end: None, remaining, released: Amount::ZERO, expires_at_ms }
+    }
+}
+
+impl From<Release> for HoldState {
+    fn from(Release { end, amount, expires_at_ms }: Release) -> Self {
+        Self { end: Some(end), remaining: Amount::ZERO, released: amount, expires_at_ms }
+    }
+}
+
+impl Transfer {
+    /// Whether it is the authorisation of a hold.
+    #[inline]
+    pub fn is_hold(&self) -> bool {
+        matches!(self.kind, Kind::Hold { .. })
+    }
+
+    /// The ID of the hold that it captures, which is always one of its own payer's.
+    #[inline]
+    pub fn captured_hold(&self) -> Option<TransferId> {
+        self.capture().map(|it| TransferId { wallet: self.id.wallet, key: it.hold.clone() })
+    }
+
+    /// What is wrong with it as an authorisation or as a capture.
+    #[inline]
+    pub(crate) fn hold_flaw(&self) -> Option<&'static str> {
+        match (self.kind, self.capture()) {
+            (Kind::Hold { .. }, None) if self.amount.is_zero() => {
+                Some("the amount must be at least 1")
+            }
+            (Kind::Hold { expires_in_ms: 1..=Hold::LIFETIME_MS_MAX }, None) => None,
+            (Kind::Hold { .. }, None) => Some("a hold lasts from 1 ms to 365 days"),
+            (Kind::Payment(_) | Kind::Split, Some(capture)) => (capture.hold == self.id.key)
+                .then_some("a capture needs a key of its own, and not that of its hold"),
+            (Kind::Hold { .. } | Kind::Issue | Kind::Redemption, Some(_)) => {
+                Some("only a payment can capture a hold")
+            }
+            (Kind::Payment(_) | Kind::Split | Kind::Issue | Kind::Redemption, None) => None,
+        }
+    }
+}

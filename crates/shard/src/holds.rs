@@ -1,0 +1,67 @@
+//! Requests to void a hold or to freeze a wallet, from their proposal until they commit.
+//!
+//! Authorisations and captures are transfers, and take the way of any other.
+
+use std::collections::BTreeMap;
+
+use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId, WalletId};
+use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
+use tollgate_wire::{Answer, Refusal, Reply};
+
+use crate::{Caller, Context, budgets::Permit, reads::read_balance};
+
+#[derive(Default)]
+pub(crate) struct HoldRequests {
+    /// Those who have asked to void each hold whose end has been proposed.
+    voids: BTreeMap<TransferId, Vec<Permit>>,
+    freezes: BTreeMap<WalletId, Permit>,
+}
+
+impl HoldRequests {
+    pub fn await_end(&mut self, id: TransferId, permit: Permit) {
+        self.voids.entry(id).or_default().push(permit);
+    }
+
+    /// An op on a hold has just been applied. If it has ended the hold, its last event says how. The
+    /// archive's index would not lead to that if the hold has outlasted the retention.
+    pub fn applied(&mut self, cx: &mut Context) {
+        if !self.voids.is_empty()
+            && let Some(event) = cx.archive.read(cx.books.last_event(), 1).pop()
+            && let Fact::Transfer { transfer, step, .. } = event.fact
+            && let Some(release) = step.release()
+        {
+            for permit in self.voids.remove(&transfer.id).into_iter().flatten() {
+                let reply = reply(transfer.clone(), Status::Completed, Some(release.into()));
+                cx.answer(permit.caller, Ok(reply));
+            }
+        }
+    }
+
+    pub fn await_freeze(&mut self, wallet: WalletId, permit: Permit) {
+        self.freezes.insert(wallet, permit);
+    }
+
+    /// The wallet's freeze, or the end of it, has committed.
+    pub fn frozen(&mut self, cx: &mut Context, speculation: &Speculation, wallet: WalletId) {
+        let permit = self.freezes.remove(&wallet).expect("it was asked for");
+        let balance = read_balance(cx.books, speculation, wallet, DEPENDS_ON_MAX);
+        cx.answer(permit.caller, Ok(Reply::Balances(vec![balance])));
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        let permits = self.voids.into_values().flatten().chain(self.freezes.into_values());
+        permits.map(|permit| permit.caller)
+    }
+}
+
+/// The answer to a void that has found nothing to end, if its ID has been decided.
+pub(crate) fn answer_late_void(cx: &Context, id: &TransferId) -> Option<Result<Reply, Refusal>> {
+    let (transfer, status, _) = cx.books.outcome(id, cx.archive)?;
+    let state = transfer.is_hold().then(|| cx.books.hold_state(id, cx.archive));
+    Some(state.map(|state| reply(transfer, status, state)).ok_or(Refusal::NotFound))
+}
+
+fn reply(authorization: Transfer, status: Status, state: Option<HoldState>) -> Reply {
+    let (transfer, hold) = (Some(Box::new(authorization)), state.map(Box::new));
+    Reply::Answer(Answer { transfer, hold, ..status.into() })
+}

@@ -1,0 +1,196 @@
+//! Holds as they will stand once everything proposed has committed, and when they expire.
+//!
+//! A capture draws only on its hold, whose money is final, so it is never a dependent debit. Each op on a
+//! hold is thus proposed as soon as it is accepted, and the order of acceptance is that of the log. So no
+//! void or expiry can fail a capture that has been acknowledged.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use tollgate_ledger::{Amount, Books, Expiry, HoldEnd, Kind, Op, Reason, Transfer, TransferId};
+
+use crate::Speculation;
+
+/// Holds expire in steps, with a pause between, so that a million at once leave most of the thread to
+/// other traffic, and most of the log.
+const EXPIRY_STEP_MAX: usize = 64;
+const EXPIRY_PAUSE: Duration = Duration::from_millis(1);
+const EXPIRING_MAX: usize = 8_192;
+/// The wall clock may jump, so it is looked at this often however distant the next expiry is.
+const EXPIRY_WAIT_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Debug, Default)]
+pub(crate) struct Holds {
+    /// Those that have an op which has not committed.
+    proposed: HashMap<TransferId, Proposed>,
+    /// How many of those ops are authorisations, and how many are expiries.
+    authorizing: u64,
+    expiring: usize,
+    /// The search for holds that are due goes on after this one, while any expiry is uncommitted.
+    expired_through: Option<Expiry>,
+    /// When to look for such holds next. It is none while there are no holds.
+    expire_at: Option<Instant>,
+    /// The shard's Unix time, and when it was read.
+    clock: Option<(u64, Instant)>,
+}
+
+#[derive(Debug, Default)]
+struct Proposed {
+    /// Zero if it will have ended.
+    remaining: Amount,
+    /// What the last op will release, if it ends the hold.
+    released: Amount,
+    ops: u32,
+}
+
+impl Holds {
+    fn wall_ms(&self, now: Instant) -> u64 {
+        self.clock.map_or(0, |(wall_ms, at)| wall_ms.saturating_add((now - at).as_millis() as u64))
+    }
+
+    /// What a hold will have left, which is zero unless it will be active.
+    fn remaining(&self, books: &Books, id: &TransferId) -> Amount {
+        let committed = || books.hold(id).map_or(Amount::ZERO, |hold| hold.remaining);
+        let proposed = self.proposed.get(id).filter(|_| !planted::bug("captures-see-only-books"));
+        proposed.map_or_else(committed, |it| it.remaining)
+    }
+
+    pub fn trim(&mut self) {
+        self.proposed.shrink_to(2 * self.proposed.len());
+    }
+}
+
+impl Speculation {
+    /// Tells it the shard's Unix time, by which holds expire.
+    pub fn set_clock(&mut self, now: Instant, wall_ms: u64) {
+        self.holds.clock = Some((wall_ms, now));
+    }
+
+    /// Proposes to void a hold, if it will be active. Says whether its end has been proposed, now or
+    /// earlier, and has not committed.
+    pub fn void(&mut self, books: &Books, id: &TransferId) -> bool {
+        self.release_hold(books, id, HoldEnd::Voided);
+        self.holds.proposed.contains_key(id)
+    }
+
+    /// Proposes the expiry of holds that are due, up to a step's worth.
+    pub fn expire_holds(&mut self, now: Instant, books: &Books) {
+        if books.hold_count() == 0 {
+            self.holds.expire_at = None;
+        } else if self.holds.expire_at.is_none_or(|due| due <= now) {
+            let wait = self.expire_some(self.holds.wall_ms(now), books);
+            self.holds.expire_at = Some(now + wait.clamp(EXPIRY_PAUSE, EXPIRY_WAIT_MAX));
+        }
+    }
+
+    /// When [`expire_holds`](Self::expire_holds) next has work.
+    pub fn next_expiry(&self) -> Option<Instant> {
+        self.holds.expire_at
+    }
+
+    /// Says how long it is until the next one is due.
+    fn expire_some(&mut self, wall_ms: u64, books: &Books) -> Duration {
+        let room = EXPIRY_STEP_MAX.min(EXPIRING_MAX.saturating_sub(self.holds.expiring));
+        self.holds.expired_through.take_if(|_| self.holds.expiring == 0);
+        for (count, hold) in books.holds_by_expiry(self.holds.expired_through).enumerate() {
+            let is_due = hold.expires_at_ms <= wall_ms || planted::bug("holds-expire-early");
+            if count == room || !is_due {
+                return Duration::from_millis(hold.expires_at_ms.saturating_sub(wall_ms));
+            }
+            self.holds.expired_through = Some(hold.expiry());
+            self.release_hold(books, &hold.authorization.id, HoldEnd::Expired);
+        }
+        Duration::MAX
+    }
+
+    /// Why the hold with this ID cannot pay `amount`. If its time has run out, this expires it first,
+    /// however many others are due before it.
+    pub(crate) fn uncapturable(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        id: &TransferId,
+        amount: Amount,
+    ) -> Option<Reason> {
+        if books.hold(id).is_some_and(|hold| hold.expires_at_ms <= self.holds.wall_ms(now)) {
+            self.release_hold(books, id, HoldEnd::Expired);
+        }
+        match self.holds.remaining(books, id) {
+            Amount::ZERO => Some(Reason::HoldNotActive),
+            remaining => (amount > remaining).then_some(Reason::ExceedsHold),
+        }
+    }
+
+    /// Whether the shard has as many holds as it may. Those that are about to end still count.
+    pub(crate) fn is_full_of_holds(&self, books: &Books) -> bool {
+        books.hold_count() + self.holds.authorizing >= self.limits.holds_max
+    }
+
+    /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.
+    #[inline]
+    pub(crate) fn take_funds(&mut self, books: &Books, transfer: &Transfer) {
+        if let Some(id) = transfer.captured_hold() {
+            let rest = self.holds.remaining(books, &id) - transfer.amount;
+            let keeps = transfer.capture().is_some_and(|it| it.keep);
+            let kept = if keeps { rest } else { Amount::ZERO };
+            return self.propose_hold_op(books, id, kept, rest - kept);
+        }
+        self.overlays.debit(books, transfer.id.wallet, transfer.amount);
+        if transfer.is_hold() {
+            self.holds.authorizing += 1;
+            self.propose_hold_op(books, transfer.id.clone(), transfer.amount, Amount::ZERO);
+        }
+    }
+
+    /// That debit has committed.
+    #[inline]
+    pub(crate) fn took_funds(&mut self, books: &Books, transfer: &Transfer) {
+        if let Some(id) = transfer.captured_hold() {
+            return self.hold_op_applied(books, &id);
+        }
+        self.overlays.debited(transfer.id.wallet, transfer.amount);
+        if let Kind::Hold { expires_in_ms } = transfer.kind {
+            self.holds.authorizing -= 1;
+            self.hold_op_applied(books, &transfer.id);
+            if let Some((expire_at, (_, read_at))) = self.holds.expire_at.zip(self.holds.clock) {
+                let due = read_at + Duration::from_millis(expires_in_ms);
+                self.holds.expire_at = Some(expire_at.min(due));
+            }
+        }
+    }
+
+    /// A void or an expiry has committed.
+    pub(crate) fn released(&mut self, books: &Books, id: &TransferId, end: HoldEnd) {
+        self.holds.expiring -= usize::from(end == HoldEnd::Expired);
+        self.hold_op_applied(books, id);
+    }
+
+    /// Proposes to end a hold, unless it will have ended.
+    fn release_hold(&mut self, books: &Books, id: &TransferId, end: HoldEnd) {
+        let remaining = self.holds.remaining(books, id);
+        if !remaining.is_zero() {
+            self.holds.expiring += usize::from(end == HoldEnd::Expired);
+            self.propose_hold_op(books, id.clone(), Amount::ZERO, remaining);
+            self.effects.ops.push(Op::Release(id.clone(), end));
+        }
+    }
+
+    fn propose_hold_op(&mut self, books: &Books, id: TransferId, left: Amount, released: Amount) {
+        if !released.is_zero() {
+            self.overlays.release(books, id.wallet, released);
+        }
+        let proposed = self.holds.proposed.entry(id).or_default();
+        *proposed = Proposed { remaining: left, released, ops: proposed.ops + 1 };
+    }
+
+    fn hold_op_applied(&mut self, books: &Books, id: &TransferId) {
+        let proposed = self.holds.proposed.get_mut(id).expect("it was proposed");
+        proposed.ops -= 1;
+        if proposed.ops == 0 {
+            if !proposed.released.is_zero() {
+                self.overlays.released(books, id.wallet, proposed.released);
+            }
+            self.holds.proposed.remove(id);
+        }
+    }
+}
