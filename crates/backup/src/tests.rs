@@ -70,7 +70,10 @@ async fn an_export_reconciles() {
     let totals = backup.verify().unwrap().totals().unwrap();
     assert_eq!((totals.issued, totals.balances, totals.escrow), (100, 88, 12));
 
-    assert_eq!(backup.export(out.path()).unwrap(), Exported { balances: 3, history: 8, escrow: 2 });
+    assert_eq!(
+        backup.export(out.path()).unwrap(),
+        Exported { balances: 3, history: 8, escrow: 2, holds: 0, frozen: 0 }
+    );
     let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
     assert_eq!(read("balances.csv"), "wallet,final,closed\n2,85,false\n4,1,false\n1,2,false\n");
     assert_eq!(

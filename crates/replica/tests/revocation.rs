@@ -196,6 +196,8 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Lookup { .. }
         | Request::Open(_)
         | Request::Close(_)
+        | Request::Void(_)
+        | Request::Freeze(..)
         | Request::Balances(_)
         | Request::History { .. }
         | Request::Feed { .. }
@@ -226,6 +228,8 @@ fn requests() -> Vec<Request> {
         Request::Cancel(Transfer::new(id("funds"), Kind::Issue, Amount(1))),
         Request::Open(vec![wallet(4)]),
         Request::Close(wallet(3)),
+        Request::Void(id("funds")),
+        Request::Freeze(wallet(1), true),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
         Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },

@@ -17,7 +17,8 @@ fn shard() -> (Books, Speculation) {
 }
 
 fn speculation() -> Speculation {
-    let limits = Limits { caps: Caps::default(), pending_timeout: Duration::from_secs(5) };
+    let limits =
+        Limits { holds_max: 0, caps: Caps::default(), pending_timeout: Duration::from_secs(5) };
     Speculation::new(1, limits)
 }
 
