@@ -36,6 +36,14 @@ pub enum Path {
     RejectedDespiteAfter,
     WalletClosed,
     WalletLimit,
+    HoldCaptured,
+    HoldKept,
+    HoldVoided,
+    HoldExpired,
+    HoldOutlastedItsId,
+    CaptureTooLate,
+    CaptureTooLarge,
+    PayerFrozen,
     CheckpointWithEscrow,
     CheckpointWithPendingBeyondEscrow,
     CheckpointWithUnbackedLot,
@@ -95,6 +103,15 @@ pub enum Path {
 }
 
 impl Path {
+    pub fn of_rejection(reason: Reason) -> Option<Self> {
+        match reason {
+            Reason::HoldNotActive => Some(Self::CaptureTooLate),
+            Reason::ExceedsHold => Some(Self::CaptureTooLarge),
+            Reason::PayerFrozen => Some(Self::PayerFrozen),
+            _ => None,
+        }
+    }
+
     pub fn of_revert(reason: Reason) -> Self {
         match reason {
             Reason::LeaderLost => Self::RevertedOnTicket,

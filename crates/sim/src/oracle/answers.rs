@@ -48,6 +48,7 @@ impl Oracle {
         if let Request::CopyAndMove(_) = question.request {
             self.check_answer_about_joiner(caller, &response.result)?;
         }
+        self.check_restraints(asked, &question.request, &response.result)?;
         match (&question.request, &response.result) {
             (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
@@ -261,7 +262,7 @@ impl Oracle {
     pub(super) fn leader_of(&self, shard: ShardId, event: u64) -> (Term, Nonce) {
         let begun = |number| match self.truth.archive(shard).read(number, 1).pop()?.fact {
             Fact::Term(term, nonce, _) => Some((term, nonce)),
-            Fact::Transfer { .. } => None,
+            Fact::Transfer { .. } | Fact::Freeze(..) => None,
         };
         (1..=event).rev().find_map(begun).unwrap_or_default()
     }
@@ -282,11 +283,19 @@ impl Oracle {
 /// Whether a wallet must be told of an event on its own shard. The books have a rule for this too,
 /// and to borrow that would be to share its mistakes.
 fn concerns(event: &Event, wallet: WalletId) -> bool {
+    if let Fact::Freeze(frozen, ..) = event.fact {
+        return frozen == wallet;
+    }
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return false };
     let (is_owner, is_payee) = (transfer.id.wallet == wallet, transfer.payee() == Some(wallet));
     match step {
         Step::Credited => is_payee,
         Step::Completed | Step::Reverted(..) => is_owner || is_payee,
-        Step::Debited(_) | Step::Settled | Step::Refunded(_) | Step::Rejected(_) => is_owner,
+        Step::Debited(_)
+        | Step::Settled
+        | Step::Refunded(_)
+        | Step::Rejected(_)
+        | Step::Held(_)
+        | Step::Released(_) => is_owner,
     }
 }

@@ -53,7 +53,7 @@ impl Oracle {
         let due = self.downgrade_due(transfer, asked, status);
         ensure!(named == due, "P9", "{transfer:?} was told the cap {named:?}, and not {due:?}");
         let given = match (transfer.kind, named) {
-            (Kind::Issue | Kind::Redemption, _) => Tier::Safe,
+            (Kind::Issue | Kind::Redemption | Kind::Hold { .. }, _) => Tier::Safe,
             (Kind::Payment(_) | Kind::Split, None) => asked.0,
             (Kind::Payment(_) | Kind::Split, Some(cap)) => {
                 self.paths.hit(Counted::Capped(cap));

@@ -23,6 +23,9 @@ impl Oracle {
             (Refusal::Expired | Refusal::UndatedKey, Request::Cancel(transfer)) => {
                 (horizon.bars(&transfer.id), None)
             }
+            (Refusal::Expired, Request::Void(id)) => {
+                (horizon.bars(id) && self.truth.books(shard).hold(id).is_none(), None)
+            }
             (Refusal::Expired, Request::Lookup { id, ticket, .. }) => {
                 (horizon.bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
             }

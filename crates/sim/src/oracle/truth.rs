@@ -12,7 +12,7 @@ use tollgate_ledger::{
     ShardId, Status, Step, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 
-use super::{Check, Oracle, Tick, ensure, sources::Sources};
+use super::{Check, Oracle, Tick, ensure, holds::Holds, sources::Sources};
 use crate::paths::Path;
 
 pub struct Truth {
@@ -22,6 +22,7 @@ pub struct Truth {
     pub superseded: HashSet<Transfer>,
     /// The transfers that a replica has been asked to cancel.
     pub cancels: HashSet<Transfer>,
+    pub holds: Holds,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     sources: Sources,
@@ -93,6 +94,7 @@ impl Truth {
             fates: HashMap::default(),
             superseded: HashSet::default(),
             cancels: HashSet::default(),
+            holds: Holds::default(),
             balances: BTreeMap::new(),
             issued: 0,
             sources: Sources::default(),
@@ -163,7 +165,8 @@ impl Truth {
     fn account(&mut self, transfer: &Transfer, step: &Step, (tick, index): (Tick, u64)) -> Check {
         let id = &transfer.id;
         let (needs, status) = match step.clone() {
-            Step::Completed => (None, Status::Completed),
+            Step::Completed | Step::Held(_) => (None, Status::Completed),
+            Step::Released(_) => return Ok(()),
             Step::Debited(_) => (None, Status::Debited),
             Step::Rejected(reason) => (None, Status::Rejected(reason)),
             Step::Reverted(Reason::Superseded, _) => return self.account_superseded(transfer),
@@ -221,7 +224,15 @@ impl Truth {
         let wallet = |id: Option<WalletId>| books.wallet(id?);
         let (payer, payee) = (wallet(transfer.payer()), wallet(transfer.payee()));
         let deserved = match reason {
-            Reason::InsufficientFunds => payer.is_some_and(|it| it.balance < transfer.amount),
+            Reason::InsufficientFunds => {
+                let held = self.holds.restraint(transfer.id.wallet).held;
+                transfer.capture().is_none()
+                    && payer.is_some_and(|it| it.balance - held < transfer.amount)
+            }
+            Reason::HoldNotActive
+            | Reason::ExceedsHold
+            | Reason::HoldLimit
+            | Reason::PayerFrozen => self.holds.deserves(transfer, reason),
             Reason::UnknownPayer => payer.is_none(),
             Reason::PayerClosed => payer.is_some_and(|wallet| wallet.closed),
             Reason::UnknownPayee => payee.is_none(),
@@ -287,6 +298,7 @@ impl Oracle {
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
         self.note_op(shard, at, op)?;
+        self.follow_holds(shard, op)?;
         self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
         let Some(transfer) = op.moves() else { return Ok(()) };
         self.check_shortfalls(transfer)?;

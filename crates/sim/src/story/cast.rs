@@ -55,6 +55,12 @@ impl Cast {
             Ok(outcome) => outcome,
             Err(error) => return failure(error),
         };
+        if let Some(hold) = &outcome.hold {
+            return match hold.end {
+                None => format!("active, {} left", hold.remaining),
+                Some(end) => format!("{}, {} released", end.name(), hold.released),
+            };
+        }
         let mut words = match &outcome.status {
             Status::Reverted { cause: Some(cause), .. } => {
                 format!("reverted, because of {}", self.spell(cause))
@@ -68,10 +74,16 @@ impl Cast {
     }
 
     pub fn balance(&self, balance: &Balance) -> String {
-        let extras = [("reserved", balance.reserved), ("pending", balance.pending)];
+        let extras =
+            [("held", balance.held), ("reserved", balance.reserved), ("pending", balance.pending)];
         let extras = extras.iter().filter(|(_, amount)| !amount.is_zero());
         let extras: String = extras.map(|(word, amount)| format!(", {word} {amount}")).collect();
-        format!("final {}{extras}{}", balance.r#final, self.dependencies(&balance.depends_on))
+        let frozen = if balance.frozen { ", frozen" } else { "" };
+        format!(
+            "final {}{extras}{frozen}{}",
+            balance.r#final,
+            self.dependencies(&balance.depends_on)
+        )
     }
 
     /// The words for an event, if it is a step of a payment.
@@ -84,6 +96,7 @@ impl Cast {
             Step::Refunded(_) => "refunded",
             Step::Reverted(..) => "reverted",
             Step::Rejected(_) => "rejected",
+            Step::Held(_) | Step::Released(_) => return None,
         };
         let Transfer { id, kind, amount, .. } = transfer;
         matches!(kind, Kind::Payment(_)).then(|| format!("{} of {amount} {word}", self.spell(id)))

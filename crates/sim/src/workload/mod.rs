@@ -1,6 +1,7 @@
 //! What clients ask. There are few wallets and little money, so that everything collides.
 
 mod calls;
+mod holds;
 mod keys;
 mod probes;
 mod streams;
@@ -39,6 +40,10 @@ pub enum Act {
     PayStranger,
     Issue,
     Redeem,
+    /// A hold, and some captures and voids of it.
+    Hold,
+    /// An instant payment, and a freeze of its payee.
+    Freeze,
     Resend,
     /// Another transfer under a recent one's ID.
     Reuse,
@@ -55,7 +60,7 @@ impl Act {
     pub fn weight(self) -> u32 {
         match self {
             Self::Pay => 20,
-            Self::Read | Self::Resend | Self::LookUp => 8,
+            Self::Read | Self::Resend | Self::LookUp | Self::Hold => 8,
             Self::PayAndSpend | Self::PayPasserBy | Self::Reuse | Self::ShowTicket => 4,
             _ => 2,
         }
@@ -90,6 +95,8 @@ enum Chore {
     SpendOnward(Transfer),
     Close(WalletId),
     Cancel(Transfer),
+    UseHold(Transfer),
+    Unfreeze(WalletId),
     /// Redeems all that the payer has, so that the resend is likely to be rejected.
     EmptyAndResend(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
@@ -266,6 +273,8 @@ impl Workload {
                 self.send(world, transfer, Tier::Fast, Vec::new());
             }
             Chore::Cancel(transfer) => self.cancel(world, transfer),
+            Chore::UseHold(hold) => self.use_hold(world, hold),
+            Chore::Unfreeze(wallet) => self.freeze(world, wallet, false),
             Chore::Close(id) => {
                 self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
             }
@@ -305,6 +314,8 @@ impl Workload {
                 self.send_new(world, actor, Kind::Issue, amount, tier);
             }
             Act::Redeem => self.send_new(world, actor, Kind::Redemption, amount.div_ceil(4), tier),
+            Act::Hold => self.authorize(world, actor, amount.div_ceil(2)),
+            Act::Freeze => self.freeze_payee(world, actor, amount),
             Act::Resend => {
                 let after = self.random_ids();
                 self.send(world, recent, tier, after);
@@ -421,9 +432,9 @@ fn wallet(number: u64) -> WalletId {
     WalletId::new(number).expect("wallets are numbered from 1")
 }
 
-/// A peek at a wallet's final balance, to pick amounts that only just fit, or only just do not.
+/// A peek at a wallet's unheld balance, to pick amounts that only just fit, or only just do not.
 fn balance(world: &World, id: WalletId) -> u64 {
     let leader = world.leader(world.shard_of(id)).and_then(|leader| world.replica(leader));
-    let wallet = leader.and_then(|replica| replica.books().wallet(id));
-    wallet.map_or(FUNDING_MAX / 8, |wallet| wallet.balance.0.min(u32::MAX.into()))
+    let books = leader.map(|replica| replica.books()).filter(|books| books.wallet(id).is_some());
+    books.map_or(FUNDING_MAX / 8, |books| books.unheld(id).0.min(u32::MAX.into()))
 }

@@ -1,0 +1,227 @@
+//! Holds and freezes. The oracle keeps a model of its own, from the committed ops alone.
+//!
+//! | rule | says |
+//! |---|---|
+//! | `hold` | Captures never take more than their hold has left, and nothing else takes held money. A hold ends once, and expires only after its time. The books agree with the model |
+//! | `freeze` | No debit of a frozen wallet commits |
+//! | `linearizable` | What is said of a hold or of a wallet's restraints was so at some time during the request |
+
+use foldhash::HashMap;
+use tollgate_ledger::{
+    Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Transfer, TransferId,
+    WalletId,
+};
+use tollgate_wire::{Answer, Balance, Refusal, Reply, Request};
+
+use super::{Check, Oracle, Tick, ensure};
+use crate::paths::Path;
+
+/// The values that something has had, and since when.
+struct Timeline<T>(Vec<(Tick, T)>);
+
+impl<T: Default> Default for Timeline<T> {
+    fn default() -> Self {
+        Self(vec![(0, T::default())])
+    }
+}
+
+impl<T: Copy + PartialEq> Timeline<T> {
+    fn now(&self) -> T {
+        self.0[self.0.len() - 1].1
+    }
+
+    fn change(&mut self, tick: Tick, change: impl FnOnce(&mut T)) {
+        let mut value = self.now();
+        change(&mut value);
+        self.0.push((tick, value));
+    }
+
+    fn was_since(&self, asked: Tick, value: T) -> bool {
+        let first = self.0.partition_point(|(since, _)| *since < asked).saturating_sub(1);
+        self.0[first..].iter().any(|(_, it)| *it == value)
+    }
+}
+
+#[derive(Default)]
+pub struct Holds {
+    holds: HashMap<TransferId, Timeline<Option<HoldState>>>,
+    wallets: HashMap<WalletId, Timeline<Restraint>>,
+}
+
+impl Holds {
+    pub fn restraint(&self, wallet: WalletId) -> Restraint {
+        self.wallets.get(&wallet).map(Timeline::now).unwrap_or_default()
+    }
+
+    fn state(&self, id: &TransferId) -> Option<HoldState> {
+        self.holds.get(id)?.now()
+    }
+
+    fn remaining(&self, id: &TransferId) -> Amount {
+        self.state(id).map_or(Amount::ZERO, |it| it.remaining)
+    }
+
+    /// Whether a hold or a freeze gives cause to reject this transfer for this reason.
+    pub fn deserves(&self, transfer: &Transfer, reason: Reason) -> bool {
+        let remaining = transfer.captured_hold().map(|id| self.remaining(&id));
+        match reason {
+            Reason::PayerFrozen => transfer.payer().is_some_and(|id| self.restraint(id).frozen),
+            Reason::HoldNotActive => remaining == Some(Amount::ZERO),
+            Reason::ExceedsHold => {
+                remaining.is_some_and(|it| !it.is_zero() && it < transfer.amount)
+            }
+            // A leader still counts the holds whose ends it has only proposed.
+            Reason::HoldLimit => transfer.is_hold() && !self.holds.is_empty(),
+            _ => false,
+        }
+    }
+
+    fn change_wallet(&mut self, tick: Tick, id: WalletId, change: impl FnOnce(&mut Restraint)) {
+        self.wallets.entry(id).or_default().change(tick, change);
+    }
+
+    fn set(&mut self, tick: Tick, id: &TransferId, state: HoldState) {
+        let before = self.remaining(id);
+        self.change_wallet(tick, id.wallet, |it| it.held = it.held + state.remaining - before);
+        self.holds.entry(id.clone()).or_default().change(tick, |it| *it = Some(state));
+    }
+
+    /// Takes `amount` from an active hold, and ends it if there is an `end`.
+    fn draw(&mut self, tick: Tick, id: &TransferId, amount: Amount, end: Option<HoldEnd>) -> Check {
+        let state = self.state(id).filter(|it| it.end.is_none() && amount <= it.remaining);
+        ensure!(state.is_some(), "hold", "{amount} and {end:?} of {id}: {:?}", self.state(id));
+        let state = state.expect("it was checked");
+        let rest = state.remaining - amount;
+        let released = if end.is_some() { rest } else { Amount::ZERO };
+        self.set(tick, id, HoldState { end, remaining: rest - released, released, ..state });
+        Ok(())
+    }
+}
+
+impl Oracle {
+    /// Follows an op that the books have just applied.
+    pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
+        let (tick, holds) = (self.tick, &mut self.truth.holds);
+        match *op {
+            Op::Post(ref transfer, _) => self.follow_debit(shard, transfer),
+            Op::Release(ref id, end) => {
+                holds.draw(tick, id, Amount::ZERO, Some(end))?;
+                let expires_at_ms = holds.state(id).map_or(0, |it| it.expires_at_ms);
+                // A clock may be set back between the leader's decision and its entry.
+                let is_early = self.gentle && self.truth.books(shard).clock_ms() < expires_at_ms;
+                ensure!(end != HoldEnd::Expired || !is_early, "hold", "{id} has expired early");
+                self.paths.hit(if end == HoldEnd::Expired {
+                    Path::HoldExpired
+                } else {
+                    Path::HoldVoided
+                });
+                self.compare_hold(shard, id)
+            }
+            Op::Freeze(wallet, frozen) => {
+                holds.change_wallet(tick, wallet, |it| it.frozen = frozen);
+                self.compare_restraint(shard, wallet)
+            }
+            Op::Reject(_, reason, _) => {
+                Path::of_rejection(reason).into_iter().for_each(|path| self.paths.hit(path));
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn follow_debit(&mut self, shard: ShardId, transfer: &Transfer) -> Check {
+        let Some(payer) = transfer.payer() else { return Ok(()) };
+        let books = self.truth.books(shard);
+        let (tick, clock_ms, count) = (self.tick, books.clock_ms(), books.hold_count());
+        let holds = &mut self.truth.holds;
+        ensure!(!holds.restraint(payer).frozen, "freeze", "{transfer:?} has left a frozen wallet");
+        if let Kind::Hold { expires_in_ms } = transfer.kind {
+            ensure!(count <= self.settings.holds_max, "P11", "shard {shard} has {count} holds");
+            let (remaining, expires_at_ms) = (transfer.amount, clock_ms + expires_in_ms);
+            let state = HoldState { end: None, remaining, released: Amount::ZERO, expires_at_ms };
+            holds.set(tick, &transfer.id, state);
+            self.compare_hold(shard, &transfer.id)
+        } else if let Some(id) = transfer.captured_hold() {
+            let keeps = transfer.capture().is_some_and(|it| it.keep);
+            let stays = keeps && transfer.amount < holds.remaining(&id);
+            holds.draw(tick, &id, transfer.amount, (!stays).then_some(HoldEnd::Captured))?;
+            self.paths.hit(if stays { Path::HoldKept } else { Path::HoldCaptured });
+            self.compare_hold(shard, &id)
+        } else {
+            self.compare_restraint(shard, payer)
+        }
+    }
+
+    fn compare_hold(&mut self, shard: ShardId, id: &TransferId) -> Check {
+        let (books, ours) = (self.truth.books(shard), self.truth.holds.state(id));
+        let theirs = books.hold_state(id, self.truth.archive(shard));
+        if theirs.is_none() && ours.is_some_and(|it| it.end.is_some()) && books.horizon().bars(id) {
+            self.paths.hit(Path::HoldOutlastedItsId);
+        } else {
+            ensure!(theirs == ours, "hold", "the books have {id} as {theirs:?}, and not {ours:?}");
+        }
+        self.compare_restraint(shard, id.wallet)
+    }
+
+    fn compare_restraint(&self, shard: ShardId, id: WalletId) -> Check {
+        let (books, ours) = (self.truth.books(shard), self.truth.holds.restraint(id));
+        let wallet = books.wallet(id).expect("the op was applied");
+        let is_sound = books.restraint(id, wallet) == ours && ours.held <= wallet.balance;
+        ensure!(is_sound, "hold", "wallet {id} is {wallet:?}, and should have {ours:?}");
+        Ok(())
+    }
+
+    /// Checks what any answer says of holds and freezes.
+    pub(super) fn check_restraints(
+        &mut self,
+        asked: Tick,
+        request: &Request,
+        result: &Result<Reply, Refusal>,
+    ) -> Check {
+        match (request, result) {
+            (Request::Submit { transfer, .. }, Ok(Reply::Answer(answer))) => {
+                self.check_hold(asked, transfer, answer)
+            }
+            (Request::Lookup { .. } | Request::Void(_), Ok(Reply::Answer(answer))) => {
+                let is_active = answer.hold.as_ref().is_some_and(|it| it.end.is_none());
+                let is_void = matches!(request, Request::Void(_));
+                ensure!(!(is_void && is_active), "hold", "{request:?} gave {answer:?}");
+                answer.transfer.as_ref().map_or(Ok(()), |it| self.check_hold(asked, it, answer))
+            }
+            (Request::Void(id), Err(Refusal::NotFound)) => self.check_state(asked, id, None),
+            (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
+                let mut pairs = wallets.iter().zip(balances);
+                pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))
+            }
+            (&Request::Freeze(id, frozen), Ok(Reply::Balances(balances))) => {
+                let balance = balances[0].as_ref();
+                let is_done = balance.is_some_and(|it| it.frozen == frozen || it.closed);
+                ensure!(is_done, "freeze", "{request:?} gave {balance:?}");
+                self.check_restraint(asked, id, balance)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_hold(&mut self, asked: Tick, transfer: &Transfer, answer: &Answer) -> Check {
+        let is_granted = transfer.is_hold() && answer.status == Status::Completed;
+        ensure!(is_granted == answer.hold.is_some(), "hold", "{transfer:?} gave {answer:?}");
+        answer.hold.as_ref().map_or(Ok(()), |it| self.check_state(asked, &transfer.id, Some(**it)))
+    }
+
+    fn check_state(&mut self, asked: Tick, id: &TransferId, said: Option<HoldState>) -> Check {
+        let timeline = self.truth.holds.holds.get(id);
+        let was_so = timeline.map_or(said.is_none(), |it| it.was_since(asked, said));
+        ensure!(was_so, "linearizable", "hold {id} was not {said:?}");
+        Ok(())
+    }
+
+    fn check_restraint(&mut self, asked: Tick, id: WalletId, balance: Option<&Balance>) -> Check {
+        let Some(&Balance { r#final, reserved, held, frozen, .. }) = balance else { return Ok(()) };
+        let timeline = self.truth.holds.wallets.entry(id).or_default();
+        let was_so = timeline.was_since(asked, Restraint { held, frozen });
+        ensure!(was_so, "linearizable", "wallet {id} was not {balance:?}");
+        ensure!(reserved + held <= r#final, "P8", "wallet {id} has promised too much: {balance:?}");
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Holds and freezes, and their races.
+
+stories! {
+    only_a_capture_spends_held_money: "
+        fund alice 100
+        authorise alice 60 for 60000ms     => active, 60 left
+        balance alice                      => final 100, held 60
+        pay alice bob 41 instant           => rejected, insufficient_funds
+        redeem alice 41                    => rejected, insufficient_funds
+        authorise alice 41 for 60000ms     => rejected, insufficient_funds
+        pay alice bob 40 safe              => completed
+        close alice                        => refused, NotEmpty
+        capture alice:1 bob 61 safe        => rejected, exceeds_hold
+        capture alice:1 bob 10 safe keep   => completed
+        authorise alice 60 for 60000ms as 1 => active, 50 left
+        capture alice:1 bob 20 instant     => tentative
+        lookup alice:1                     => captured, 30 released
+        capture alice:1 bob 1 safe         => rejected, hold_not_active
+        balance alice                      => final 30
+    "
+    one_order_is_never_paid_from_the_hold_of_another: "
+        fund alice 100
+        authorise alice 60 for 60000ms     => active, 60 left
+        authorise alice 40 for 60000ms     => active, 40 left
+        capture alice:2 bob 50 safe        => rejected, exceeds_hold
+        void alice:2                       => voided, 40 released
+        capture alice:2 bob 40 safe        => rejected, hold_not_active
+        capture alice:3 bob 40 safe        => rejected, hold_not_active
+        void alice:3                       => refused, NotFound
+        lookup alice:1                     => active, 60 left
+    "
+    a_hold_waits_for_pending_value_to_become_final: "
+        fund alice 100
+        fund bob 1
+        isolate leader of alice
+        pay alice bob 80 instant           => tentative
+        authorise bob 80 for 60000ms       => refused, FundsPending
+        heal
+        authorise bob 80 for 60000ms as 1  => active, 80 left
+    "
+    of_two_uncommitted_captures_the_second_sees_the_first: "
+        fund alice 100
+        fund bob 1
+        authorise alice 60 for 60000ms     => active, 60 left
+        slow disks of alice by 100ms
+        capture alice:1 bob 40 instant keep => tentative
+        capture alice:1 bob 40 instant keep => rejected, exceeds_hold
+        lookup alice:1                     => active, 20 left
+    "
+    neither_expiry_nor_a_void_fails_a_capture_that_was_acknowledged: "
+        fund alice 100
+        fund bob 1
+        authorise alice 60 for 200ms       => active, 60 left
+        isolate leader of alice
+        capture alice:1 bob 40 instant keep => tentative
+        wait 300ms
+        begin to void alice:1
+        heal
+        status alice:2                     => completed
+        lookup alice:1                     => expired, 20 released
+    "
+    a_capture_that_dies_with_its_leader_leaves_the_hold_whole: "
+        fund alice 100
+        fund bob 1
+        authorise alice 60 for 60000ms     => active, 60 left
+        isolate leader of alice
+        capture alice:1 bob 40 instant     => tentative
+        pay alice bob 60 instant           => tentative
+        elect another leader of alice
+        status alice:2                     => reverted, leader_lost
+        status alice:3                     => reverted, leader_lost
+        balance alice                      => final 100, held 60
+        capture alice:1 bob 60 safe        => completed
+        void alice:1                       => captured, 0 released
+    "
+    a_hold_that_ran_out_while_its_shard_was_down_is_not_captured: "
+        fund alice 100
+        fund bob 1
+        authorise alice 60 for 500ms       => active, 60 left
+        stop shard of alice
+        wait 500ms
+        heal
+        wait for seat 0 of alice to settle in
+        capture alice:1 bob 60 safe        => rejected, hold_not_active
+        balance alice                      => final 100
+    "
+    a_hold_expires_on_time_on_a_quiet_shard: "
+        fund alice 100
+        authorise alice 10 for 60000ms     => active, 10 left
+        authorise alice 60 for 100ms       => active, 60 left
+        wait 10ms
+        lookup alice:2                     => active, 60 left
+        lookup alice:2                     => expired, 60 released
+        close alice                        => refused, NotEmpty
+    "
+    a_shard_has_only_so_many_holds: "
+        set holds_max 1
+        fund alice 100
+        begin to authorise alice 1 for 60000ms; authorise alice 1 for 60000ms => rejected, hold_limit
+        void alice:1                       => voided, 1 released
+        authorise alice 1 for 60000ms      => active, 1 left
+    "
+    a_frozen_wallet_is_paid_and_does_not_pay: "
+        fund alice 100
+        fund bob 10
+        authorise alice 60 for 60000ms     => active, 60 left
+        freeze alice                       => final 100, held 60, frozen
+        kill leader of alice
+        pay alice bob 1 instant            => rejected, payer_frozen
+        redeem alice 1                     => rejected, payer_frozen
+        authorise alice 1 for 60000ms      => rejected, payer_frozen
+        capture alice:1 bob 1 safe         => rejected, payer_frozen
+        pay bob alice 10 safe              => completed
+        void alice:1                       => voided, 60 released
+        unfreeze alice                     => final 110
+        pay alice bob 110 safe             => completed
+    "
+    a_freeze_waits_for_a_dependent_debit_and_reverts_nothing: "
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant           => tentative
+        pay bob carol 50 instant           => tentative, depends on alice:1
+        begin to freeze bob
+        pay bob carol 1 instant            => refused, FundsReserved
+        heal
+        status bob:1                       => completed
+        balance bob                        => final 40, frozen
+        pay bob carol 1 instant as 2       => rejected, payer_frozen
+    "
+    it_also_follows_the_revert_of_that_debit: "
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant           => tentative
+        pay bob carol 50 instant           => tentative, depends on alice:1
+        begin to freeze bob
+        elect another leader of alice
+        status bob:1                       => reverted, because of alice:1
+        balance bob                        => final 10, frozen
+    "
+}
