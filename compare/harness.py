@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import shlex
 import signal
 import socket
 import statistics
@@ -52,6 +53,8 @@ class Stage(contextlib.ExitStack):
     def __init__(self, parent: str) -> None:
         super().__init__()
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+        # The disk may still be busy deleting the last one's files.
+        os.sync()
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent)))
         self.log = self.enter_context(open(self.dir / "output.log", "a"))
 
@@ -140,11 +143,12 @@ class Tollgate(Stage):
     def bench(self, *flags: object) -> Result:
         return self.report("--wallets", self.args.accounts, *flags)
 
-    def offer(self, rate: float, seconds: int) -> Result:
+    def offer(self, rate: float, seconds: int, *flags: object) -> Result:
         """Offers safe transfers, open loop, and checks every balance and the audit."""
         times = ["--warmup", WARMUP_S, "--duration", seconds]
         mix = ["--mix", "brief", "--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
-        report = self.bench("--skip-setup", "--check-all", "--rate", int(rate), *times, *mix)
+        load = ["--rate", int(rate), *times, *mix, *flags]
+        report = self.bench("--skip-setup", "--check-all", *load)
         assert report["violations"] == 0 and report["balances_checked"] >= self.args.accounts
         failed = sum(report["refusals"].values()) + sum(report["rejections"].values())
         waits = {key: report["tiers"]["safe"][key] for key in ("p50_ms", "p99_ms", "p999_ms")}
@@ -155,31 +159,49 @@ def is_sustained(result: Result) -> bool:
     return bool(result["failed"] == 0 and result["p99_ms"] < SUSTAINED_P99_MS)
 
 
+def trial(args: argparse.Namespace, rate: int) -> Result:
+    """A full run of Tollgate on a fresh cluster."""
+    with Tollgate(args) as tollgate:
+        result = sustain(tollgate, rate, args.seconds, *shlex.split(args.bench_flags))
+    print(f"trial at {rate:,}/s: {result}", flush=True)
+    return result
+
+
 def highest_rate(args: argparse.Namespace) -> int:
-    """Bisects for the highest rate that Tollgate sustains, in short trials on fresh clusters."""
+    """Bisects for the highest rate that Tollgate sustains."""
     low, high = args.search
     while high > low * SEARCH_RATIO + 1:
         rate = round((low * high) ** 0.5)
-        with Tollgate(args) as tollgate:
-            result = tollgate.offer(rate, min(3, args.seconds))
-        print(f"trial at {rate:,}/s: {result}", flush=True)
-        low, high = (rate, high) if is_sustained(result) else (low, rate)
-    if high == args.search[1]:
-        print("every trial was sustained, so its best may be higher; widen --search")
+        low, high = (rate, high) if trial(args, rate)["sustained"] else (low, rate)
     return int(low)
+
+
+def best_near(args: argparse.Namespace, rate: int) -> Result:
+    """The fastest run that is sustained, in steps up from `rate`, or else down from it.
+
+    One stall misleads a bisection for good, so each scored run finds its own limit.
+    """
+    best = trial(args, rate)
+    if best["sustained"]:
+        while (higher := trial(args, round(best["offered"] * SEARCH_RATIO)))["sustained"]:
+            best = higher
+    while not best["sustained"] and best["offered"] > args.search[0]:
+        best = trial(args, round(best["offered"] / SEARCH_RATIO))
+    return best
 
 
 def rate_arguments(parser: argparse.ArgumentParser) -> None:
     """The flags of those who look for Tollgate's best throughput."""
-    parser.add_argument("--rate", type=int, help="offer Tollgate this, and do not search")
+    parser.add_argument("--rate", type=int, help="start Tollgate's runs here, and do not bisect")
     parser.add_argument(
         "--search", type=int, nargs=2, default=[100_000, 3_200_000], help="between these rates"
     )
+    parser.add_argument("--bench-flags", default="", help="for `tollgate bench` at those rates")
 
 
-def sustain(tollgate: Tollgate, rate: int, seconds: int) -> Result:
+def sustain(tollgate: Tollgate, rate: int, seconds: int, *flags: object) -> Result:
     """A full run, which says whether Tollgate kept up."""
-    result = tollgate.offer(rate, seconds)
+    result = tollgate.offer(rate, seconds, *flags)
     return result | {"offered": rate, "sustained": is_sustained(result)}
 
 

@@ -13,15 +13,14 @@ from harness import (
     WARMUP_S,
     Stage,
     Table,
-    Tollgate,
     arguments,
+    best_near,
     driver,
     free_ports,
     highest_rate,
     rate_arguments,
     run,
     succeeds,
-    sustain,
 )
 
 # The primary and any two standbys are a majority. Nothing here weakens durability, and no
@@ -93,8 +92,7 @@ def main():
             uniform = ["--merchant", 0, "--skew", 1]
             table.add("PostgreSQL, uniform", drive(*uniform, "transfer", args.uniform))
             table.add("PostgreSQL, hot", drive("transfer", args.hot))
-        with Tollgate(args) as tollgate:
-            table.add("Tollgate, hot", sustain(tollgate, rate, args.seconds))
+        table.add("Tollgate, hot", best_near(args, rate))
 
     table.summarize("per_s", "p50_ms", "p99_ms", "p999_ms")
     for row in "PostgreSQL, hot", "PostgreSQL, uniform":

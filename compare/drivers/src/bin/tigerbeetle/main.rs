@@ -36,10 +36,10 @@ struct Args {
     #[arg(long)]
     rate: f64,
     /// How long transfers gather before they are submitted. Each number is an open-loop phase
-    #[arg(long, num_args = 1.., default_values_t = [100, 10_000, 40_000, 80_000])]
+    #[arg(long, num_args = 0.., default_values_t = [100, 10_000, 40_000, 80_000])]
     gather_us: Vec<u64>,
     /// How many clients send full batches. Each number is a closed-loop phase
-    #[arg(long, num_args = 1..)]
+    #[arg(long, num_args = 0..)]
     clients: Vec<usize>,
 }
 
