@@ -25,6 +25,8 @@ const STEP_COST: Cost = 64;
 pub(crate) const ITEM_COST: Cost = 32;
 /// Finding one event in the archive.
 pub(crate) const LOOKUP_COST: Cost = 1 << 10;
+/// Following a wallet's history back by one event.
+pub(crate) const LINK_COST: Cost = LOOKUP_COST / 2;
 /// Encoding some pages of the books, or merging a cluster file.
 pub(crate) const BULK_COST: Cost = 256 << 10;
 

@@ -10,7 +10,7 @@ use super::{Step, Task};
 use crate::{
     Caller,
     budgets::Permit,
-    scheduler::{Cost, ITEM_COST, LOOKUP_COST, Scheduler},
+    scheduler::{Cost, ITEM_COST, LINK_COST, LOOKUP_COST, Scheduler},
 };
 
 pub(super) struct DiskReads {
@@ -60,7 +60,7 @@ impl DiskReads {
 fn cost(query: &Query) -> Cost {
     match *query {
         Query::Events { limit, .. } => LOOKUP_COST + ITEM_COST * limit,
-        Query::History { limit, .. } => LOOKUP_COST * limit,
+        Query::History { limit, .. } => LINK_COST * limit,
         Query::Transfer(_) => LOOKUP_COST,
     }
 }

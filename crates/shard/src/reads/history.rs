@@ -7,11 +7,11 @@
 use tollgate_ledger::{Books, Event, Query, WalletId};
 use tollgate_wire::{Refusal, Reply};
 
-use crate::scheduler::{Cost, LOOKUP_COST};
+use crate::scheduler::{Cost, LINK_COST};
 
 /// The most events in a page.
 const PAGE_EVENTS_MAX: u16 = 256;
-const STEP_EVENTS: usize = 16;
+const STEP_EVENTS: usize = 32;
 /// A page ends early once it has passed so many events of other wallets, in the chain that this one
 /// shared before it was opened.
 const PASSED_MAX: usize = 256;
@@ -68,7 +68,7 @@ impl HistoryRead {
         events: Vec<Event>,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
-        *cost += LOOKUP_COST * events.len();
+        *cost += LINK_COST * events.len();
         if events.is_empty() && self.query(books).is_some() {
             return Err(strange_cursor());
         }

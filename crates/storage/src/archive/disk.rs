@@ -43,6 +43,11 @@ pub(super) enum Name {
     Settled(u64),
 }
 
+/// Gives a range of the bytes of one table.
+pub(super) trait Read: FnMut(Range<u64>) -> Result<Vec<u8>> {}
+
+impl<T: FnMut(Range<u64>) -> Result<Vec<u8>>> Read for T {}
+
 /// An archive, one of its tables, and the number of a page or a block in that.
 type CacheKey = (u64, Name, u64);
 pub(super) type Cache = quick_cache::sync::Cache<CacheKey, Arc<[u8]>, ByBytes>;
@@ -79,10 +84,21 @@ impl Disk {
     }
 
     pub fn read(&self, name: Name, range: Range<u64>) -> Result<Vec<u8>> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        let file = File::open(self.path(name));
-        let read = file.and_then(|file| file.read_exact_at(&mut bytes, range.start));
-        read.map(|()| bytes).map_err(|error| self.blame(name, error))
+        self.reader(name)(range)
+    }
+
+    /// Reads ranges of one table, which it opens at most once.
+    pub fn reader(&self, name: Name) -> impl Read {
+        let mut opened = None;
+        move |range: Range<u64>| {
+            let blame = |error| self.blame(name, error);
+            let file = match &opened {
+                Some(file) => file,
+                None => opened.insert(File::open(self.path(name)).map_err(blame)?),
+            };
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            file.read_exact_at(&mut bytes, range.start).map(|()| bytes).map_err(blame)
+        }
     }
 
     /// The last so many bytes of a table.

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::Event;
 
 use super::{
-    disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, unreadable},
+    disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, Read, unreadable},
     lives::{Lives, OTHER_LIFE},
     published::Published,
     store::{BLOCK_EVENTS, Floor},
@@ -212,7 +212,8 @@ impl Events {
             head.check_table(&self.disk, table, &offsets)?;
             offsets.truncate((last % TABLE_EVENTS / BLOCK_EVENTS) as usize);
         }
-        let last_block = last_checksum(&self.disk, table, &offsets)?;
+        let last_block =
+            last_checksum(self.disk.reader(Name::Events(table)), offsets.last().copied())?;
         if let Some(earlier) = (last % BLOCK_EVENTS).checked_sub(1) {
             let block = self.block(head, last / BLOCK_EVENTS)?;
             let mut rest = Encoded(&block);
@@ -253,7 +254,7 @@ impl Events {
         }
         let bytes = self.disk.read(name, 0..offsets.last().copied().unwrap_or(0).into())?;
         for place in 0..offsets.len() {
-            let Some(Range { start, end }) = extent(&offsets, place) else { continue };
+            let Some(Range { start, end }) = extent(&offsets, place, |end| end) else { continue };
             self.disk.unseal(
                 name,
                 head.piece(place as u64),
@@ -270,10 +271,16 @@ impl Events {
         }
         let (table, place) = (number / TABLE_BLOCKS, number % TABLE_BLOCKS);
         self.disk.cached(Name::Events(table), head.piece(place), || {
-            let offsets = self.offsets(head, table)?;
-            let range = extent(&offsets, place as usize).ok_or_else(|| unreadable(()))?;
-            let block = self.disk.read(Name::Events(table), range)?;
-            head.check_table(&self.disk, table, &offsets).map(|()| block)
+            let (range, end) = if table == head.table() {
+                (extent(&head.offsets, place as usize, |end| end), head.offsets.last().copied())
+            } else {
+                let offsets = self.stored_offsets(head, table)?;
+                let (offsets, decode) = (offsets.as_chunks().0, u32::from_le_bytes);
+                (extent(offsets, place as usize, decode), offsets.last().copied().map(decode))
+            };
+            let mut read = self.disk.reader(Name::Events(table));
+            let block = read(range.ok_or_else(|| unreadable(()))?)?;
+            head.check_end(read, table, end).map(|()| block)
         })
     }
 
@@ -281,11 +288,13 @@ impl Events {
         if table == head.table() {
             return Ok(head.offsets.clone());
         }
+        Ok(decode_offsets(&self.stored_offsets(head, table)?))
+    }
+
+    /// Those of a full table.
+    fn stored_offsets(&self, head: &Head, table: u64) -> Result<Arc<[u8]>> {
         let name = Name::Events(table);
-        let bytes = self
-            .disk
-            .cached(name, head.piece(OFFSETS), || self.disk.read_end(name, OFFSETS_BYTES))?;
-        Ok(decode_offsets(&bytes))
+        self.disk.cached(name, head.piece(OFFSETS), || self.disk.read_end(name, OFFSETS_BYTES))
     }
 
     fn save(&self, head: &Head, rests: &mut Rests) -> Result<()> {
@@ -312,12 +321,17 @@ impl Head {
 
     /// Fails unless the file of a table with these `offsets` is the one that this head was written for.
     fn check_table(&self, disk: &Disk, table: u64, offsets: &[u32]) -> Result<()> {
+        self.check_end(disk.reader(Name::Events(table)), table, offsets.last().copied())
+    }
+
+    /// The same, given only where the table's blocks `end`.
+    fn check_end(&self, mut read: impl Read, table: u64, end: Option<u32>) -> Result<()> {
         let is_own = if table == self.table() {
-            let found = last_checksum(disk, table, offsets)?;
+            let found = last_checksum(read, end)?;
             found.is_none() || found == self.origins.last_block
         } else if let Some(life) = self.origins.events.of(table) {
-            let (name, end) = (Name::Events(table), offsets.last().copied().unwrap_or(0).into());
-            disk.read(name, end..end + CHECKSUM_BYTES as u64)? == disk::checksum(name, life, &[])
+            let (name, end) = (Name::Events(table), end.unwrap_or(0).into());
+            read(end..end + CHECKSUM_BYTES as u64)? == disk::checksum(name, life, &[])
         } else {
             false
         };
@@ -341,17 +355,16 @@ impl Head {
     }
 }
 
-/// The checksum of the last of the blocks that end at these `offsets`, if there is any.
-fn last_checksum(disk: &Disk, table: u64, offsets: &[u32]) -> Result<Option<Checksum>> {
-    let Some(&end @ 1..) = offsets.last() else { return Ok(None) };
-    let end = u64::from(end);
-    Ok(disk.read(Name::Events(table), end - CHECKSUM_BYTES as u64..end)?.try_into().ok())
+/// The checksum of the last of the blocks that `end` there, if there is any.
+fn last_checksum(mut read: impl Read, end: Option<u32>) -> Result<Option<Checksum>> {
+    let Some(end @ 1..) = end.map(u64::from) else { return Ok(None) };
+    Ok(read(end - CHECKSUM_BYTES as u64..end)?.try_into().ok())
 }
 
 /// Where a block is in its table, unless it was skipped or has not been written.
-fn extent(offsets: &[u32], place: usize) -> Option<Range<u64>> {
-    let end = *offsets.get(place)?;
-    let start = place.checked_sub(1).map_or(0, |before| offsets[before]);
+fn extent<T: Copy>(offsets: &[T], place: usize, decode: fn(T) -> u32) -> Option<Range<u64>> {
+    let end = decode(*offsets.get(place)?);
+    let start = place.checked_sub(1).map_or(0, |before| decode(offsets[before]));
     (start < end).then(|| start.into()..end.into())
 }
 

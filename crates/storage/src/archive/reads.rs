@@ -5,7 +5,7 @@ use std::{
     time::Instant,
 };
 
-use tollgate_ledger::{Event, Mark, PendingRead, Query};
+use tollgate_ledger::{Event, Fact, Mark, PendingRead, Query};
 
 use super::{jobs::Kind, key::IndexKey, shared::Shared};
 
@@ -36,10 +36,18 @@ impl Shared {
             events
         };
         if let Query::Transfer(id) = query {
-            for mark in [Mark::Decision, Mark::Returned] {
-                let found = self.find_on_disk(&IndexKey::new(mark, id, self.store.secret()));
-                found.into_iter().for_each(|number| drop(read(number, 1)));
+            let find = |mark| self.find_on_disk(&IndexKey::new(mark, id, self.store.secret()));
+            let (decision, mut marks) = (find(Mark::Decision), vec![Mark::Returned]);
+            if let Some(number) = decision
+                && let Some(Fact::Transfer { transfer, .. }) =
+                    read(number, 1).pop().map(|it| it.fact)
+                && let Some(leg) = transfer.leg()
+            {
+                read(number, leg.count.into());
+                marks = (0..leg.count).map(Mark::LegReturned).collect();
             }
+            // Finding an event also reads it.
+            marks.into_iter().for_each(|mark| _ = find(mark));
         }
         query.run(read)
     }
