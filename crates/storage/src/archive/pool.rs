@@ -12,7 +12,7 @@ use std::{
 };
 
 use super::{
-    budget::{BASE_BYTES_MAX, SHARE_BYTES_MAX, Share, Verified, cache_bytes},
+    budget::{BASE_BYTES_MAX, Share, Verified, cache_bytes},
     disk::{self, Cache},
     jobs::{Job, JobQueue, Kind},
     write_chunks::Tempo,
@@ -70,8 +70,8 @@ struct Entry {
 }
 
 impl ArchivePool {
-    /// The most memory that one archive can make use of.
-    pub const BYTES_PER_ARCHIVE_MAX: u64 = SHARE_BYTES_MAX;
+    /// The least for a replica that has a process of its own. Its largest filter then has 64 MiB.
+    pub const OWN_PROCESS_BYTES_MIN: u64 = BASE_BYTES_MAX + (72 << 20);
 
     /// A pool that divides `memory_bytes` among the archives of so many `replicas`. If more are
     /// opened, all shares shrink.

@@ -19,6 +19,8 @@ use super::key::IndexKey;
 const BYTES_PER_KEY: usize = 2;
 /// Each filter is this many times larger than the last, so growing reads few keys twice.
 const GROWTH: usize = 8;
+/// With more memory than this they grow half as quickly, so that little of it is taken before it is needed.
+const AMPLE_BYTES: usize = 128 << 20;
 /// More than a busy leader admits before it applies the first of them.
 const MISSES_MAX: usize = 1 << 16;
 const MISS_BYTES: usize = size_of::<Miss>();
@@ -139,8 +141,9 @@ impl Undated {
 
     /// The largest size leaves room for the one before it, which answers while it is built.
     fn filter_bytes_for(&self, keys: usize) -> usize {
-        let largest = (self.bytes_max - self.misses_max() * MISS_BYTES) / (GROWTH + 1) * GROWTH;
-        let sizes = iter::successors(Some(largest), |bytes| Some(bytes / GROWTH));
+        let growth = if self.bytes_max > AMPLE_BYTES { GROWTH / 2 } else { GROWTH };
+        let largest = (self.bytes_max - self.misses_max() * MISS_BYTES) / (growth + 1) * growth;
+        let sizes = iter::successors(Some(largest), |bytes| Some(bytes / growth));
         let is_enough = |&bytes: &usize| bytes >= keys.max(1) * BYTES_PER_KEY;
         sizes.take_while(is_enough).last().unwrap_or(largest)
     }
