@@ -75,6 +75,8 @@ fn run(
 ) -> Result<Exit> {
     logging.start();
     let (watch, cluster) = (Some(cluster.clone()), read_cluster(&cluster)?);
+    let memory_bytes = memory_bytes.unwrap_or_else(default_memory_bytes);
+    crate::huge_pages::allow_for_server(server.nodes(&cluster).len(), memory_bytes);
     tollgate_server::run(Options {
         cluster,
         watch,
@@ -83,7 +85,7 @@ fn run(
         dir,
         secrets,
         insecure,
-        memory_bytes: memory_bytes.unwrap_or_else(default_memory_bytes),
+        memory_bytes,
         loops,
     })?;
     Ok(Exit::Done)
