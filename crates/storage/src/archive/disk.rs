@@ -96,8 +96,7 @@ impl Disk {
                 Some(file) => file,
                 None => opened.insert(File::open(self.path(name)).map_err(blame)?),
             };
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            file.read_exact_at(&mut bytes, range.start).map(|()| bytes).map_err(blame)
+            read_range(file, range).map_err(blame)
         }
     }
 
@@ -153,6 +152,11 @@ impl Disk {
     fn blame(&self, name: Name, error: io::Error) -> Error {
         classify(io::Error::new(error.kind(), format!("{}: {error}", self.path(name).display())))
     }
+}
+
+pub(super) fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
 /// It depends on the piece's place, so a write that went astray is noticed too.

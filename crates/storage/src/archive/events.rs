@@ -11,6 +11,8 @@
 //! The head also carries the [`Floor`], and no table is deleted before a durable head says that it
 //! may be. So what was dropped is never mistaken for what was lost.
 
+mod walk;
+
 use std::{
     fs,
     io::ErrorKind,
@@ -24,6 +26,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::Event;
 
+pub(super) use self::walk::Walk;
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, Read, unreadable},
     lives::{Lives, OTHER_LIFE},

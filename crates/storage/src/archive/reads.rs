@@ -7,7 +7,7 @@ use std::{
 
 use tollgate_ledger::{Event, Fact, Mark, PendingRead, Query};
 
-use super::{jobs::Kind, key::IndexKey, shared::Shared};
+use super::{events::Walk, jobs::Kind, key::IndexKey, shared::Shared};
 
 impl Shared {
     pub fn read_in_background(self: &Arc<Self>, queries: Vec<Query>) -> PendingRead {
@@ -49,6 +49,11 @@ impl Shared {
             // Finding an event also reads it.
             marks.into_iter().for_each(|mark| _ = find(mark));
         }
-        query.run(read)
+        let mut walk = Walk::new(&self.store.events);
+        query.run(|from, limit| {
+            let is_walked = matches!(query, Query::History { .. }) && stored.contains(&from);
+            let event = is_walked.then(|| walk.event(from)).flatten();
+            event.map_or_else(|| read(from, limit), |event| vec![event])
+        })
     }
 }

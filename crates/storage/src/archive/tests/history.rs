@@ -358,6 +358,24 @@ fn a_damaged_or_missing_file_is_found_and_never_gives_a_wrong_answer() {
     }
 }
 
+#[test]
+fn a_walk_gives_the_events_of_full_tables_and_none_that_is_damaged() {
+    let dir = folder_in_memory();
+    let mut history = History::open(dir.path(), rising).unwrap();
+    history.write(3_500);
+    let walked = || {
+        let mut walk = crate::archive::events::Walk::new(&history.store.events);
+        let events = (1..=3_500).rev().filter_map(|number| Some((number, walk.event(number)?)));
+        events.inspect(|(number, event)| assert_eq!(*event, dated_event(*number, rising))).count()
+    };
+    assert_eq!(walked(), 3 * 1_024);
+    let table = dir.path().join("events/tables/1");
+    File::options().write(true).open(&table).unwrap().write_all_at(b"damage", 40).unwrap();
+    assert_eq!(walked(), 3 * 1_024 - 64);
+    fs::remove_file(table).unwrap();
+    assert_eq!(walked(), 2 * 1_024);
+}
+
 thread_local!(static CRASHES: RefCell<Option<Crashes>> = const { RefCell::new(None) });
 
 /// Keeps track of what has been synced, and tries every crash just before and after each sync.

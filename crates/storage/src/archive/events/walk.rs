@@ -1,0 +1,54 @@
+//! Reading a wallet's history, which takes one event from each of many blocks.
+//!
+//! Such blocks would only push others out of the cache. So they pass through one buffer, and a table
+//! stays open until the walk leaves it.
+
+use std::{fs::File, os::unix::fs::FileExt, sync::Arc};
+
+use tollgate_ledger::Event;
+
+use super::{BLOCK_EVENTS, Encoded, Events, Head, Name, TABLE_BLOCKS, extent};
+
+pub(in crate::archive) struct Walk<'a> {
+    events: &'a Events,
+    table: Option<OpenTable>,
+    buffer: Vec<u8>,
+}
+
+struct OpenTable {
+    number: u64,
+    file: File,
+    offsets: Arc<[u8]>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(events: &'a Events) -> Self {
+        Self { events, table: None, buffer: Vec::new() }
+    }
+
+    /// An event of a full table. For any other, and on any failure, the caller must ask
+    /// [`Events::read`], which says what is wrong.
+    pub fn event(&mut self, number: u64) -> Option<Event> {
+        let (head, block) = (self.events.head.get(), (number - 1) / BLOCK_EVENTS);
+        let (table, place) = (block / TABLE_BLOCKS, block % TABLE_BLOCKS);
+        let open = self.table.take().filter(|it| it.number == table);
+        let open = open.or_else(|| self.open(&head, table))?;
+        let OpenTable { file, offsets, .. } = self.table.insert(open);
+        let range = extent(offsets.as_chunks().0, place as usize, u32::from_le_bytes)?;
+        self.buffer.resize((range.end - range.start) as usize, 0);
+        file.read_exact_at(&mut self.buffer, range.start).ok()?;
+        let block = self.events.disk.unseal(Name::Events(table), head.piece(place), &self.buffer);
+        Event::decode(Encoded(block.ok()?).nth(((number - 1) % BLOCK_EVENTS) as usize)?)
+    }
+
+    fn open(&self, head: &Head, number: u64) -> Option<OpenTable> {
+        if number >= head.table() {
+            return None;
+        }
+        let offsets = self.events.stored_offsets(head, number).ok()?;
+        let file = File::open(self.events.disk.path(Name::Events(number))).ok()?;
+        let end = offsets.last_chunk().copied().map(u32::from_le_bytes);
+        head.check_end(|range| Ok(super::disk::read_range(&file, range)?), number, end).ok()?;
+        Some(OpenTable { number, file, offsets })
+    }
+}
