@@ -37,7 +37,7 @@ pub(crate) struct GroupCommit {
 
 impl GroupCommit {
     /// Begins a sync if one is due.
-    fn begin(&mut self, now: Instant) -> Option<Batch> {
+    pub fn begin(&mut self, now: Instant) -> Option<Batch> {
         if self.waiting.is_empty() {
             return None;
         }

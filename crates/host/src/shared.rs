@@ -8,6 +8,7 @@ use std::{
     time::Instant,
 };
 
+use tollgate_consensus::Write;
 use tollgate_replica::PeerMessage;
 use tollgate_wire::{Cluster, Introduction, LoopId, Node};
 
@@ -30,6 +31,12 @@ impl Shared {
     /// [hear of that](crate::Host::handle_log_progress).
     pub fn end_sync(&self, now: Instant) -> Vec<LoopId> {
         self.log().end(now)
+    }
+
+    /// The next [batch](crate::Output::batch), if one is due. Whoever has just ended a sync asks for
+    /// it, so that the disk does not stand idle until some host's next poll.
+    pub fn begin_sync(&self, now: Instant) -> Option<Vec<(Node, Write)>> {
+        self.log().begin(now)
     }
 
     pub(crate) fn log(&self) -> MutexGuard<'_, GroupCommit> {

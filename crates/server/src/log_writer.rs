@@ -2,19 +2,21 @@
 //!
 //! An event loop with only followers has nothing better to do than wait for its disk, and doing so
 //! itself saves two wake-ups a round. A leader must keep answering, so while there is one, the log's
-//! thread syncs. A server's hosts give one batch at a time, so order holds across the switch.
+//! thread syncs. A server's hosts give one batch at a time, so order holds across the switch. The
+//! log's thread goes straight on to the next batch, for as long as writes are waiting.
 //!
 //! A follower that waits for a slow disk looks dead to its peers. So a loop writes only while the
 //! disk is known to be quick.
 
 use std::{
-    io,
+    io, iter,
     sync::{Arc, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
 };
 
 use tollgate_consensus::Write;
+use tollgate_host::Shared;
 use tollgate_wire::{LoopId, Node, clock};
 
 use crate::{
@@ -40,6 +42,23 @@ impl Log for tollgate_storage::Log {
     }
 }
 
+/// The writes of a server's hosts, as [`Shared`] queues them.
+pub trait Queue: Send + Sync {
+    fn end_sync(&self, now: Instant) -> Vec<LoopId>;
+
+    fn begin_sync(&self, now: Instant) -> Option<Vec<(Node, Write)>>;
+}
+
+impl Queue for Shared {
+    fn end_sync(&self, now: Instant) -> Vec<LoopId> {
+        self.end_sync(now)
+    }
+
+    fn begin_sync(&self, now: Instant) -> Option<Vec<(Node, Write)>> {
+        self.begin_sync(now)
+    }
+}
+
 /// One event loop's way to the log.
 pub struct LogWriter {
     disk: Arc<Disk>,
@@ -49,8 +68,7 @@ pub struct LogWriter {
 
 struct Disk {
     log: Mutex<Box<dyn Log>>,
-    /// Tells the hosts of a sync, and gives the loops that are waiting for it.
-    end_sync: Box<dyn Fn(Instant) -> Vec<LoopId> + Send + Sync>,
+    queue: Arc<dyn Queue>,
     loops: Vec<Notifier>,
     /// A sync that takes this long is slow.
     slow_sync: Duration,
@@ -70,18 +88,12 @@ impl LogWriter {
     pub fn for_loops(
         log: impl Log,
         slow_sync: Duration,
-        end_sync: impl Fn(Instant) -> Vec<LoopId> + Send + Sync + 'static,
+        queue: Arc<dyn Queue>,
         loops: &[Notifier],
     ) -> io::Result<Vec<Self>> {
         let thread = Pool::new("log", 1, || {}, &loops[0])?;
         let (log, speed) = (Mutex::new(Box::new(log) as _), Mutex::default());
-        let disk = Arc::new(Disk {
-            log,
-            end_sync: Box::new(end_sync),
-            loops: loops.to_vec(),
-            slow_sync,
-            speed,
-        });
+        let disk = Arc::new(Disk { log, queue, loops: loops.to_vec(), slow_sync, speed });
         let writer = |(event_loop, notifier)| Self {
             disk: disk.clone(),
             thread: thread.share(notifier),
@@ -97,7 +109,8 @@ impl LogWriter {
             return self.disk.sync(&batch, Some(self.event_loop)).map(|()| true);
         }
         let disk = self.disk.clone();
-        self.thread.run_quietly(move || disk.sync(&batch, None).err().map(Err).map(Event::Synced));
+        self.thread
+            .run_quietly(move || disk.sync_until_idle(batch).err().map(Err).map(Event::Synced));
         Ok(false)
     }
 
@@ -107,6 +120,11 @@ impl LogWriter {
 }
 
 impl Disk {
+    fn sync_until_idle(&self, first: Vec<(Node, Write)>) -> io::Result<()> {
+        let later = iter::from_fn(|| self.queue.begin_sync(clock::now()));
+        iter::once(first).chain(later).try_for_each(|batch| self.sync(&batch, None))
+    }
+
     /// Tells the loops that are waiting for it, except the one that it runs `on`.
     fn sync(&self, batch: &[(Node, Write)], on: Option<LoopId>) -> io::Result<()> {
         let (start, slowness) = (clock::now(), self.speed().slowness);
@@ -119,7 +137,7 @@ impl Disk {
         let spell_end = if end - start < self.slow_sync { start } else { end + SLOW_SPELL };
         let quick_from = self.speed().quick_from.max(Some(spell_end));
         self.speed().quick_from = quick_from;
-        for waiter in (self.end_sync)(end).into_iter().filter(|it| Some(*it) != on) {
+        for waiter in self.queue.end_sync(end).into_iter().filter(|it| Some(*it) != on) {
             self.loops[waiter.index()].send(Event::Synced(Ok(())));
         }
         Ok(())
@@ -132,7 +150,7 @@ impl Disk {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::mpsc::Receiver;
+    use std::{ops::Range, sync::mpsc::Receiver};
 
     use mio::{Poll, Token, Waker};
 
@@ -149,11 +167,28 @@ mod tests {
         }
     }
 
+    /// So many further batches.
+    struct Waiting(Mutex<Range<u32>>);
+
+    impl Queue for Waiting {
+        fn end_sync(&self, _: Instant) -> Vec<LoopId> {
+            vec![LoopId::ONLY]
+        }
+
+        fn begin_sync(&self, _: Instant) -> Option<Vec<(Node, Write)>> {
+            self.0.lock().unwrap().next().map(|_| Vec::new())
+        }
+    }
+
     fn writer(slow_sync: Duration) -> (LogWriter, Receiver<Event>, Poll) {
+        writer_with(slow_sync, 0)
+    }
+
+    fn writer_with(slow_sync: Duration, waiting: u32) -> (LogWriter, Receiver<Event>, Poll) {
+        let queue = Arc::new(Waiting(Mutex::new(0..waiting)));
         let poll = Poll::new().unwrap();
         let (notifier, events) = events::channel(Waker::new(poll.registry(), Token(0)).unwrap());
-        let writers =
-            LogWriter::for_loops(Failing(0), slow_sync, |_| vec![LoopId::ONLY], &[notifier]);
+        let writers = LogWriter::for_loops(Failing(0), slow_sync, queue, &[notifier]);
         (writers.unwrap().remove(0), events, poll)
     }
 
@@ -175,6 +210,15 @@ mod tests {
             assert_eq!(write(&mut writer, &events, can_wait).unwrap(), can_wait);
             assert!(write(&mut writer, &events, can_wait).is_err());
         }
+    }
+
+    #[test]
+    fn the_thread_syncs_waiting_batches_unasked_and_stops_at_a_failure() {
+        let (writer, events, _poll) = writer_with(Duration::MAX, 5);
+        writer.write(Vec::new(), false).unwrap();
+        drop(writer);
+        let results = events.iter().map(|event| matches!(event, Event::Synced(Ok(()))));
+        assert_eq!(Vec::from_iter(results), [true, true, false]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Instant};
 
+use tollgate_consensus::Write;
 use tollgate_host::{Clock, Host, Note, Output, Pools, Shared};
 use tollgate_replica::{self as replica, Replica};
 use tollgate_wire::{Cluster, LoopId, Node};
@@ -19,6 +20,8 @@ pub(super) struct Loops {
     /// What any of them has made known of the cluster file.
     cluster: Arc<Cluster>,
     started_at: Instant,
+    /// What the log has gone straight on to after a sync, until the next poll hands it out.
+    next_batch: Vec<(Node, Write)>,
 }
 
 struct Loop {
@@ -36,7 +39,7 @@ impl Loops {
             Loop { id, host, notes: Vec::new(), has_input: false }
         };
         let loops = LoopId::all(count).map(new_loop).collect();
-        Self { shared, loops, last: 0, cluster, started_at: now }
+        Self { shared, loops, last: 0, cluster, started_at: now, next_batch: Vec::new() }
     }
 
     fn index_of(&self, node: Node) -> usize {
@@ -63,6 +66,7 @@ impl Loops {
         for id in self.shared.end_sync(now) {
             self.loops[id.index()].take_input().handle_log_progress();
         }
+        self.next_batch = self.shared.begin_sync(now).unwrap_or_default();
     }
 
     pub fn note_read(&mut self, now: Instant) {
@@ -83,6 +87,7 @@ impl Loops {
         let Loop { host, notes, has_input, .. } = &mut self.loops[self.last];
         *has_input = false;
         notes.drain(..).for_each(|note| host.handle_note(note));
+        out.batch.append(&mut self.next_batch);
         host.poll(clock, out, observe);
         if out.cluster_changed {
             self.cluster = host.cluster().merged(&self.cluster).into();
