@@ -293,9 +293,10 @@ impl EventLoop {
         }
         for Envelope { from, to, message } in output.peers.drain(..) {
             if self.gossip.allows(now, &message, || self.network.server_of(to)) {
-                self.network.send(now, from, to, &message);
+                self.network.post(now, from, to, message);
             }
         }
+        self.network.exchange_parcels(now, |index| _ = self.loops[index].wake());
         let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
         for block in output.clients.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
             let ((session, _, haste), responses) = (&block[0], block.iter().map(|(_, it, _)| it));

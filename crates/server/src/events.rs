@@ -58,7 +58,12 @@ pub fn channel(waker: Waker) -> (Notifier, Receiver<Event>) {
 impl Notifier {
     /// Says whether the server is still there.
     pub fn send(&self, event: Event) -> bool {
-        self.events.send(event).is_ok() && self.waker.wake().is_ok()
+        self.events.send(event).is_ok() && self.wake()
+    }
+
+    /// Gives the loop a turn, and says the same.
+    pub fn wake(&self) -> bool {
+        self.waker.wake().is_ok()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Naming a server process by the replicas that it runs, and what it tells other servers of itself.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ pub struct ServerInfo {
     pub machine_version: u32,
     /// The replicas that this loop is running, and whose ports it has bound.
     pub seats: Vec<(Node, Placement)>,
+    /// How often each of its replicas has stopped, if it has.
+    pub stops: BTreeMap<Node, u64>,
 }
 
 impl ServerInfo {
@@ -73,7 +75,13 @@ impl ServerInfo {
         let Introduction { placement, machine, machine_version, .. } =
             cluster.introduction(node)?;
         let (id, seats) = (ServerId::Replica(node), vec![(node, placement)]);
-        Some(Self { id, process, event_loop: LoopId::ONLY, machine, machine_version, seats })
+        let (event_loop, stops) = (LoopId::ONLY, BTreeMap::new());
+        Some(Self { id, process, event_loop, machine, machine_version, seats, stops })
+    }
+
+    /// Names the present start of one of its replicas. No other start, in any process, has that name.
+    pub fn start_of(&self, node: Node) -> u64 {
+        self.process.wrapping_add(self.stops.get(&node).copied().unwrap_or(0))
     }
 
     /// Its loop, if the server is a shared one.

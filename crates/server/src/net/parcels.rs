@@ -1,0 +1,129 @@
+//! A loop's messages for the shards of its siblings, which those siblings carry.
+//!
+//! Appends keep a connection busy between every two loops that have the same shards. Links and echoes
+//! go between all loops, and on a connection of their own nearly each would be a packet. So a loop
+//! hands such a message, as a [`Parcel`], to the sibling that has the receiver's shard. A server's
+//! packets then grow with its loops, and not with their square.
+//!
+//! The carrier vouches for nothing. The sender's own connection stays open, though idle, and the
+//! receiver takes a parcel only if it would take the same message from there. So that connection still
+//! decides who holds a seat, and tells when a replica has gone. A parcel names its sender's start,
+//! and cannot follow a message from a later one.
+//!
+//! A message takes the sender's own connection while that is new, or the sibling has none.
+
+use std::{
+    mem,
+    sync::mpsc::{self, Receiver, SyncSender},
+    time::Instant,
+};
+
+use serde::{Deserialize, Serialize};
+use tollgate_wire::Node;
+
+use super::{
+    Id, Incoming, Message, Network, connection::Party, directory::PeerId, peers::PeerFrame,
+};
+
+/// How many turns' parcels may wait for a loop that is held up. Any more are lost.
+const BUNDLES_MAX: usize = 4_096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Parcel<M> {
+    from: Node,
+    /// Which [start](tollgate_wire::ServerInfo::start_of) of that replica has sent it.
+    start: u64,
+    to: Node,
+    message: M,
+}
+
+/// One loop's ways to and from all the loops of its server, by index.
+pub struct Siblings<M> {
+    inbox: Receiver<Vec<Parcel<M>>>,
+    inboxes: Vec<SyncSender<Vec<Parcel<M>>>>,
+    /// The parcels of this turn.
+    bundles: Vec<Vec<Parcel<M>>>,
+}
+
+impl<M> Siblings<M> {
+    /// Gives one for each of so many loops.
+    pub fn of_loops(count: u8) -> impl Iterator<Item = Self> {
+        let (inboxes, receivers): (Vec<_>, Vec<_>) =
+            (0..count).map(|_| mpsc::sync_channel(BUNDLES_MAX)).unzip();
+        receivers.into_iter().map(move |inbox| {
+            let bundles = inboxes.iter().map(|_| Vec::new()).collect();
+            Self { inbox, inboxes: inboxes.clone(), bundles }
+        })
+    }
+}
+
+impl<M: Message> Network<M> {
+    pub fn set_siblings(&mut self, siblings: Siblings<M>) {
+        self.siblings = Some(siblings);
+    }
+
+    /// As [`send`](Self::send), but by way of a sibling if that saves a packet.
+    pub fn post(&mut self, now: Instant, from: Node, to: Node, message: M) {
+        let carrier = self.own.event_loop.for_shard(to.shard, self.cluster.shard_count());
+        let is_carried = carrier != self.own.event_loop && self.greeted_way_to(now, to).is_some();
+        match self.siblings.as_mut().filter(|_| is_carried) {
+            Some(siblings) => {
+                let start = self.own.start_of(from);
+                siblings.bundles[carrier.index()].push(Parcel { from, start, to, message });
+            }
+            None => self.send(now, from, to, &message),
+        }
+    }
+
+    /// Queues the siblings' parcels for the end of this turn, and hands them ours. It has to `wake`
+    /// the loops that get any.
+    pub fn exchange_parcels(&mut self, now: Instant, mut wake: impl FnMut(usize)) {
+        let Some(mut siblings) = self.siblings.take() else { return };
+        for parcel in siblings.inbox.try_iter().flatten() {
+            let Parcel { from, start, to, ref message } = parcel;
+            let sender = self.own.event_loop.for_shard(from.shard, self.cluster.shard_count());
+            if let Some(id) = self.greeted_way_to(now, to) {
+                self.queue(now, id, from, &PeerFrame::Parcel(Parcel { from, start, to, message }));
+            } else if sender != self.own.event_loop {
+                siblings.bundles[sender.index()].push(parcel);
+            }
+        }
+        for (index, bundle) in siblings.bundles.iter_mut().enumerate() {
+            if !bundle.is_empty() && siblings.inboxes[index].try_send(mem::take(bundle)).is_ok() {
+                wake(index);
+            }
+        }
+        self.siblings = Some(siblings);
+    }
+
+    /// Our connection with the shared server of `node`, if both ends have got through the greeting.
+    fn greeted_way_to(&self, now: Instant, node: Node) -> Option<Id> {
+        let peer = self.directory.find(node).filter(|it| matches!(it, PeerId::Machine(..)))?;
+        self.way_to(peer).filter(|id| {
+            let connection = &self.connections[id];
+            connection.party == Party::Peer(peer) && now >= connection.greeted_by
+        })
+    }
+
+    /// Takes a parcel that has come by the connection `carrier`, if its sender is to be heard.
+    pub(super) fn unpack(&mut self, carrier: Id, parcel: Parcel<Box<M>>) {
+        let Parcel { from, start, to, message } = parcel;
+        let remote = |id: Id| {
+            let connection = &self.connections[&id];
+            connection.remote.as_ref().filter(|_| matches!(connection.party, Party::Peer(_)))
+        };
+        let Party::Peer(PeerId::Machine(machine, carrier)) = self.connections[&carrier].party
+        else {
+            return;
+        };
+        let own_loop = carrier.for_shard(from.shard, self.cluster.shard_count());
+        let Some(route) = self.routes.get(&PeerId::Machine(machine, own_loop)) else { return };
+        let ways = [route.dialled, route.accepted, route.retired].into_iter().flatten();
+        let sender = ways.filter_map(remote).find(|it| it.info.start_of(from) == start);
+        // No loop carries a shard's own messages, which only a confirmed process may send.
+        if let Some(from) = sender.and_then(|it| it.sender(from)).filter(|it| it.shard != to.shard)
+        {
+            self.incoming.push(Incoming::Peer { from, to, message });
+        }
+    }
+}
