@@ -32,18 +32,25 @@ const PRIORITIES: [Priority; 4] =
 /// A rate of frames, and the time through which it has been spent.
 struct Bucket {
     frame_cost: Duration,
+    /// So many frames are charged as one.
+    frames_per_packet: u32,
     spent_until: Instant,
 }
 
 impl Bucket {
     fn new(now: Instant, frames_per_s: u32) -> Self {
-        Self { frame_cost: Duration::from_secs(1) / frames_per_s, spent_until: now }
+        Self {
+            frame_cost: Duration::from_secs(1) / frames_per_s,
+            frames_per_packet: 1,
+            spent_until: now,
+        }
     }
 
     /// A frame that could not wait runs up no debt, or no later one would ever be early.
     fn spend(&mut self, now: Instant) {
         let most = now + self.frame_cost * (BURST_FRAMES + 1);
-        self.spent_until = (self.spent_until.max(now) + self.frame_cost).min(most);
+        let cost = self.frame_cost / self.frames_per_packet;
+        self.spent_until = (self.spent_until.max(now) + cost).min(most);
     }
 
     fn affordable_at(&self) -> Option<Instant> {
@@ -93,6 +100,11 @@ impl Pacer {
             self.queues[priority as usize].push_back((peer, since));
         }
         self.hello_at = self.hello_at.into_iter().chain(change.hello_at).min();
+    }
+
+    /// So many leaders write to the same connections, and their frames share packets.
+    pub fn share_packets(&mut self, leaders: u32) {
+        self.visible.frames_per_packet = leaders.max(1);
     }
 
     /// More withdrawals will come at that time, and the next batch can wait for them.

@@ -342,6 +342,11 @@ impl Peers {
         self.get(node.shard).seats.strain_of(node.seat)
     }
 
+    /// Its host has so many leaders, whose frames share packets.
+    pub fn share_packets(&mut self, leaders: u32) {
+        self.pacer.share_packets(leaders);
+    }
+
     /// A client says that money which it has sent to `shard` is being spent.
     pub fn hurry(&mut self, now: Instant, shard: ShardId) {
         if shard < self.shard_count() {
