@@ -68,3 +68,97 @@ fn an_earlier_process_is_no_longer_heard_however_many_loops_its_successor_has() 
         assert!(!is_heard, "with {before} loops and then {after}");
     }
 }
+
+/// Two machines of two loops, which are networks 0 and 1, and 2 and 3. These pairs are connected.
+fn with_siblings(pairs: &[(usize, usize)]) -> Shardlet {
+    let loops = |number| LoopId::all(2).map(move |id| (machine(number), id));
+    let mut all = Shardlet::of_loops(loops(0).chain(loops(1)));
+    let siblings = Siblings::of_loops(2).chain(Siblings::of_loops(2));
+    all.networks.iter_mut().zip(siblings).for_each(|(network, it)| network.set_siblings(it));
+    let end = |network: usize| (network, seat(network as u16 % 2 * 2, network as u8 / 2));
+    for &(one, other) in pairs {
+        all.reach(end(one), end(other));
+        all.reach(end(other), end(one));
+    }
+    all.received.iter_mut().for_each(Vec::clear);
+    all
+}
+
+/// A replica of network 0, and one of network 3. Network 1 carries what the first says to the second.
+const SENDER: Node = Node { shard: 0, seat: 0 };
+const RECEIVER: Node = Node { shard: 2, seat: 1 };
+
+impl Shardlet {
+    fn post(&mut self, text: &str) {
+        self.networks[0].post(long_after_the_greeting(), SENDER, RECEIVER, text.into());
+        self.exchange_parcels(0);
+    }
+
+    /// Gives the loops that it has woken.
+    fn exchange_parcels(&mut self, network: usize) -> Vec<usize> {
+        let mut woken = Vec::new();
+        self.networks[network].exchange_parcels(long_after_the_greeting(), |it| woken.push(it));
+        woken
+    }
+
+    /// All that the receiver's loop has heard, once it has caught up with both of its connections.
+    fn heard_from_sender(&mut self) -> Vec<String> {
+        self.reach((0, seat(1, 0)), (3, RECEIVER));
+        self.reach((1, seat(3, 0)), (3, RECEIVER));
+        let heard = self.received[3].drain(..).filter_map(|incoming| match incoming {
+            Incoming::Peer { from: SENDER, to: RECEIVER, message } => Some(*message),
+            _ => None,
+        });
+        heard.filter(|it| it != "there?").collect()
+    }
+}
+
+fn long_after_the_greeting() -> Instant {
+    Instant::now() + GREETING_TIMEOUT
+}
+
+#[test]
+fn a_sibling_carries_messages_for_its_shards_in_order() {
+    let mut all = with_siblings(&[(0, 3), (1, 3)]);
+    ["one", "two"].into_iter().for_each(|text| all.post(text));
+    assert!(all.heard_from_sender().is_empty());
+    assert!(all.exchange_parcels(1).is_empty());
+    all.run_until(|all| all.received[3].contains(&message(SENDER, RECEIVER, "two")));
+    assert_eq!(all.heard_from_sender(), ["one", "two"]);
+}
+
+#[test]
+fn a_message_takes_its_own_connection_while_that_is_new_or_the_sibling_has_none() {
+    let mut all = with_siblings(&[(0, 3)]);
+    all.networks[0].post(Instant::now(), SENDER, RECEIVER, "early".into());
+    all.post("returned");
+    assert_eq!(all.exchange_parcels(1), [0]);
+    all.exchange_parcels(0);
+    assert_eq!(all.heard_from_sender(), ["early", "returned"]);
+}
+
+#[test]
+fn a_parcel_is_not_heard_once_its_sender_has_been_started_again() {
+    let mut all = with_siblings(&[(0, 3), (1, 3)]);
+    all.post("late");
+    let placement = all.networks[0].own.seats[0].clone();
+    all.networks[0].remove_seat(Instant::now(), SENDER);
+    all.networks[0].own.seats.push(placement);
+    all.networks[0].announce();
+    assert!(all.heard_from_sender().is_empty());
+    all.post("fresh");
+    all.exchange_parcels(1);
+    all.run_until(|all| all.received[3].contains(&message(SENDER, RECEIVER, "fresh")));
+    assert_eq!(all.heard_from_sender(), ["fresh"]);
+}
+
+#[test]
+fn a_parcel_is_not_heard_for_a_seat_that_its_loop_does_not_hold() {
+    let mut all = with_siblings(&[(0, 3), (1, 3)]);
+    let stranger = seat(0, 2);
+    all.networks[0].post(long_after_the_greeting(), stranger, RECEIVER, "forged".into());
+    all.post("true");
+    all.exchange_parcels(1);
+    all.run_until(|all| all.received[3].contains(&message(SENDER, RECEIVER, "true")));
+    assert!(!all.received[3].contains(&message(stranger, RECEIVER, "forged")));
+}
