@@ -4,9 +4,11 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::ShardId;
 
+use super::UPKEEP_SHARDS_MAX;
+
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a link that owes us nothing may be silent before it is probed.
+/// How long a link that owes us nothing may be silent before it is probed. Among many shards it is longer.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Keepalive {
@@ -24,9 +26,10 @@ pub(super) enum Action {
 }
 
 impl Keepalive {
-    pub fn new(now: Instant, own: ShardId, peer: ShardId) -> Self {
+    pub fn new(now: Instant, own: ShardId, peer: ShardId, shards: u16) -> Self {
         // Pairs differ in their patience, so that a quiet shard's probes do not come in bursts.
         let idle_timeout = IDLE_TIMEOUT + ANSWER_TIMEOUT * u32::from((own ^ peer) % 8);
+        let idle_timeout = idle_timeout * shards.div_ceil(UPKEEP_SHARDS_MAX).into();
         Self { idle_timeout, heard_at: now, probed_at: None, has_withdrawn: false }
     }
 

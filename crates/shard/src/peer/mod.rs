@@ -48,6 +48,10 @@ pub(crate) use self::{
 pub use self::{link::LinkMessage, record::Record, seats::seal_key, table::Peers};
 use crate::Context;
 
+/// Beyond this many shards, a leader sends no more frames for the upkeep of quiet links. Otherwise a
+/// server's share of them would grow with the square of the shards.
+const UPKEEP_SHARDS_MAX: u16 = 64;
+
 pub(crate) struct Peer {
     pub shard: ShardId,
     pub link: Link,
@@ -73,7 +77,7 @@ impl Peer {
             offers: Offers::new(now),
             attendance: Attendance::new(now),
             queries: Unconfirmed::default(),
-            keepalive: Keepalive::new(now, books.shard(), shard),
+            keepalive: Keepalive::new(now, books.shard(), shard, books.shards()),
             witness: Witness::new(shard),
             seats: Seats::default(),
             granted,

@@ -10,7 +10,7 @@ use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
 use super::{
-    Peer, Receipts, Record,
+    Peer, Receipts, Record, UPKEEP_SHARDS_MAX,
     attendance::Attendance,
     link::{Link, LinkMessage, Priority},
     message::{ChannelItem, ControlItem, Item, OfferItem, WitnessItem},
@@ -36,6 +36,7 @@ pub struct Peers {
     window: u32,
     absent_after: Duration,
     sources: Sources,
+    strain_turn: u16,
 }
 
 /// A peer that is being changed. When this is dropped, the pacer learns what its link is owed.
@@ -89,6 +90,7 @@ impl Peers {
             window: settings.window(books.shards()),
             absent_after: absent_after(settings),
             sources: Sources::new(books),
+            strain_turn: 0,
         }
     }
 
@@ -223,11 +225,14 @@ impl Peers {
     }
 
     /// Sends a new measurement of our strain with the next frame to each peer. A busy leader makes
-    /// a frame for it if the last measurement found none.
+    /// a frame for it if the last measurement found none. Many peers take turns at that.
     pub(crate) fn share_strain(&mut self, now: Instant, is_busy: bool) {
+        let turns = self.shard_count().div_ceil(UPKEEP_SHARDS_MAX);
+        let turn = (self.strain_turn + 1) % turns;
+        self.strain_turn = turn;
         for shard in self.ids() {
             let mut peer = self.get_mut(shard);
-            if peer.seats.owe_strain() && is_busy {
+            if peer.seats.owe_strain() && is_busy && shard % turns == turn {
                 peer.link.owe_frame(now, Priority::Bookkeeping);
             }
         }
