@@ -48,6 +48,12 @@ impl Transfer {
         self.details.fields()?.leg
     }
 
+    /// This payment as the leg that has this place, for a reader of events that are written as text.
+    #[must_use]
+    pub fn with_leg(self, place: Option<LegPlace>) -> Self {
+        self.with(|fields| fields.leg = place)
+    }
+
     /// The ID that users know it by, which tells the legs of a split apart.
     pub fn part_id(&self) -> PartId {
         PartId { transfer: self.id.clone(), leg: self.leg().map(|place| place.index) }

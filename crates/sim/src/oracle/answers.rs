@@ -9,7 +9,7 @@ use tollgate_ledger::{
 use tollgate_replica::Session;
 use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
 
-use super::{Check, Oracle, Tick, ensure};
+use super::{Check, Oracle, Tick, ensure, legs::parts_of};
 use crate::{
     paths::{Counted, Path},
     world::Running,
@@ -157,24 +157,32 @@ impl Oracle {
         match status {
             Status::Tentative => return self.check_tentative(holder, now, transfer, answer),
             Status::Debited => {
-                let debited =
-                    matches!(real, Some(Status::Debited | Status::Completed | Status::Refunded(_)));
+                let debited = matches!(
+                    real,
+                    Some(
+                        Status::Debited
+                            | Status::Completed
+                            | Status::Refunded(_)
+                            | Status::PartlyRefunded(_)
+                    )
+                );
                 ensure!(
                     debited,
                     "P5",
                     "{holder} said that {transfer:?} was debited; it is {real:?}"
                 );
-                let told = fate.and_then(|fate| fate.told).is_some_and(|told| told < asked);
-                ensure!(!told, "linearizable", "{holder} said less of {transfer:?} than was known");
                 self.funding.debited(&transfer.id, self.tick);
             }
             Status::Reverted { reason: Reason::Superseded, .. } => {
-                let recorded = self.truth.superseded.contains(transfer);
+                let recorded =
+                    parts_of(transfer).iter().all(|it| self.truth.superseded.contains(it));
                 ensure!(recorded, "P6", "{transfer:?} was called superseded, and no event says so");
                 self.paths.hit(match fate {
                     Some(_) => Path::SupersededByRejectedResend,
-                    None => Path::Superseded,
+                    None if transfer.legs().is_empty() => Path::Superseded,
+                    None => Path::SplitSuperseded,
                 });
+                return Ok(());
             }
             Status::Completed => {
                 ensure!(
@@ -189,10 +197,10 @@ impl Oracle {
                 "{holder} said {status} of {transfer:?}: {real:?}"
             ),
         }
-        if status.is_terminal() && fate.is_some() {
-            self.truth.note_told(&transfer.id, self.tick);
+        if let Status::PartlyRefunded(_) = status {
+            self.paths.hit(Path::PartlyRefunded);
         }
-        Ok(())
+        self.truth.check_told(&transfer.id, answer, (asked, self.tick))
     }
 
     fn check_balances(

@@ -22,7 +22,7 @@ impl Sources {
     pub fn check(&mut self, books: &Books, op: &Op) -> Check {
         let (own, shards) = (books.shard(), 0..books.shards());
         let Some(transfer) = op.moves() else { return Ok(()) };
-        let mut receiver = transfer.payee().and_then(|payee| books.remote(payee));
+        let mut receivers = Vec::from_iter(transfer.payees().filter_map(|it| books.remote(it)));
         if let Op::Credit { source, receipt, .. } = op {
             let needed = self.0.remove(&(*source, own, receipt.head.sequence)).unwrap_or_default();
             for (third, needed) in shards.clone().zip(needed).filter(|&(third, _)| third != own) {
@@ -33,14 +33,17 @@ impl Sources {
                     "{transfer:?} may rest on {needed:?} of shard {third}, and its credit on {found:?}"
                 );
             }
+            receivers.clear();
             let last = books.channel(*source).outbox.back().map(|it| &it.receipt);
-            receiver = last
-                .filter(|it| it.returned.is_some() && it.transfer == *transfer)
-                .and(Some(*source));
+            receivers.extend(
+                last.filter(|it| it.returned.is_some() && it.transfer == *transfer)
+                    .and(Some(*source)),
+            );
         }
-        if let Some(receiver) = receiver {
-            let receipt = (own, receiver, books.channel(receiver).sent.sequence);
-            self.0.insert(receipt, shards.map(|third| recorded(books, third)).collect());
+        for (place, &receiver) in receivers.iter().enumerate() {
+            let later = receivers[place + 1..].iter().filter(|&&it| it == receiver).count() as u64;
+            let receipt = (own, receiver, books.channel(receiver).sent.sequence - later);
+            self.0.insert(receipt, shards.clone().map(|third| recorded(books, third)).collect());
         }
         Ok(())
     }

@@ -7,7 +7,10 @@ use tollgate_client::Checkpoint;
 use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
 use tollgate_wire::{Answer, Caps, Lot, Refusal, Reply, Seat, Settings};
 
-use super::{Check, Oracle, ensure};
+use super::{
+    Check, Oracle, ensure,
+    legs::{Part, parts_of},
+};
 use crate::{paths::Path, world::Running};
 
 /// Every attempt that any leader has acknowledged, and what became of the lots behind them.
@@ -25,6 +28,7 @@ pub struct Attempts {
 struct Acknowledged {
     term: Term,
     transfer: Transfer,
+    parts: Vec<Transfer>,
     depends_on: Vec<TransferId>,
 }
 
@@ -72,7 +76,12 @@ impl Oracle {
         }
         self.funding.tentative(&transfer.id, term, self.tick);
         let depends_on = answer.depends_on.clone();
-        let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
+        let attempt = Acknowledged {
+            term,
+            transfer: transfer.clone(),
+            parts: parts_of(transfer),
+            depends_on,
+        };
         let depth = self.depth(&attempt);
         ensure!(depth <= self.caps(holder).depth, "P9", "{transfer:?} ends a chain of {depth}");
         self.attempts.acknowledged.entry(transfer.id.clone()).or_default().push(attempt);
@@ -131,7 +140,10 @@ impl Oracle {
             return Ok(());
         };
         // A lot that is gone by the end of the turn may have been promoted before it was spent.
-        for lot in replica.lots().iter().filter(|it| answer.depends_on.contains(&it.transfer.id)) {
+        let is_spent = |lot: &&Lot| {
+            answer.depends_on.contains(&lot.transfer.id) && lot.transfer.payee() == new.payer()
+        };
+        for lot in replica.lots().iter().filter(is_spent) {
             let age =
                 lots.iter().find(|(seen, _)| is_same(seen, lot)).map(|(_, since)| now - *since);
             let is_only = attempts.of(&lot.transfer.id).len() == 1;
@@ -242,10 +254,12 @@ impl Oracle {
     }
 
     fn check_backing(&self, holder: Running, lot: &Lot) -> Check {
-        let backed = self.attempts.find(&lot.transfer, lot.attempt.term).is_some()
+        let mut attempts = self.attempts.of(&lot.transfer.id).iter();
+        let backed = attempts
+            .any(|it| it.term == lot.attempt.term && it.parts.contains(&lot.transfer))
             && lot.unspent <= lot.transfer.amount;
         ensure!(backed, "P2", "{holder} shows {lot:?}, which no debit backs");
-        let credited_at = self.truth.fate_of(&lot.transfer).and_then(|fate| fate.credited_at);
+        let credited_at = self.truth.part(&lot.transfer).and_then(|(_, part)| part.credited_at);
         let applied = holder.replica.applied().index;
         let twice = credited_at.is_some_and(|index| index <= applied);
         ensure!(!twice, "P2", "{holder} shows {lot:?}, which is final there already");
@@ -274,7 +288,9 @@ impl Oracle {
     /// A checkpoint may call a lot unbacked only if its debit never commits.
     pub(super) fn check_no_false_alarms(&mut self) -> Check {
         for lot in &self.attempts.unbacked {
-            let committed = self.truth.fate_of(&lot.transfer).and_then(|fate| fate.attempt);
+            let committed = self.truth.part(&lot.transfer).and_then(|(fate, _)| fate.attempt);
+            let index = lot.transfer.leg().map_or(0, |place| place.index.into());
+            let committed = committed.map(|attempt| attempt.of_part(index));
             ensure!(committed != Some(lot.attempt), "false alarm", "{lot:?} was called unbacked");
         }
         Ok(())
@@ -288,9 +304,19 @@ impl Oracle {
         }
         let acknowledged = attempt.and_then(|attempt| self.attempts.find(transfer, attempt.term));
         for id in acknowledged.iter().flat_map(|it| &it.depends_on) {
-            let status = self.truth.fate(id).map(|fate| &fate.status);
-            let arrived = matches!(status, Some(Status::Completed | Status::Refunded(_)));
-            ensure!(arrived, "P6", "{transfer:?} committed on {id}, which is {status:?}");
+            let parts = self.truth.fate(id).map_or(&[][..], |fate| &fate.parts);
+            let has_arrived = |part: &Part| match part.status {
+                Some(Status::Completed) => {
+                    part.transfer.leg().is_none() || part.transfer.payee() == transfer.payer()
+                }
+                Some(Status::Refunded(_)) => true,
+                _ => false,
+            };
+            ensure!(
+                parts.iter().any(has_arrived),
+                "P6",
+                "{transfer:?} committed on {id}: {parts:?}"
+            );
         }
         if acknowledged.is_some_and(|it| !it.depends_on.is_empty()) {
             self.paths.hit(Path::SpentOnwardAndCommitted);
@@ -322,6 +348,9 @@ impl Oracle {
         ensure!(excused, "needless revert", "{transfer:?} was lost in a planned handover");
         self.paths.hit(Path::of_revert(reason));
         if let Some(cause) = cause {
+            if !transfer.legs().is_empty() {
+                self.paths.hit(Path::SplitRevertedInCascade);
+            }
             self.attempts.blamed.push((shard, term, cause.clone()));
             let status = self.truth.fate(cause).map(|fate| &fate.status);
             if matches!(status, Some(Status::Reverted { cause: Some(_), .. })) {

@@ -11,14 +11,20 @@ use tollgate_ledger::{
     Amount, Archive, Attempt, Batch, Books, Cap, Cut, Fact, Head, MemoryArchive, Op, Reason,
     ShardId, Status, Step, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
+use tollgate_wire::Answer;
 
-use super::{Check, Oracle, Tick, ensure, holds::Holds, sources::Sources};
+use super::{
+    Check, Oracle, Tick, ensure,
+    holds::Holds,
+    legs::{self, Part},
+    sources::Sources,
+};
 use crate::paths::Path;
 
 pub struct Truth {
     shards: Vec<Shard>,
     fates: HashMap<TransferId, Fate>,
-    /// The lost transfers that were reverted after a later request had decided their IDs.
+    /// The parts of lost transfers that were reverted after a later request had decided their IDs.
     pub superseded: HashSet<Transfer>,
     /// The transfers that a replica has been asked to cancel.
     pub cancels: HashSet<Transfer>,
@@ -59,14 +65,11 @@ pub struct Fate {
     pub transfer: Transfer,
     pub status: Status,
     pub decided: Tick,
-    /// When a client was first told of its end.
-    pub told: Option<Tick>,
     /// The attempt that committed, if it was instant.
     pub attempt: Option<Attempt>,
     /// The cap that the op which decided it names.
     pub downgraded: Option<Cap>,
-    /// The entry that credited it, in the log of the payee's shard.
-    pub credited_at: Option<u64>,
+    pub parts: Vec<Part>,
 }
 
 impl State {
@@ -125,8 +128,25 @@ impl Truth {
         self.fate(&transfer.id).filter(|fate| fate.transfer == *transfer)
     }
 
-    pub fn note_told(&mut self, id: &TransferId, tick: Tick) {
-        self.fates.get_mut(id).map(|fate| fate.told.get_or_insert(tick));
+    /// The fate of the transfer that this is a part of, and that of the part.
+    pub fn part(&self, part: &Transfer) -> Option<(&Fate, &Part)> {
+        let fate = self.fate(&part.id)?;
+        Some((fate, fate.parts.iter().find(|it| it.transfer == *part)?))
+    }
+
+    /// The fate of the transfer that this is a part of, if the part has been credited.
+    pub fn credited(&self, part: &Transfer) -> Option<&Fate> {
+        self.part(part).and_then(|(fate, part)| part.credited_at.and(Some(fate)))
+    }
+
+    /// Checks what a committed answer says of each part of a decided transfer.
+    pub(super) fn check_told(
+        &mut self,
+        id: &TransferId,
+        answer: &Answer,
+        ticks: (Tick, Tick),
+    ) -> Check {
+        legs::check_told(&mut self.fates.get_mut(id).expect("it is decided").parts, answer, ticks)
     }
 
     /// Whether these are their shard's books as of the entry with this index.
@@ -161,8 +181,29 @@ impl Truth {
         self.shards.iter().any(|it| peers().any(|peer| !it.books.channel(peer).outbox.is_empty()))
     }
 
+    /// Begins the fate of a transfer that an op decides. Its events follow.
+    fn decide(&mut self, transfer: &Transfer, tick: Tick) {
+        self.fates.entry(transfer.id.clone()).or_insert_with(|| Fate {
+            transfer: transfer.clone(),
+            status: Status::Tentative,
+            decided: tick,
+            attempt: None,
+            downgraded: None,
+            parts: legs::parts_of(transfer).into_iter().map(Part::new).collect(),
+        });
+    }
+
+    /// Adds up the parts of a transfer, after all the events of an op.
+    fn add_up(&mut self, id: &TransferId) -> Check {
+        let fate = self.fates.get_mut(id).expect("its events were accounted for");
+        let status = legs::status_of(&fate.parts);
+        ensure!(status.is_some(), "legs", "only a part was decided of {fate:?}");
+        fate.status = status.expect("it was just checked");
+        Ok(())
+    }
+
     /// Follows one event in the oracle's own accounts.
-    fn account(&mut self, transfer: &Transfer, step: &Step, (tick, index): (Tick, u64)) -> Check {
+    fn account(&mut self, transfer: &Transfer, step: &Step, index: u64) -> Check {
         let id = &transfer.id;
         let (needs, status) = match step.clone() {
             Step::Completed | Step::Held(_) => (None, Status::Completed),
@@ -175,22 +216,11 @@ impl Truth {
             Step::Refunded(reason) => (Some(Status::Debited), Status::Refunded(reason)),
             Step::Settled => (Some(Status::Completed), Status::Completed),
         };
-        let before = self.fate(id).map(|fate| (&fate.transfer, &fate.status));
-        ensure!(
-            before == needs.as_ref().map(|it| (transfer, it)),
-            "P3",
-            "{step:?} after {before:?}"
-        );
-        let fate = self.fates.entry(id.clone()).or_insert_with(|| Fate {
-            transfer: transfer.clone(),
-            status: status.clone(),
-            decided: tick,
-            told: None,
-            attempt: None,
-            downgraded: None,
-            credited_at: None,
-        });
-        fate.status = status;
+        let is_in_order = self.part(transfer).is_some_and(|(_, part)| part.status == needs);
+        ensure!(is_in_order, "P3", "{step:?} of {transfer:?} after {:?}", self.fate(id));
+        let mut parts = self.fates.get_mut(id).into_iter().flat_map(|fate| &mut fate.parts);
+        let part = parts.find(|it| it.transfer == *transfer).expect("it was just seen");
+        part.status = Some(status);
 
         let amount = i128::from(transfer.amount.0);
         let mut add = |wallet: Option<WalletId>, amount| match wallet {
@@ -202,7 +232,7 @@ impl Truth {
         }
         if matches!(step, Step::Completed | Step::Credited) {
             add(transfer.payee(), amount);
-            fate.credited_at = Some(index);
+            part.credited_at = Some(index);
         } else if matches!(step, Step::Refunded(_)) {
             add(transfer.payer(), amount);
         }
@@ -235,6 +265,7 @@ impl Truth {
             | Reason::PayerFrozen => self.holds.deserves(transfer, reason),
             Reason::UnknownPayer => payer.is_none(),
             Reason::PayerClosed => payer.is_some_and(|wallet| wallet.closed),
+            Reason::UnknownPayee | Reason::PayeeClosed if !transfer.legs().is_empty() => false,
             Reason::UnknownPayee => payee.is_none(),
             Reason::PayeeClosed => payee.is_some_and(|wallet| wallet.closed),
             // A leader does not count on the redemptions that it has only proposed.
@@ -263,8 +294,13 @@ impl Truth {
             let received = destination.channel(source.shard()).received.sequence;
             let in_flight = || source.channel(destination.shard()).after(received);
             escrow += in_flight().map(|it| i128::from(it.receipt.transfer.amount.0)).sum::<i128>();
-            let backlog = in_flight().filter(|it| it.receipt.returned.is_none()).count();
-            ensure!(backlog <= window as usize, "P11", "{backlog} receipts wait in one channel");
+            let sent = || in_flight().filter(|it| it.receipt.returned.is_none());
+            let (backlog, first) =
+                (sent().count(), sent().next().map(|it| &it.receipt.transfer.id));
+            // A split that is larger than the whole window goes alone.
+            let fits = backlog <= window as usize
+                || sent().all(|it| Some(&it.receipt.transfer.id) == first);
+            ensure!(fits, "P11", "{backlog} receipts wait in one channel");
         }
         let (balances, issued) = (self.balances.values().sum::<i128>(), self.issued);
         ensure!(
@@ -301,26 +337,48 @@ impl Oracle {
         self.follow_holds(shard, op)?;
         self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
         let Some(transfer) = op.moves() else { return Ok(()) };
-        self.check_shortfalls(transfer)?;
-        self.check_passed_over(transfer)
+        legs::parts_of(transfer).iter().try_for_each(|part| {
+            self.check_shortfalls(part)?;
+            self.check_passed_over(part)
+        })
     }
 
     fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
         let Shard { books, archive, .. } = &mut self.truth.shards[usize::from(shard)];
         let (before, result) = (books.last_event(), books.apply(op, at_ms, archive));
         ensure!(result.is_ok(), "books", "shard {shard} committed {op:?}: {result:?}");
-        for event in archive.read(before + 1, usize::MAX) {
+        let (events, mut touched) = (archive.read(before + 1, usize::MAX), Vec::new());
+        if let Op::Post(transfer, _) | Op::Reject(transfer, ..) | Op::Revert(transfer, ..) = op {
+            self.truth.decide(transfer, self.tick);
+            touched.push(&transfer.id);
+        }
+        for event in &events {
             if let Fact::Transfer { transfer, step, .. } = &event.fact {
-                self.truth.account(transfer, step, (self.tick, index))?;
+                self.truth.account(transfer, step, index)?;
+                touched.push(&transfer.id);
                 match step {
                     Step::Completed | Step::Credited => self.paths.hit(Path::Completed),
-                    Step::Refunded(_) => self.paths.hit(Path::Refunded),
+                    Step::Refunded(reason) => self.check_refund(shard, transfer, *reason)?,
                     Step::Rejected(Reason::InsufficientFunds) => {
                         self.paths.hit(Path::RejectedForFunds);
                     }
                     _ => {}
                 }
             }
+        }
+        touched.into_iter().try_for_each(|id| self.truth.add_up(id))
+    }
+
+    /// A leg whose payee is on its own shard may come back only if that wallet cannot be paid.
+    fn check_refund(&mut self, shard: ShardId, part: &Transfer, reason: Reason) -> Check {
+        self.paths.hit(Path::Refunded);
+        let books = self.truth.books(shard);
+        if let Some(payee) = part.payee().filter(|&payee| books.remote(payee).is_none()) {
+            let due = books
+                .wallet(payee)
+                .map_or(Some(Reason::UnknownPayee), |it| it.closed.then_some(Reason::PayeeClosed));
+            ensure!(due == Some(reason), "P5", "{part:?} came back for {reason:?}");
+            self.paths.hit(Path::LegReturnedWithinShard);
         }
         Ok(())
     }

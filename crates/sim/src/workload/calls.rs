@@ -249,7 +249,7 @@ impl Workload {
             Ok(outcome) => Record::Told(Told {
                 at_us,
                 call,
-                outcome: (&outcome.status).into(),
+                outcome: history::Outcome::new(&outcome.status, &outcome.leg_statuses),
                 downgraded: outcome.downgraded.map(|cap| cap.name().into()),
                 ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
                 depends_on: outcome.depends_on,
@@ -285,7 +285,7 @@ impl Workload {
                 self.send(world, transfer, Tier::Fast, Vec::new())
             }
             (Purpose::Lookup(id), Ok(Reply::Answer(answer))) => {
-                let outcome = (&answer.status).into();
+                let outcome = history::Outcome::new(&answer.status, &answer.legs);
                 let found = answer.transfer.map(|transfer| Found { transfer: *transfer, outcome });
                 self.history.push(Record::Lookup(Lookup { asked_us, at_us, id, found }));
             }

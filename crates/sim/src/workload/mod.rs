@@ -3,6 +3,7 @@
 mod calls;
 mod holds;
 mod keys;
+mod legs;
 mod probes;
 mod streams;
 
@@ -80,6 +81,8 @@ pub struct Mix {
     pub onward: f64,
     /// How likely such a spend is to name its funding. Other transfers name IDs at random.
     pub naming: f64,
+    /// How likely a payment is to have legs, and any transfer a reference.
+    pub splitting: f64,
     pub downgrade: f64,
     pub deadline: Micros,
     pub follows_feeds: bool,
@@ -255,6 +258,7 @@ impl Workload {
                 self.perform(world, actor);
             }
             Chore::SpendOnward(funding) => {
+                let funding = funding.part(self.dice.below(funding.parts().len())).into_owned();
                 let payer = funding.payee().expect("only payments are spent onward");
                 let amount = balance(world, payer) + self.dice.within(1..funding.amount.0 + 1);
                 let passing = self.dice.chance(0.05).then(|| self.passer_by(world));
@@ -303,7 +307,7 @@ impl Workload {
                 self.send_new(world, actor, Kind::Payment(payee), amount.div_ceil(4), tier);
             }
             Act::PayStranger => {
-                let stranger = wallet(1_000_000 + self.dice.within(0..self.shards));
+                let stranger = self.stranger();
                 let (payer, payee) =
                     if self.dice.chance(0.2) { (stranger, actor) } else { (actor, stranger) };
                 self.send_new(world, payer, Kind::Payment(payee), amount, tier);
@@ -322,12 +326,10 @@ impl Workload {
             }
             Act::Reuse => {
                 let kind = Kind::Payment(self.payee_for(recent.id.wallet));
-                self.send(
-                    world,
-                    Transfer { kind, amount: Amount(amount), ..recent },
-                    tier,
-                    Vec::new(),
-                );
+                let other = self
+                    .lookalike(&recent)
+                    .unwrap_or_else(|| Transfer::new(recent.id, kind, Amount(amount)));
+                self.send(world, other, tier, Vec::new());
             }
             Act::LookUp => {
                 let home = world.shard_of(recent.id.wallet);
@@ -374,7 +376,7 @@ impl Workload {
 
     fn new_transfer(
         &mut self,
-        world: &World,
+        world: &mut World,
         wallet: WalletId,
         kind: Kind,
         amount: u64,
@@ -383,7 +385,7 @@ impl Workload {
             true => keys::dated(&mut self.dice, world.now),
             false => self.sent.len().to_string().parse().expect("a number is a key"),
         };
-        Transfer::new(TransferId { wallet, key }, kind, Amount(amount))
+        self.embellish(world, Transfer::new(TransferId { wallet, key }, kind, Amount(amount)))
     }
 
     fn spend_soon(&mut self, world: &World, funding: Transfer) {
@@ -411,6 +413,11 @@ impl Workload {
         self.ask(world, world.shard_of(id), Request::Open(vec![id]), Purpose::Errand);
         self.agenda.add(world.now + self.dice.scale(100..100 * MS), Chore::Close(id));
         id
+    }
+
+    /// A wallet that is never opened.
+    fn stranger(&mut self) -> WalletId {
+        wallet(1_000_000 + self.dice.within(0..self.shards))
     }
 
     fn lasting_wallet(&mut self) -> WalletId {

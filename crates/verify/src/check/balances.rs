@@ -278,7 +278,8 @@ impl Subject {
         });
         let least = least + on_its_way.map(|it| i128::from(it.transfer.amount.0)).sum::<i128>();
         let least = least - self.account.open(Flow::Hold, (story.sent_us(), story.terminal_us));
-        if !story.calls.is_empty() && least >= story.transfer.amount.0.into() {
+        let needed = story.calls.iter().map(|call| call.total).max();
+        if needed.is_some_and(|needed| least >= needed.0.into()) {
             let detail = format!("{story} was rejected while its payer had at least {least}");
             verdict.add(Rule::FalseRejection, detail);
         }

@@ -113,8 +113,8 @@ impl Feeds {
         let refunded_us =
             if story.stage() == Some(Stage::Refunded) { story.terminal_us } else { NEVER };
         let credits = |step| matches!(step, Step::Credited | Step::Completed);
-        let lost_to_rival =
-            story.because("superseded") && stories.named(&story.transfer.id).count() > 1;
+        let lost_to_rival = story.because("superseded")
+            && stories.named(&story.transfer.id).any(|other| story.excludes(other));
         let decided_us =
             if lost_to_rival { NEVER } else { story.debited_us.min(story.terminal_us) };
         if watched(source, story.superseded_us) && lacks(|step| step == Step::Superseded) {

@@ -7,7 +7,7 @@ use tollgate_ledger::{Kind, ShardId, Term, Tier, TransferId};
 use super::{
     Rule, Verdict,
     feeds::Feeds,
-    stories::{NEVER, Stories, Story},
+    stories::{Call, NEVER, Stories, Story},
 };
 use crate::history::{Header, Stage};
 
@@ -108,8 +108,14 @@ fn flaws_in_downgrade(header: &Header, story: &Story) -> [Flaw; 2] {
 }
 
 fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
-    let rivals = || stories.named(&story.transfer.id).filter(|s| s.transfer != story.transfer);
-    let rival_by = |at_us| rivals().any(|rival| rival.sent_us() <= at_us);
+    let namesakes = || stories.named(&story.transfer.id);
+    let rivals = || namesakes().filter(|other| story.excludes(other));
+    let rival_by = |whole, at_us| {
+        let is_other = |call: &Call| Some(call.whole) != whole && call.sent_us <= at_us;
+        rivals().any(|rival| rival.earlier) || namesakes().flat_map(|it| &it.calls).any(is_other)
+    };
+    let is_false_conflict =
+        |call: &Call| call.conflict_us.is_some_and(|at_us| !rival_by(Some(call.whole), at_us));
     let owns_id = |story: &Story| {
         story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
     };
@@ -120,13 +126,13 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
             "was decided, and so was another transfer under its ID",
         ),
         (
-            story.calls.iter().filter_map(|call| call.conflict_us).any(|at_us| !rival_by(at_us)),
+            story.calls.iter().any(is_false_conflict),
             Rule::Conflict,
             "was called a conflict, though nothing else had its ID",
         ),
         (
             story.superseded_us != NEVER
-                && !rival_by(story.superseded_us)
+                && !rival_by(story.calls.first().map(|call| call.whole), story.superseded_us)
                 && !story.was_resent_by(story.superseded_us),
             Rule::Conflict,
             "was called superseded, though nothing else had its ID",
@@ -168,7 +174,7 @@ fn check_exposure(header: &Header, stories: &Stories, verdict: &mut Verdict) {
             let shard = story.transfer.id.wallet.shard(header.shards);
             let (value, count) = lost.entry((shard, term)).or_default();
             *value += u128::from(story.transfer.amount.0);
-            *count += 1;
+            *count += u32::from(story.transfer.leg().is_none_or(|place| place.index == 0));
         }
     }
     for ((shard, term), (value, count)) in lost {

@@ -1,11 +1,13 @@
 //! Gathers all that was said about each transfer, and checks what can be checked on the spot.
+//!
+//! The promises hold for each leg of a split, so each has a story of its own. A call belongs to them all.
 
-use std::fmt;
+use std::{fmt, hash::BuildHasher};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, quality::FixedState};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use tollgate_ledger::{Kind, Term, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Kind, Term, Tier, Transfer, TransferId, WalletId};
 
 use super::{Rule, Verdict};
 use crate::history::{Failed, Lookup, Outcome, Sent, Stage, Step, Told};
@@ -45,6 +47,9 @@ pub struct Story {
 /// One submission of a transfer.
 pub struct Call {
     pub sent_us: u64,
+    /// A hash of all that it sent, and the sum of that. Two splits under one ID may have a leg in common.
+    pub whole: u64,
+    pub total: Amount,
     pub tier: Tier,
     downgrade: bool,
     after: Box<[TransferId]>,
@@ -99,17 +104,35 @@ impl Story {
         self.fate.as_ref().is_some_and(|fate| fate.reason.as_deref() == Some(reason))
     }
 
+    /// Whether it was sent as a leg of two different splits.
+    fn is_shared(&self) -> bool {
+        self.calls.windows(2).any(|pair| pair[0].whole != pair[1].whole)
+    }
+
+    /// Whether the two cannot both be decided under their ID, as two legs of one split can.
+    pub fn excludes(&self, other: &Self) -> bool {
+        let is_sent_with = |call: &Call| other.calls.iter().any(|it| it.whole == call.whole);
+        match self.transfer.leg().zip(other.transfer.leg()) {
+            Some((ours, theirs)) if ours.index != theirs.index && ours.count == theirs.count => {
+                !self.calls.is_empty()
+                    && !other.calls.is_empty()
+                    && !self.calls.iter().any(is_sent_with)
+            }
+            _ => self.transfer != other.transfer,
+        }
+    }
+
     /// Whether it ended without its debit ever committing.
     pub fn fell_through(&self) -> bool {
         matches!(self.stage(), Some(Stage::Reverted | Stage::Rejected))
     }
 
     /// Whether it can bring `wallet` money: as its payee, or as a payer who is refunded. Only a
-    /// payment to another of the `shards` ever is.
+    /// leg, or a payment to another of the `shards`, ever is.
     pub fn pays(&self, wallet: WalletId, shards: u16) -> bool {
         let crosses = |payee: WalletId| payee.shard(shards) != wallet.shard(shards);
         let comes_back = matches!(self.stage(), Some(Stage::Refunded) | None)
-            && self.transfer.payee().is_some_and(crosses);
+            && (self.transfer.leg().is_some() || self.transfer.payee().is_some_and(crosses));
         self.transfer.payee() == Some(wallet)
             || (comes_back && self.transfer.payer() == Some(wallet))
     }
@@ -162,10 +185,14 @@ impl Story {
         if !stage.is_terminal() {
             return;
         }
-        self.terminal_us = self.terminal_us.min(at_us);
         if outcome == Outcome::SUPERSEDED {
             self.superseded_us = self.superseded_us.min(at_us);
+            // The split that took the ID may have this very leg.
+            if self.is_shared() {
+                return;
+            }
         }
+        self.terminal_us = self.terminal_us.min(at_us);
         match &self.fate {
             // A lost attempt and its rejected resend each have an end of their own.
             Some(fate) if fate.status == Stage::Rejected && outcome == Outcome::SUPERSEDED => {}
@@ -181,6 +208,28 @@ impl Story {
             }
             _ => self.fate = Some(outcome),
         }
+    }
+
+    /// Notes an answer to the call that has this place.
+    fn told(&mut self, place: usize, told: Told, verdict: &mut Verdict) {
+        let (call, stage) = (&self.calls[place], told.outcome.status);
+        if let Some((rule, flaw)) = flaw_in_answer(call, &told) {
+            verdict.add(rule, format!("{self}, sent as {} and told {stage:?}, {flaw}", call.tier));
+        }
+        let call = &mut self.calls[place];
+        // A leader that acknowledges from memory cannot know that it has been replaced. So that
+        // one answer may be stale, and it promises nothing: its ticket leads to the truth.
+        let from_memory = call.acknowledged.is_none() && stage == Stage::Tentative;
+        let asked_us = (!from_memory).then_some(call.sent_us);
+        if call.acknowledged.is_none() {
+            (call.acknowledged, call.downgraded) = (Some(stage), told.downgraded);
+        }
+        call.latest = Some(stage);
+        call.ticket_term = call.ticket_term.or(told.ticket_term);
+        if self.depends_on.is_empty() {
+            (self.depends_on, self.spent_in) = (told.depends_on, told.ticket_term);
+        }
+        self.hear(asked_us, told.at_us, told.outcome, verdict);
     }
 
     /// Notes the answer to a client's request that left at `asked_us`.
@@ -217,13 +266,15 @@ impl fmt::Display for Said<'_> {
     }
 }
 
+type Places = SmallVec<[(u32, u32); 1]>;
+
 /// Every story, in the order of first mention.
 #[derive(Default)]
 pub struct Stories {
     pub all: Vec<Story>,
     by_id: HashMap<TransferId, SmallVec<[u32; 2]>>,
-    /// From a call's number to its story, and its place there.
-    calls: HashMap<u64, (u32, u32)>,
+    /// From a call's number to the story of each part, and its place there.
+    calls: HashMap<u64, Places>,
     /// When each lookup that found nothing began.
     pub not_found: Vec<(TransferId, u64)>,
 }
@@ -246,65 +297,60 @@ impl Stories {
     }
 
     pub fn earlier(&mut self, transfer: Transfer, outcome: Outcome, verdict: &mut Verdict) {
-        let index = self.index(transfer);
-        self.all[index].earlier = true;
-        self.all[index].hear(None, 0, outcome, verdict);
+        for (number, part) in transfer.parts().enumerate() {
+            let index = self.index(part.into_owned());
+            self.all[index].earlier = true;
+            self.all[index].hear(None, 0, outcome.of_part(number).clone(), verdict);
+        }
     }
 
     pub fn sent(&mut self, sent: Sent, verdict: &mut Verdict) {
-        let index = self.index(sent.transfer);
-        let calls = &mut self.all[index].calls;
-        if self.calls.insert(sent.call, (index as u32, calls.len() as u32)).is_some() {
+        let (whole, mut places) = (FixedState::default().hash_one(&sent.transfer), Places::new());
+        for part in sent.transfer.parts() {
+            let index = self.index(part.into_owned());
+            let calls = &mut self.all[index].calls;
+            places.push((index as u32, calls.len() as u32));
+            calls.push(Call {
+                sent_us: sent.at_us,
+                whole,
+                total: sent.transfer.amount,
+                tier: sent.tier,
+                downgrade: sent.downgrade,
+                after: sent.after[..].into(),
+                acknowledged: None,
+                latest: None,
+                downgraded: None,
+                ticket_term: None,
+                no_effect: false,
+                conflict_us: None,
+            });
+        }
+        if self.calls.insert(sent.call, places).is_some() {
             verdict.add(Rule::Malformed, format!("two calls have the number {}", sent.call));
         }
-        calls.push(Call {
-            sent_us: sent.at_us,
-            tier: sent.tier,
-            downgrade: sent.downgrade,
-            after: sent.after.into(),
-            acknowledged: None,
-            latest: None,
-            downgraded: None,
-            ticket_term: None,
-            no_effect: false,
-            conflict_us: None,
-        });
     }
 
-    fn call(&mut self, number: u64, verdict: &mut Verdict) -> Option<(&mut Story, usize)> {
-        let Some(&(story, call)) = self.calls.get(&number) else {
+    fn call(&self, number: u64, verdict: &mut Verdict) -> Places {
+        self.calls.get(&number).cloned().unwrap_or_else(|| {
             verdict.add(Rule::Malformed, format!("call {number} was answered before it was sent"));
-            return None;
-        };
-        Some((&mut self.all[story as usize], call as usize))
+            Places::new()
+        })
     }
 
     pub fn told(&mut self, told: Told, verdict: &mut Verdict) {
-        let Some((story, place)) = self.call(told.call, verdict) else { return };
-        let (call, stage) = (&story.calls[place], told.outcome.status);
-        if let Some((rule, flaw)) = flaw_in_answer(call, &told) {
-            verdict.add(rule, format!("{story}, sent as {} and told {stage:?}, {flaw}", call.tier));
+        check_sum_of_legs(&told.outcome, verdict);
+        for (part, (story, place)) in self.call(told.call, verdict).into_iter().enumerate() {
+            let told = Told { outcome: told.outcome.of_part(part).clone(), ..told.clone() };
+            self.all[story as usize].told(place as usize, told, verdict);
         }
-        let call = &mut story.calls[place];
-        // A leader that acknowledges from memory cannot know that it has been replaced. So that
-        // one answer may be stale, and it promises nothing: its ticket leads to the truth.
-        let from_memory = call.acknowledged.is_none() && stage == Stage::Tentative;
-        let asked_us = (!from_memory).then_some(call.sent_us);
-        if call.acknowledged.is_none() {
-            (call.acknowledged, call.downgraded) = (Some(stage), told.downgraded);
-        }
-        call.latest = Some(stage);
-        call.ticket_term = call.ticket_term.or(told.ticket_term);
-        if story.depends_on.is_empty() {
-            (story.depends_on, story.spent_in) = (told.depends_on, told.ticket_term);
-        }
-        story.hear(asked_us, told.at_us, told.outcome, verdict);
     }
 
     pub fn failed(&mut self, failed: &Failed, verdict: &mut Verdict) {
-        let Some((story, place)) = self.call(failed.call, verdict) else { return };
-        story.calls[place].no_effect = failed.no_effect;
-        story.calls[place].conflict_us = (failed.code == Failed::CONFLICT).then_some(failed.at_us);
+        for (story, place) in self.call(failed.call, verdict) {
+            let call = &mut self.all[story as usize].calls[place as usize];
+            call.no_effect = failed.no_effect;
+            call.conflict_us = (failed.code == Failed::CONFLICT).then_some(failed.at_us);
+        }
     }
 
     pub fn looked_up(&mut self, lookup: Lookup, verdict: &mut Verdict) {
@@ -315,8 +361,31 @@ impl Stories {
             let detail = format!("a lookup of {} gave {}", lookup.id, found.transfer.id);
             verdict.add(Rule::NeverSent, detail);
         }
-        let index = self.index(found.transfer);
-        self.all[index].hear(Some(lookup.asked_us), lookup.at_us, found.outcome, verdict);
+        check_sum_of_legs(&found.outcome, verdict);
+        for (number, part) in found.transfer.parts().enumerate() {
+            let (index, outcome) = (self.index(part.into_owned()), found.outcome.of_part(number));
+            self.all[index].hear(Some(lookup.asked_us), lookup.at_us, outcome.clone(), verdict);
+        }
+    }
+}
+
+/// The status of a split must be what those of its legs add up to.
+fn check_sum_of_legs(outcome: &Outcome, verdict: &mut Verdict) {
+    let has = |stage| outcome.legs.iter().any(|leg| leg.status == stage);
+    let has_only = |stages: &[Stage]| outcome.legs.iter().all(|leg| stages.contains(&leg.status));
+    let fits = match outcome.status {
+        Stage::Debited => {
+            has(Stage::Debited) && has_only(&[Stage::Debited, Stage::Completed, Stage::Refunded])
+        }
+        Stage::PartlyRefunded => {
+            has(Stage::Completed)
+                && has(Stage::Refunded)
+                && has_only(&[Stage::Completed, Stage::Refunded])
+        }
+        same => has_only(&[same]),
+    };
+    if !fits && !outcome.legs.is_empty() {
+        verdict.add(Rule::Tier, format!("a split's status does not fit its legs: {outcome:?}"));
     }
 }
 

@@ -26,6 +26,7 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
     let figure = |name| option(name).map_or(0, number);
     let depends_on = option("on").into_iter().map(|id| id.parse().unwrap()).collect();
     let outcome = |status| Outcome {
+        legs: Vec::new(),
         status: word(status),
         reason: option("reason").map(Into::into),
         cause: option("cause").map(|id| Box::new(id.parse().unwrap())),

@@ -123,7 +123,10 @@ async fn look_into(context: &LoadContext, transfer: &Transfer) {
     let lookup = async {
         let (asked_us, id) = (context.clock.now_us(), transfer.id.clone());
         let found = match context.client.lookup(id.clone(), None, Tier::Instant).await {
-            Ok(found) => Some(Found { outcome: (&found.status).into(), transfer: found.transfer }),
+            Ok(found) => Some(Found {
+                outcome: crate::history::Outcome::new(&found.status, &found.leg_statuses),
+                transfer: found.transfer,
+            }),
             Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
             Err(_) => return,
         };

@@ -295,6 +295,9 @@ pub struct Outcome {
     /// The transfer whose revert caused this one's.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "spelling::optional_id")]
     pub cause: Option<Box<TransferId>>,
+    /// That of each leg of a split. If there are none here, each has that of the whole.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub legs: Vec<Outcome>,
 }
 
 /// A status without its reason.
@@ -324,7 +327,18 @@ impl Outcome {
         status: Stage::Reverted,
         reason: Some(SmolStr::new_static("superseded")),
         cause: None,
+        legs: Vec::new(),
     };
+
+    /// The record of an answer that has this status, and these for its legs.
+    pub fn new(status: &Status, legs: &[Status]) -> Self {
+        Self { legs: legs.iter().map(Self::from).collect(), ..status.into() }
+    }
+
+    /// That of the [part](Transfer::parts) with this index.
+    pub fn of_part(&self, index: usize) -> &Self {
+        self.legs.get(index).unwrap_or(self)
+    }
 
     /// Whether it is a rejection for lack of funds.
     pub fn is_decline(&self) -> bool {
@@ -334,7 +348,7 @@ impl Outcome {
 
 impl From<Stage> for Outcome {
     fn from(status: Stage) -> Self {
-        Self { status, reason: None, cause: None }
+        Self { status, reason: None, cause: None, legs: Vec::new() }
     }
 }
 
@@ -350,6 +364,6 @@ impl From<&Status> for Outcome {
             Status::Rejected(_) => (Stage::Rejected, None),
         };
         let reason = status.reason().map(|reason| SmolStr::new_static(reason.name()));
-        Self { status: stage, reason, cause }
+        Self { status: stage, reason, cause, legs: Vec::new() }
     }
 }

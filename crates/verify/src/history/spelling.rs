@@ -1,7 +1,7 @@
 //! IDs and transfers spelt as users spell them, since people read histories.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tollgate_ledger::{Amount, Kind, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Capture, Kind, Leg, LegPlace, Transfer, TransferId, WalletId};
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -56,16 +56,48 @@ pub mod transfer {
         issue: bool,
         to: Option<WalletId>,
         amount: Amount,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reference: Option<String>,
+        /// Each payee, and its amount.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        legs: Vec<(WalletId, Amount)>,
+        /// The index of one leg, and how many there are.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        leg: Option<(u8, u8)>,
+        /// The key of the hold that it captures, and whether the rest is kept.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        captures: Option<(String, bool)>,
     }
 
     pub fn serialize<S: Serializer>(transfer: &Transfer, to: S) -> Result<S::Ok, S::Error> {
         let (id, issue) = (Id(transfer.id.clone()), transfer.kind == Kind::Issue);
-        Spelt { id, issue, to: transfer.payee(), amount: transfer.amount }.serialize(to)
+        Spelt {
+            id,
+            issue,
+            to: transfer.payee(),
+            amount: transfer.amount,
+            reference: transfer.reference().map(ToString::to_string),
+            legs: transfer.legs().iter().map(|leg| (leg.to, leg.amount)).collect(),
+            leg: transfer.leg().map(|place| (place.index, place.count)),
+            captures: transfer.capture().map(|it| (it.hold.to_string(), it.keep)),
+        }
+        .serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Transfer, D::Error> {
-        let Spelt { id: Id(id), issue, to, amount } = Spelt::deserialize(from)?;
+        let Spelt { id: Id(id), issue, to, amount, reference, legs, leg, captures } =
+            Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
-        Ok(Transfer::new(id, kind, amount))
+        let transfer = if legs.is_empty() {
+            Transfer::new(id, kind, amount)
+        } else {
+            Transfer::split(id, legs.into_iter().map(|(to, amount)| Leg { to, amount }).collect())
+        };
+        let reference = reference.map(|text| text.parse()).transpose();
+        let capture = captures.map(|(key, keep)| key.parse().map(|hold| Capture { hold, keep }));
+        Ok(transfer
+            .with_reference(reference.map_err(D::Error::custom)?)
+            .with_capture(capture.transpose().map_err(D::Error::custom)?)
+            .with_leg(leg.map(|(index, count)| LegPlace { index, count })))
     }
 }

@@ -81,6 +81,8 @@ impl Http {
 
 #[derive(Deserialize)]
 struct Decided {
+    #[serde(default)]
+    legs: Vec<Outcome>,
     status: Stage,
     reason: Option<SmolStr>,
     #[serde(default, with = "spelling::optional_id")]
@@ -134,11 +136,11 @@ fn read(HttpAnswer { status, body, .. }: &HttpAnswer, at_us: u64) -> Result<Post
         let Problem { code, effect } = serde_json::from_slice(body)?;
         return Ok(Err((code, effect.as_deref() == Some("none"))));
     }
-    let Decided { status, reason, caused_by, downgraded, ticket, depends_on } =
+    let Decided { status, reason, caused_by, downgraded, ticket, depends_on, legs } =
         serde_json::from_slice(body)?;
     let ticket: Option<Ticket> =
         ticket.map(|text| text.parse()).transpose().context("no ticket")?;
-    let outcome = Outcome { status, reason, cause: caused_by };
+    let outcome = Outcome { status, reason, cause: caused_by, legs };
     let ticket_term = ticket.as_ref().map(|ticket| ticket.seal.term);
     // A gateway does not say whether it has resent.
     let told = Told { at_us, call: 0, outcome, downgraded, ticket_term, depends_on, resent: false };

@@ -91,7 +91,7 @@ pub fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Resu
     let told = |outcome: client::Outcome| Told {
         at_us,
         call: 0,
-        outcome: (&outcome.status).into(),
+        outcome: crate::history::Outcome::new(&outcome.status, &outcome.leg_statuses),
         downgraded: outcome.downgraded.map(|cap| SmolStr::new_static(cap.name())),
         ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
         depends_on: outcome.depends_on,
