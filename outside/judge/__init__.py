@@ -8,6 +8,7 @@ from collections import Counter
 from .history import History
 from .loss import forget
 from .rules import RULES
+from .splits import take_apart
 
 SHOWN_PER_RULE = 3
 
@@ -16,7 +17,7 @@ def read(path):
     # Judging makes millions of objects and no cycles, and the collector would double its time.
     gc.disable()
     with open(path) as file:
-        return forget([json.loads(line) for line in file])
+        return forget(take_apart([json.loads(line) for line in file]))
 
 
 def report(lines):

@@ -11,6 +11,7 @@ from .history import History
 from .rules import RULES
 from .rules.funding import awaited, covered, credit
 from .rules.hostile import dated_with_right_clocks
+from .rules.legs import splits
 from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
@@ -487,6 +488,21 @@ def every_hint_of_a_shard_names_one_machine(history, _):
     other = next(line["hint"] for line in hinted if line["hint"] != hinted[0]["hint"])
     for line in hinted:
         line["hint"] = other
+
+
+@forges("legs_are_debited_together")
+def the_fee_of_a_failed_order_is_paid(history, _):
+    complete(next(legs[1] for legs in splits(history) if len(legs) > 1 and legs[1].outcome in ("rejected", "reverted")))
+
+
+@forges("legs_add_up")
+def a_leg_that_came_back_is_overlooked(history, _):
+    call(history, "whole", lambda body: body["status"] == "partly_refunded")["body"]["status"] = "completed"
+
+
+@forges("references_are_kept")
+def an_event_loses_its_reference(history, _):
+    del some(history, lambda t: t.events and "reference" in t.events[-1].body).events[-1].body["reference"]
 
 
 def accept_probe(history, topic):

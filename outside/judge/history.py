@@ -52,6 +52,11 @@ class Transfer:
         return min(call["sent"] for call in self.sends)
 
     @property
+    def total(self):
+        """What its payer must have. For a leg that is the sum of all."""
+        return self.sends[0]["request"].get("total", self.amount)
+
+    @property
     def answers(self):
         return [call for call in self.sends + self.lookups if call["code"] == 200]
 

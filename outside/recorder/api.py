@@ -16,7 +16,7 @@ from .web import LOST, Gateway
 # A gateway answers `unavailable` after 5 s.
 CALL_LIMIT_S = 7
 SHUN_S = 1
-TERMINAL = {"completed", "refunded", "reverted", "rejected"}
+TERMINAL = {"completed", "refunded", "partly_refunded", "reverted", "rejected"}
 PATHS = {"payment": "/v1/transfers", "issue": "/v1/issues", "redemption": "/v1/redemptions"}
 
 

@@ -16,6 +16,7 @@ from .api import insist, is_terminal, transfer_id
 STORIES_PER_SHARD = 120
 BULK_ROWS = 1_000
 TIERS = ["instant", "fast", "safe"]
+REFERENCES = ["Order 17", "€" * 42, '=1+1,"<b>"\r\n\nid: 7\0']
 RICH, POOR, CLOSING, UNOPENED = 8, 60, 40, 2  # wallets on each shard
 
 
@@ -50,7 +51,7 @@ class Load:
         weights = {
             self.pay: 30, self.chain: 25, self.read: 15, self.sweep: 8, self.repeat: 6, self.race: 3,
             self.conflict: 3, self.overdraw: 3, self.pay_nobody: 2, self.issue_and_redeem: 2,
-            self.exceed_cap: 2, self.pay_rent: 4, self.batch: 1, self.close: 0.5,
+            self.exceed_cap: 2, self.pay_rent: 4, self.batch: 1, self.close: 0.5, self.sell: 12,
         }  # fmt: skip
         running, busy, due = set(), Counter(), self.api.record.now()
 
@@ -74,7 +75,19 @@ class Load:
     def payment(self, payer, payee, amount=None, tier=None):
         amount, tier = amount or self.rng.randint(1, 200), tier or self.rng.choice(TIERS)
         request = {"key": next(self.keys), "from": payer, "to": payee, "amount": amount, "tier": tier}
+        if self.rng.random() < 0.2:
+            request["reference"] = self.rng.choice(REFERENCES)
         return {**request, "downgrade": False} if tier == "instant" and self.rng.random() < 0.2 else request
+
+    def split(self, payer, amounts, tier=None):
+        """A payment with a leg for each payee in `amounts`, and sometimes one for a wallet that may refuse it."""
+        legs = [{"to": payee, "amount": amount} for payee, amount in amounts.items()]
+        if self.rng.random() < 0.3:
+            legs.append({"to": self.rng.choice([*self.wallets.unopened, self.closing[-1]]), "amount": 1})
+        self.rng.shuffle(legs)
+        request = self.payment(payer, None, tier=tier)
+        del request["to"], request["amount"]
+        return {**request, "legs": legs}
 
     def on_shard(self, wallets, shard):
         return [wallet for wallet in wallets if wallet % self.shards == shard]
@@ -136,6 +149,23 @@ class Load:
                 await self.api.read(target)
         await asyncio.gather(*map(self.follow, calls))
 
+    async def sell(self, buyer):
+        """An order pays a seller and some fees. The seller at once passes its leg on, also in legs.
+
+        The supplier may then try an order of which it can afford only one leg.
+        """
+        (seller, supplier), price = self.rng.sample(self.wallets.poor, 2), self.rng.randint(3, 200)
+        fees = {self.other(self.wallets.rich, buyer): self.rng.randint(1, 9) for _ in range(self.rng.randint(0, 4))}
+        tiers = [self.rng.choice(["instant", "instant", None]) for _ in range(2)]
+        calls = [await self.send(self.split(buyer, {seller: price, **fees}, tiers[0]))]
+        if calls[0]["code"] == 200:
+            onward = self.split(seller, {supplier: 1, buyer: price - 2}, tiers[1])
+            calls.append(await self.send({**onward, "after": self.rng.choice([[], [calls[0]["body"]["id"]]])}))
+            if self.rng.random() < 0.2:
+                await self.send(self.split(supplier, {seller: 1, buyer: 10**6}))
+            await self.api.read(self.rng.choice([seller, supplier, buyer]))
+        await asyncio.gather(*map(self.follow, calls))
+
     async def pay_rent(self, payer):
         """A salary is spent in full at a committed tier, by a payment that names it among IDs that bring nothing."""
         wallet, amount = self.rng.choice(self.wallets.poor), self.rng.randint(1, 200)
@@ -166,8 +196,12 @@ class Load:
     async def conflict(self, _):
         if self.recent:
             request = self.rng.choice(self.recent)
-            change = self.rng.choice([{"amount": request["amount"] + 1}, {"to": self.wallets.huge}])
+            if "legs" in request:
+                change = {"legs": [{**leg, "amount": leg["amount"] + 1} for leg in request["legs"]]}
+            else:
+                change = self.rng.choice([{"amount": request["amount"] + 1}, {"to": self.wallets.huge}])
             await self.api.send("payment", {**request, **change, "tier": self.rng.choice(TIERS)})
+            await self.api.call("reworded", "POST", "/v1/transfers", {**request, "reference": "other", "tier": "fast"})
 
     async def overdraw(self, payer):
         """Two payments race for pending value that covers only one."""

@@ -16,6 +16,10 @@ async def bad_requests(api, load):
     payment = load.payment(payer, payee)
     for change in ({"amount": 1.0}, {"amount": 0}, {"amount": 2**64}, {"key": "a b"}, {"key": "k" * 65}, {"memo": 1}):
         await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, **change})
+    await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, "reference": "€" * 43})
+    leg = {"to": payee, "amount": 1}
+    for legs in ([], [leg] * 17, [leg, {**leg, "to": payer}], [leg, {**leg, "amount": 2**64 - 1}]):
+        await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**load.split(payer, {}), "legs": legs})
     for after in (["no-wallet"], [f"{payee}:k{n}" for n in range(9)]):
         await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, "after": after})
     await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {"from": payer, "to": payee, "amount": 1})

@@ -164,4 +164,4 @@ def rejections_are_true(history, check):
     for transfer in (t for t in history.transfers.values() if t.reason == "insufficient_funds"):
         wallet = balances[transfer.payer]
         places = wallet.between(transfer.sent, transfer.events[0].latest)
-        check(any(wallet.values[n] < transfer.amount for n in places), "the funds were there throughout", transfer)
+        check(any(wallet.values[n] < transfer.total for n in places), "the funds were there throughout", transfer)

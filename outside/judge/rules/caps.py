@@ -21,7 +21,8 @@ def caps_are_named(history, check):
             allowed = request["tier"] == "instant" and request.get("downgrade", True)
             check(allowed and body["tier"] == "fast" and body["downgraded"] in CAPS, "wrongly downgraded", call)
         elif call["code"] == 200:
-            within = body["status"] != "tentative" or request["amount"] <= history.settings["caps"]["amount"]
+            amount = request.get("total", request["amount"])
+            within = body["status"] != "tentative" or amount <= history.settings["caps"]["amount"]
             check(within and body["tier"] == request["tier"], "the answer names no cap", call, telling=False)
 
 
@@ -44,13 +45,12 @@ def losses_are_capped(history, check):
             losses[history.home(transfer), call["body"]["term"]].append(call)
     for (shard, term), calls in losses.items():
         total = sum(call["request"]["amount"] for call in calls)
+        count = len({call["body"]["id"].partition("~")[0] for call in calls})
         # One that spent pending value waits for that, not to commit.
         debits = [call for call in calls if not call["body"]["depends_on"]]
         span_s = max(c["sent"] for c in calls) - min(c["answered"] for c in debits) if debits else 0
-        within = (
-            total <= caps["total"] and len(calls) <= caps["count"] and span_s <= caps["age_ms"] / 1000 + AGE_SLACK_S
-        )
-        check(within, f"shard {shard} lost {total} in {len(calls)} transfers over {span_s:.3f} s of term {term}")
+        within = total <= caps["total"] and count <= caps["count"] and span_s <= caps["age_ms"] / 1000 + AGE_SLACK_S
+        check(within, f"shard {shard} lost {total} in {count} transfers over {span_s:.3f} s of term {term}")
 
 
 @rule("P9", "reverted chains of two or more")

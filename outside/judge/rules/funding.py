@@ -52,8 +52,8 @@ def covered(history):
     funding, poor = Funding(history), set(history.header["poor"])
     for spend in (t for t in history.transfers.values() if t.payer in poor and t.events):
         final, with_news = funding.surely_had(spend)
-        if spend.amount <= with_news:
-            yield spend, spend.amount > final
+        if spend.total <= with_news:
+            yield spend, spend.total > final
 
 
 @rule("P8", "spends of money that was acknowledged, and not yet known to be credited")

@@ -13,13 +13,10 @@ def lives(history, transfer):
     """The sets of committed events that a transfer may leave, each as (type, debit, credit)."""
     payer, payee = transfer.payer, transfer.payee
     unmoved = [[], [("rejected", None, None)], [("reverted", None, None)]]
+    refunded = [("debited", payer, None), ("refunded", None, payer)]
     if len(history.touches(transfer)) == 1:
-        return [*unmoved, [("completed", payer, payee)]]
-    return [
-        *unmoved,
-        [("completed", None, None), ("credited", None, payee), ("debited", payer, None)],
-        [("debited", payer, None), ("refunded", None, payer)],
-    ]
+        return [*unmoved, [("completed", payer, payee)], *([refunded] if "~" in transfer.id else [])]
+    return [*unmoved, [("completed", None, None), ("credited", None, payee), ("debited", payer, None)], refunded]
 
 
 def before_failover(history, shards, call):

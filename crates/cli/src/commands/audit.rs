@@ -57,7 +57,7 @@ fn figures(audit: &tollgate_client::Audit) -> Vec<String> {
     if let Some(oldest) = backing.unbacked.iter().max_by_key(|lot| lot.age_ms) {
         let (value, lots) =
             (backing.unbacked_value(), counted(backing.unbacked.len() as u64, "lot"));
-        let (id, age_ms) = (&oldest.transfer.id, oldest.age_ms);
+        let (id, age_ms) = (oldest.transfer.part_id(), oldest.age_ms);
         lines.push(format!(
             "    unbacked{value:>14}  in {lots}; the oldest is {id}, at {age_ms} ms"
         ));

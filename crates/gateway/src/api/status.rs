@@ -1,7 +1,7 @@
 //! The cluster's health, and its checkpoints.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, Totals, TransferId};
+use tollgate_ledger::{ShardId, Totals, PartId};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
@@ -249,7 +249,7 @@ pub struct Audit {
     pub unbacked: Sum,
     /// The first 100 of those payments.
     #[schema(value_type = Vec<String>)]
-    pub unbacked_ids: Vec<Text<TransferId>>,
+    pub unbacked_ids: Vec<Text<PartId>>,
     /// Whether `final + escrow = issued`, and nothing unbacked is older than `pending_timeout_ms`.
     pub balanced: bool,
     /// What is wrong, if it is not balanced.
@@ -265,7 +265,7 @@ impl From<tollgate_client::Audit> for Audit {
         let halted = (audit.halted.iter())
             .map(|(shard, peer)| format!("shard {shard} has halted its channel with {peer}"));
         let overdue = audit.backing.overdue.iter().map(|lot| {
-            let (id, age_ms) = (&lot.transfer.id, lot.age_ms);
+            let (id, age_ms) = (lot.transfer.part_id(), lot.age_ms);
             format!("nothing backs the pending value of {id}, which has been shown for {age_ms} ms")
         });
         let unbacked = audit.backing.unbacked.iter().take(FINDINGS_MAX);
@@ -277,7 +277,7 @@ impl From<tollgate_client::Audit> for Audit {
             pending: audit.backing.pending.into(),
             backing: audit.backing.total.into(),
             unbacked: audit.backing.unbacked_value().into(),
-            unbacked_ids: unbacked.map(|lot| Text(lot.transfer.id.clone())).collect(),
+            unbacked_ids: unbacked.map(|lot| Text(lot.transfer.part_id())).collect(),
             balanced: audit.balanced,
             findings: torn.chain(unequal).chain(halted).chain(overdue).take(FINDINGS_MAX).collect(),
         }
