@@ -28,6 +28,15 @@ impl Details {
         self.0.is_none()
     }
 
+    /// About how much memory they take beside the transfer.
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.fields().map_or(0, |fields| {
+            let text = fields.reference.as_ref().map_or(0, |reference| reference.0.len());
+            size_of::<Fields>() + text + size_of_val(&fields.legs[..])
+        })
+    }
+
     #[inline]
     pub(crate) fn fields(&self) -> Option<&Fields> {
         self.0.as_deref()

@@ -31,7 +31,9 @@ pub struct LegPlace {
 
 impl Transfer {
     /// A payment to each of `legs`, whose amount is their sum. Bad legs give it a [flaw](Self::flaw).
-    pub fn split(id: TransferId, legs: Vec<Leg>) -> Self {
+    pub fn split(id: TransferId, mut legs: Vec<Leg>) -> Self {
+        // One too many is flaw enough, and any number could be too large to send and be refused.
+        legs.truncate(LEGS_MAX + 1);
         let amount = sum(&legs).unwrap_or(Amount(u64::MAX));
         Self::new(id, Kind::Split, amount).with(|fields| fields.legs = legs)
     }

@@ -278,7 +278,11 @@ impl Leader {
                 let permit = match ticket {
                     Some(ticket) => {
                         let is_stuck = self.peers.is_stuck(cx.books, &ticket.transfer);
-                        self.budgets.admit_follow_up(caller, follow_up_bytes(&[]), is_stuck)?
+                        self.budgets.admit_follow_up(
+                            caller,
+                            follow_up_bytes(&ticket.transfer, &[]),
+                            is_stuck,
+                        )?
                     }
                     None => self.budgets.admit(caller, Class::Lookup, 0)?,
                 };
@@ -476,7 +480,7 @@ impl Leader {
     }
 
     fn resend(&mut self, cx: &mut Context, submission: Submission) -> Result<(), Refusal> {
-        let bytes = follow_up_bytes(&submission.after);
+        let bytes = follow_up_bytes(&submission.transfer, &submission.after);
         let is_stuck = self.peers.is_stuck(cx.books, &submission.transfer);
         let mut inquiry = submission.into_resend();
         if inquiry.answer_if_terminal(cx) == Wait::Keep {

@@ -13,16 +13,21 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 const FOLLOW_UP_BYTES: usize = 256;
 pub const NAME_BYTES: usize = 256;
 
-pub fn follow_up_bytes(after: &[TransferId]) -> usize {
-    FOLLOW_UP_BYTES + NAME_BYTES * after.len()
+pub fn follow_up_bytes(transfer: &Transfer, after: &[TransferId]) -> usize {
+    FOLLOW_UP_BYTES + transfer.details.heap_bytes() + NAME_BYTES * after.len()
 }
 
 /// The budget in which a request waits for its token to be confirmed, and the bytes that it takes.
 #[expect(clippy::wildcard_enum_match_arm, reason = "any budget will do for the rest")]
 pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
     match request {
-        Request::Submit { after, .. } => (Class::FollowUp, follow_up_bytes(after)),
-        Request::Lookup { ticket: Some(_), .. } => (Class::FollowUp, 0),
+        Request::Submit { transfer, after, .. } => {
+            (Class::FollowUp, follow_up_bytes(transfer, after))
+        }
+        Request::Lookup { ticket: Some(it), .. } => {
+            (Class::FollowUp, it.transfer.details.heap_bytes())
+        }
+        Request::Cancel(transfer) => (Class::Balance, transfer.details.heap_bytes()),
         Request::Lookup { ticket: None, .. } => (Class::Lookup, 0),
         Request::Reconfigure(_) => (Class::ClusterFile, 0),
         Request::HandOver(_) => (Class::Admin, 0),

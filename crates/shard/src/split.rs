@@ -32,7 +32,8 @@ impl SplitProgress {
 
     /// What its legs pay to `payee`, if any does.
     pub fn paid_to(&self, payee: WalletId) -> Option<Amount> {
-        let legs = self.transfer.legs().iter().filter(|leg| leg.to == payee);
+        let seen = if planted::bug("query-sees-first-leg") { 1 } else { usize::MAX };
+        let legs = self.transfer.legs().iter().take(seen).filter(|leg| leg.to == payee);
         legs.map(|leg| leg.amount).reduce(|sum, amount| sum + amount)
     }
 

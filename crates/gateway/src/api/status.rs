@@ -1,7 +1,7 @@
 //! The cluster's health, and its checkpoints.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, Totals, PartId};
+use tollgate_ledger::{PartId, ShardId, Totals};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 

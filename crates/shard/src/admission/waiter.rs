@@ -53,7 +53,8 @@ impl Delay {
             Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => Class::FundedPayment,
             Self::Blocked(Obstacle::Window) | Self::Capped(_) => Class::ThrottledPayment,
         };
-        (class, WAITER_BYTES + NAME_BYTES * submission.after.len())
+        let details = submission.transfer.details.heap_bytes();
+        (class, WAITER_BYTES + details + NAME_BYTES * submission.after.len())
     }
 }
 
