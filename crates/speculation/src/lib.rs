@@ -379,7 +379,7 @@ impl Speculation {
         for posting in transfer.postings() {
             match books.destination(posting) {
                 Destination::Local(payee) if books.returns_leg(transfer, payee).is_some() => {
-                    self.overlays.credited(transfer.id.wallet);
+                    self.overlays.released(books, transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => self.overlays.credited(payee),
                 Destination::Remote(..) | Destination::Supply => {}
@@ -413,10 +413,12 @@ impl Speculation {
         let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
         for posting in transfer.postings() {
             match books.destination(posting) {
+                // It never leaves the payer, so it is no pending value, and nothing can depend on it.
+                Destination::Local(payee) if self.returns_leg(books, transfer, payee) => {
+                    self.overlays.release(books, transfer.id.wallet, posting.amount);
+                }
                 Destination::Local(payee) => {
-                    let comes_back = self.returns_leg(books, transfer, payee);
-                    let wallet = if comes_back { transfer.id.wallet } else { payee };
-                    self.overlays.credit(books, wallet, &transfer.id, posting.amount, depth);
+                    self.overlays.credit(books, payee, &transfer.id, posting.amount, depth);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {
