@@ -67,6 +67,16 @@ impl Transfer {
         (0..self.legs().len().max(1)).map(|index| self.part(index))
     }
 
+    /// Lends each of its [parts](Self::parts) with its index. A plain transfer pays only for the call.
+    #[inline(always)]
+    pub fn for_each_part(&self, mut visit: impl FnMut(usize, &Self)) {
+        #[cold]
+        fn each_leg(split: &Transfer, visit: &mut dyn FnMut(usize, &Transfer)) {
+            split.parts().enumerate().for_each(|(index, leg)| visit(index, &leg));
+        }
+        if self.kind == Kind::Split { each_leg(self, &mut visit) } else { visit(0, self) }
+    }
+
     /// The one of its [parts](Self::parts) that has this index.
     #[inline]
     pub fn part(&self, index: usize) -> Cow<'_, Self> {
@@ -98,7 +108,11 @@ impl Transfer {
     }
 
     /// What is wrong with its legs as a whole.
+    #[inline]
     pub(crate) fn legs_flaw(&self) -> Option<&'static str> {
+        if self.details.is_empty() && self.kind != Kind::Split {
+            return None;
+        }
         let legs = self.legs();
         if self.leg().is_some() {
             Some("a leg cannot be sent without the rest of its transfer")

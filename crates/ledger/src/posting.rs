@@ -63,6 +63,31 @@ impl Change {
     }
 }
 
+/// This compiles to far less for a plain transfer than a chain of its posting and its legs does.
+#[derive(Clone)]
+struct Postings<'a> {
+    transfer: &'a Transfer,
+    next: usize,
+}
+
+impl Iterator for Postings<'_> {
+    type Item = Posting;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Posting> {
+        let (transfer, index) = (self.transfer, self.next);
+        self.next += 1;
+        if transfer.kind == Kind::Split {
+            let &Leg { to, amount } = transfer.legs().get(index)?;
+            Some(Posting { from: transfer.source(), to: Account::Wallet(to), amount })
+        } else if index == 0 {
+            transfer.posting()
+        } else {
+            None
+        }
+    }
+}
+
 impl Transfer {
     /// The account that all its postings take from.
     #[inline]
@@ -78,10 +103,7 @@ impl Transfer {
     /// What it does if it completes. The amounts add up to the transfer's, but a hold has none.
     #[inline]
     pub fn postings(&self) -> impl Iterator<Item = Posting> + Clone {
-        let from = self.source();
-        let of_leg =
-            move |leg: &Leg| Posting { from, to: Account::Wallet(leg.to), amount: leg.amount };
-        self.posting().into_iter().chain(self.legs().iter().map(of_leg))
+        Postings { transfer: self, next: 0 }
     }
 
     /// Its only posting, unless it is a split or a hold. Each of a split's [parts](Self::parts) has one.

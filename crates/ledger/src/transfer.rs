@@ -75,6 +75,7 @@ impl Transfer {
     }
 
     /// What makes this no transfer at all, whatever the books hold.
+    #[inline]
     pub fn flaw(&self) -> Option<&'static str> {
         if let Some(flaw) = self.legs_flaw().or_else(|| self.hold_flaw()) {
             return Some(flaw);

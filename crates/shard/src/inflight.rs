@@ -53,6 +53,7 @@ struct Entry {
 }
 
 impl Entry {
+    #[inline]
     fn accept(&mut self, transfer: &Transfer) {
         self.credit = transfer.postings().next().and_then(|it| Some((it.to.wallet()?, it.amount)));
         self.split = SplitProgress::of(transfer);

@@ -873,22 +873,20 @@ impl Leader {
         match op {
             Op::Post(transfer, acceptance) => {
                 self.inflight.note_downgrade(&transfer.id, acceptance.downgraded());
-                for (index, part) in transfer.parts().enumerate() {
-                    match cx.books.destination(part.carried()) {
-                        Destination::Remote(peer, _) => {
-                            let attempt = acceptance.attempt().map(|it| it.of_part(index));
-                            let is_awaited = self.inflight.debited(cx, &part, self.peers.get(peer));
-                            self.peers.get_mut(peer).debited(cx, attempt, is_awaited);
-                        }
-                        Destination::Local(payee) => {
-                            let returned = cx.books.returns_leg(transfer, payee);
-                            cx.counters.refunded += u64::from(returned.is_some());
-                            let status = returned.map_or(Status::Completed, Status::Refunded);
-                            self.inflight.tell(cx, &part, status);
-                        }
-                        Destination::Supply => _ = self.inflight.tell(cx, &part, Status::Completed),
+                transfer.for_each_part(|index, part| match cx.books.destination(part.carried()) {
+                    Destination::Remote(peer, _) => {
+                        let attempt = acceptance.attempt().map(|it| it.of_part(index));
+                        let is_awaited = self.inflight.debited(cx, part, self.peers.get(peer));
+                        self.peers.get_mut(peer).debited(cx, attempt, is_awaited);
                     }
-                }
+                    Destination::Local(payee) => {
+                        let returned = cx.books.returns_leg(transfer, payee);
+                        cx.counters.refunded += u64::from(returned.is_some());
+                        let status = returned.map_or(Status::Completed, Status::Refunded);
+                        self.inflight.tell(cx, part, status);
+                    }
+                    Destination::Supply => _ = self.inflight.tell(cx, part, Status::Completed),
+                });
                 if transfer.capture().is_some() {
                     self.holds.applied(cx);
                 }

@@ -33,11 +33,11 @@ impl Books {
         }
         self.withdraw(transfer.source(), transfer.amount)?;
         self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
-        for (index, part) in transfer.parts().enumerate() {
+        transfer.for_each_part(|index, part| {
             let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
-            let step = self.deliver(&part, attempt, at_ms);
-            self.record(&part, step, acceptance.downgraded(), archive);
-        }
+            let step = self.deliver(part, attempt, at_ms);
+            self.record(part, step, acceptance.downgraded(), archive);
+        });
         // These come last, because the events that decide a split must stand in a row.
         for (index, leg) in transfer.legs().iter().enumerate() {
             if self.remote(leg.to).is_none()
