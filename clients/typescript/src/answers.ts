@@ -22,6 +22,9 @@ const movement = {
   to: exact.nullable(),
   amount: exact,
   reference: text.optional(),
+  /** The hold that it captures, and whether the rest stays held. */
+  hold: text.optional(),
+  keep: z.boolean().optional(),
   /** For one leg of a payment: its index, how many legs there are, and the payment's ID. */
   leg: count.optional(),
   leg_count: count.optional(),

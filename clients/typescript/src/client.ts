@@ -323,10 +323,10 @@ function aboutWallet(id: Whole): {
 
 /** The request that an outcome answers. There is none for one leg alone. */
 function paymentOf(outcome: Outcome): Payment | Split | undefined {
-  const { key, from, to, amount, reference, part_of } = outcome;
+  const { key, from, to, amount, reference, hold, keep, part_of } = outcome;
   if (!from || part_of) return undefined;
   const legs = outcome.legs?.map((leg) => ({ to: leg.to, amount: leg.amount })) ?? [];
-  return to ? { key, from, to, amount, reference } : { key, from, legs, reference };
+  return { key, from, reference, hold, keep, ...(to ? { to, amount } : { legs }) };
 }
 
 function satisfies(outcome: Outcome, tier: Tier): boolean {

@@ -30,6 +30,9 @@ export interface Redemption {
 
 export interface Payment extends Redemption {
   to: Whole;
+  /** The ID of a hold to take the money from. Its rest is released, unless `keep` is true. */
+  hold?: string | undefined;
+  keep?: boolean | undefined;
   /** It is `safe` unless given. */
   tier?: Tier | undefined;
   /** With false, an instant payment beyond a cap is refused, and does not become fast. */
@@ -82,6 +85,8 @@ export const payment = redemption
     to: whole.optional(),
     amount: whole.optional(),
     legs: z.array(leg).min(1).max(16).optional(),
+    hold: transferId.optional(),
+    keep: z.boolean().optional(),
     tier: z.string().optional(),
     downgrade: z.boolean().optional(),
   })

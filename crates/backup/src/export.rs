@@ -45,7 +45,7 @@ impl Backup {
     pub fn export(&self, dir: &Path) -> Result<Exported> {
         let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,reference"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,reference"
         );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
@@ -105,7 +105,7 @@ fn write_bare(
     at_ms: Option<u64>,
     number: u64,
 ) -> Result<()> {
-    table.row(format_args!("{wallet},{change},{step},,,,,,,,{},{number},", Blank(at_ms)))
+    table.row(format_args!("{wallet},{change},{step},,,,,,,,{},{number},,", Blank(at_ms)))
 }
 
 /// The balances before the first of `events`, which end at `books`.
@@ -142,6 +142,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let (name, (_, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
+    let hold = Blank(transfer.captured_hold());
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
@@ -149,7 +150,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
             continue;
         }
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{reference}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{reference}"
         ))?;
     }
     Ok(())

@@ -154,6 +154,10 @@ fn movement(movement: &api::Movement) -> String {
         (Some(from), None) => format!("{amount} redeemed from {}", from.0),
         (None, None) => amount.to_string(),
     };
+    let money = match &movement.hold {
+        Some(hold) => format!("{money}, out of the hold {}", hold.0),
+        None => money,
+    };
     match &movement.reference {
         Some(reference) => format!("{money}  {}", quoted(reference.0.as_str())),
         None => money,

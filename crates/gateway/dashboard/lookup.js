@@ -81,6 +81,7 @@ async function transfer(id) {
       found.to && ["To", link(found.to)],
       [`Amount (${found.kind})`, h("b", whole(found.amount))],
       found.reference && ["Reference", reference(found)],
+      found.hold && ["Captures", link(found.hold)],
       found.part_of && ["Part of", link(found.part_of)],
       found.reason && ["Reason", words(found.reason)],
       found.caused_by && ["Caused by", link(found.caused_by)],

@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use smol_str::SmolStr;
 
-use crate::{BadName, Key, Leg, LegPlace, Transfer};
+use crate::{BadName, Key, Leg, LegPlace, Transfer, TransferId, WalletId};
 
 /// The rare parts of a [`Transfer`], which its methods read and set. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -95,6 +95,16 @@ pub struct Capture {
     pub hold: Key,
     /// Whether the rest of the hold stays held.
     pub keep: bool,
+}
+
+impl Capture {
+    /// The capture of the hold that has this ID, in a payment from `payer`.
+    pub fn new(payer: WalletId, hold: TransferId, keep: bool) -> Result<Self, &'static str> {
+        if hold.wallet != payer {
+            return Err("the hold belongs to another wallet than the payer");
+        }
+        Ok(Self { hold: hold.key, keep })
+    }
 }
 
 impl Transfer {

@@ -113,6 +113,8 @@ class Calls:
         amount: int | None = None,
         legs: Legs | None = None,
         reference: str | None = None,
+        hold: str | None = None,
+        keep: bool = False,
         tier: Tier = "safe",
         downgrade: bool = True,
         after: Sequence[str] = (),
@@ -122,13 +124,15 @@ class Calls:
         Give `payee` and `amount`, or up to 16 pairs of them as `legs`. The payer is debited their
         sum or nothing, and a leg whose payee is unknown or closed comes back alone.
 
+        With `hold` the money comes from that hold, whose rest is released unless `keep` is true.
+
         `after` names up to 8 transfers whose money this one may need. While one of them may still
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
         The same holds for every overdraft while any shard is away. The error then has the code
         `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
         lost.
         """
-        body = payment_json(key, payer, payee, amount, legs, reference)
+        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep)
         body.update(tier=tier, downgrade=downgrade, after=list(after))
         deadline = Deadline(self._sender.deadline_s)
         try:
@@ -149,6 +153,8 @@ class Calls:
         amount: int | None = None,
         legs: Legs | None = None,
         reference: str | None = None,
+        hold: str | None = None,
+        keep: bool = False,
     ) -> Outcome:
         """Ends the doubt about a payment whose error said that it `may_have_happened`.
 
@@ -156,7 +162,7 @@ class Calls:
         `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
         and is then refused by a cap.
         """
-        body = payment_json(key, payer, payee, amount, legs, reference)
+        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep)
         with _about_an_earlier_call():
             return await self._submit("transfers/cancel", payer, body)
 
@@ -212,9 +218,8 @@ class Calls:
             assert outcome.payer
             legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
             amount = None if legs else outcome.amount
-            body = payment_json(
-                outcome.key, outcome.payer, outcome.payee, amount, legs, outcome.reference
-            )
+            details = (outcome.reference, outcome.hold, outcome.keep)
+            body = payment_json(outcome.key, outcome.payer, outcome.payee, amount, legs, *details)
             with _about_an_earlier_call():
                 outcome = await self._submit("transfers", outcome.payer, body)
         if not outcome.terminal:

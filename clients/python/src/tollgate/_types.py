@@ -52,6 +52,9 @@ class Payment:
     """Up to 16 payees and their amounts, in place of `payee` and `amount`."""
     reference: str | None = None
     """Up to 128 bytes of your own text, which both sides see."""
+    hold: str | None = None
+    """The ID of a hold to take the money from. Its rest is released, unless `keep` is true."""
+    keep: bool = False
     tier: Tier = "safe"
     downgrade: bool = True
     after: Sequence[str] = ()
@@ -59,7 +62,14 @@ class Payment:
 
     def to_json(self) -> Json:
         body = payment_json(
-            self.key, self.payer, self.payee, self.amount, self.legs, self.reference
+            self.key,
+            self.payer,
+            self.payee,
+            self.amount,
+            self.legs,
+            self.reference,
+            self.hold,
+            self.keep,
         )
         return body | {"tier": self.tier, "downgrade": self.downgrade, "after": list(self.after)}
 
@@ -71,11 +81,15 @@ def payment_json(
     amount: int | None,
     legs: Legs | None,
     reference: str | None,
+    hold: str | None,
+    keep: bool,
 ) -> Json:
     """What a resend must repeat. The gateway says what is missing, or is there twice."""
     body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
     if legs is not None:
         body["legs"] = [{"to": to, "amount": part} for to, part in legs]
+    if hold is not None or keep:
+        body.update(hold=hold, keep=keep)
     return with_reference(body, reference)
 
 
@@ -116,6 +130,8 @@ class Outcome:
     ticket: str | None
     depends_on: tuple[str, ...]
     reference: str | None = None
+    hold: str | None = None
+    keep: bool = False
     legs: tuple[LegOutcome, ...] = ()
     """If it has any, `payee` is None and `amount` is their sum."""
 
@@ -143,6 +159,8 @@ class Outcome:
             depends_on=tuple(json["depends_on"]),
             reference=json.get("reference"),
         )
+        if "hold" in json:
+            outcome.__dict__.update(hold=json["hold"], keep=json["keep"])
         if "legs" in json:
             outcome.__dict__["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
         return outcome
@@ -183,6 +201,7 @@ class Event:
     """Store it along with what the event made you do, and resume from it. None in a history."""
     json: Json = field(repr=False)
     reference: str | None = None
+    hold: str | None = None
     part_of: str | None = None
     """If the event is about one leg, the ID of the whole payment."""
 
@@ -191,7 +210,7 @@ class Event:
         return cls(
             **{
                 name: json.get(name)
-                for name in ("id", "reason", "caused_by", "reference", "part_of")
+                for name in ("id", "reason", "caused_by", "reference", "hold", "part_of")
             },
             type=json["type"],
             payer=_optional(json.get("from")),

@@ -10,7 +10,8 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{
-    Amount, BadName, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId, WalletId,
+    Amount, BadName, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
@@ -35,6 +36,12 @@ pub struct Args {
     /// and a leg whose payee is unknown or closed comes back alone
     #[arg(long = "leg", value_name = "WALLET:AMOUNT", value_parser = leg, conflicts_with_all = ["to", "amount"])]
     legs: Vec<Leg>,
+    /// Take the money from this hold of the payer's, and release the rest
+    #[arg(long, value_name = "ID")]
+    hold: Option<TransferId>,
+    /// Leave the rest of the hold held
+    #[arg(long, requires = "hold")]
+    keep: bool,
     /// What to wait for: the payer's leader, the debit's commit, or the credit's too
     #[arg(long, default_value = "safe", value_parser = tiers())]
     tier: Tier,
@@ -127,6 +134,8 @@ pub async fn run(args: Args) -> Result<Exit> {
         Some((to, amount)) => Transfer::new(id, Kind::Payment(to), amount),
         None => Transfer::split(id, args.legs),
     });
+    let capture = args.hold.map(|hold| Capture::new(args.from, hold, args.keep));
+    let transfer = transfer.with_capture(capture.transpose().map_err(anyhow::Error::msg)?);
     if args.cancel {
         return args.common.cancel(transfer).await;
     }

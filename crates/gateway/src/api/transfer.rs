@@ -7,7 +7,7 @@ use std::{borrow::Cow, io::Write};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    self as ledger, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    self as ledger, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
 };
 use tollgate_wire::Ticket;
 use utoipa::ToSchema;
@@ -37,6 +37,11 @@ pub struct TransferRequest {
     /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
     #[schema(value_type = Option<String>, max_length = 128)]
     pub reference: Option<Text<Reference>>,
+    /// The ID of one of the payer's holds, from which the money is then taken.
+    #[schema(value_type = Option<String>, pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$")]
+    pub hold: Option<Text<TransferId>>,
+    /// With `hold`: whether the rest stays held. It is released unless this is true.
+    pub keep: Option<bool>,
     /// `safe` unless given.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -110,6 +115,14 @@ impl TransferRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
         let id = id(self.from, header.merge(self.key)?);
         let invalid = |detail| Err(Problem::new(Code::InvalidInput, detail).without_effect());
+        let capture = match (self.hold, self.keep.unwrap_or(false)) {
+            (None, false) => None,
+            (None, true) => return invalid("`keep` needs a `hold`"),
+            (Some(Text(hold)), keep) => match Capture::new(id.wallet, hold, keep) {
+                Ok(capture) => Some(capture),
+                Err(flaw) => return invalid(flaw),
+            },
+        };
         let transfer = match (self.to, self.amount, self.legs) {
             (Some(to), Some(amount), None) => {
                 Transfer::new(id, Kind::Payment(to.into()), amount.into())
@@ -125,7 +138,7 @@ impl TransferRequest {
             (None, _, None) => return invalid("missing field `to`"),
             (_, None, None) => return invalid("missing field `amount`"),
         };
-        Ok(transfer.with_reference(self.reference.map(|text| text.0)))
+        Ok(transfer.with_capture(capture).with_reference(self.reference.map(|text| text.0)))
     }
 }
 
@@ -208,6 +221,13 @@ pub struct Movement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub reference: Option<Text<Reference>>,
+    /// The hold that it captures, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub hold: Option<Box<Text<TransferId>>>,
+    /// With `hold`: whether the rest stays held.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep: Option<bool>,
     /// For one leg of a payment: its index, from 0.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leg: Option<u8>,
@@ -235,6 +255,8 @@ impl From<Transfer> for Movement {
             key: Text(transfer.id.key.clone()),
             id: Text(transfer.part_id()),
             reference: transfer.reference().cloned().map(Text),
+            hold: transfer.captured_hold().map(|id| Box::new(Text(id))),
+            keep: transfer.capture().map(|capture| capture.keep),
             leg: transfer.leg().map(|place| place.index),
             leg_count: transfer.leg().map(|place| place.count),
             part_of: transfer.leg().map(|_| Box::new(Text(transfer.id))),
@@ -377,6 +399,8 @@ impl Outcome {
             to,
             amount,
             reference,
+            hold,
+            keep,
             leg: None,
             leg_count: None,
             part_of: None,
@@ -396,6 +420,9 @@ impl Outcome {
         fields!(kind, from, to, amount);
         if reference.is_some() {
             fields!(reference);
+        }
+        if hold.is_some() {
+            fields!(hold, keep);
         }
         fields!(status, tier, downgraded, reason, caused_by);
         match ticket {
@@ -444,7 +471,15 @@ mod tests {
                 depends_on: ids.to_vec(),
                 ..plain.clone()
             };
-            for outcome in [plain, full].map(Outcome::from) {
+            let legs = vec![Leg { to: ids[0].wallet, amount: Amount(1) }; 2];
+            let capture = Capture { hold: ids[0].key.clone(), keep: true };
+            let split = Transfer::split(ids[1].clone(), legs).with_capture(Some(capture));
+            let split = tollgate_client::Outcome {
+                transfer: split.with_reference("\"\n".parse().ok()),
+                ..plain.clone()
+            };
+            let leg = split.clone().into_part(Some(1)).unwrap();
+            for outcome in [plain, full, split, leg].map(Outcome::from) {
                 let mut json = Vec::new();
                 outcome.append_to(&mut json);
                 assert_eq!(
