@@ -10,6 +10,8 @@ from released.record import assert_same, check
 from released.save import BACKUPS, FOLDERS, unpack
 from released.write import INIT, rows
 
+ADDED_COLUMNS = {"history.csv": ["hold", "reference"], "escrow.csv": ["reference"]}
+
 
 def launch(cluster):
     if cluster.file["dev"]:
@@ -95,7 +97,7 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         cluster.run("backup", "backup", "--verify")
         cluster.run("export", "again", "--from=backup")
         for table in ["balances.csv", "history.csv", "escrow.csv"]:
-            added = {} if table == "balances.csv" else {"reference": ""}
+            added = dict.fromkeys(ADDED_COLUMNS.get(table, []), "")
             saved = [row | added for row in rows(tmp_path / "export" / table)]
             assert_same(rows(tmp_path / "again" / table), saved, table)
 
