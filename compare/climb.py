@@ -60,6 +60,8 @@ def offer(cluster: Tollgate, rate: int) -> Result:
 def scored_classes(report: Result) -> dict[str, Result]:
     dependent = {f"dependent {tier}": figures for tier, figures in report["dependent"].items()}
     classes = report["tiers"] | {name: report[name] for name in ("reads", "declines")} | dependent
+    if report["mix"] == "market":
+        classes["holds"] = report["holds"]
     return {name: figures for name, figures in classes.items() if figures["count"]}
 
 

@@ -223,3 +223,20 @@ async fn the_national_mix_with_a_burst_accounts_for_every_transfer() {
     assert!((offered / 3..offered).contains(&sum(&burst["outcomes"])), "{report}");
     assert!(count(&report["reads"]) > 4 * offered, "{report}");
 }
+
+#[tokio::test]
+async fn the_market_mix_runs_natively_and_over_http_and_passes_the_checker() {
+    let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
+    let files = TempDir::new().unwrap();
+    let history = files.path().join("history").display().to_string();
+    for flags in ["", "--via http"] {
+        let line = format!("{WALLET} --mix market --history {history} {flags}");
+        let report = dev.run(&line).await.says(0, "").json();
+        assert_eq!((&report["mix"], &report["violations"]), (&json!("market"), &json!(0)));
+        assert!(report["holds"]["count"].as_u64() > Some(0), "{report}");
+        let recorded = fs::read_to_string(&history).unwrap();
+        assert!(["\"legs\"", "\"captures\""].iter().all(|field| recorded.contains(field)));
+        assert!(report["refusals"].get("invalid_input").is_none(), "{report}");
+        dev.run(&format!("check {history}")).await.says(0, "No violation");
+    }
+}

@@ -93,6 +93,8 @@ pub(super) enum MixName {
     Brief,
     /// The wallet mix with --cross-shard 0.98 --reads 5 --declines 0.07
     National,
+    /// The wallet mix, in which 30% of transfers have three legs and a reference, and 10% capture a hold
+    Market,
 }
 
 #[derive(Debug, clap::Args)]
@@ -214,6 +216,7 @@ impl Drawn {
             MixName::National => {
                 Mix { cross_shard: 0.98, reads: 5.0, declines: 0.07, ..Mix::wallet(rate, shards) }
             }
+            MixName::Market => Mix { splits: 0.3, captures: 0.1, ..Mix::wallet(rate, shards) },
             MixName::Brief => {
                 let is_plain = self.declines.or(self.salaries).or(self.reads).is_none();
                 ensure!(is_plain, "--declines, --salaries and --reads need --mix wallet");

@@ -133,6 +133,7 @@ fn describe(
         (None, MixName::Wallet) => "wallet",
         (None, MixName::Brief) => "brief",
         (None, MixName::National) => "national",
+        (None, MixName::Market) => "market",
     };
     let (apart, dependents_apart) = (args.apart.clone(), mix != "brief");
     Description {

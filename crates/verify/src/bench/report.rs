@@ -21,7 +21,7 @@ pub struct BenchReport<'a> {
     pub goodput: f64,
     /// Whether each tier was 99% on time, with escrow not growing and no violation.
     pub held: bool,
-    /// The same, with reads, declines and dependent spends each 99% on time too.
+    /// The same, with reads, declines, holds and dependent spends each 99% on time too.
     pub held_in_full: bool,
     pub on_time: f64,
     pub violations: u64,
@@ -43,6 +43,7 @@ pub struct BenchReport<'a> {
     pub apart: &'a [ShardId],
     pub reads: Figures,
     pub declines: Figures,
+    pub holds: Figures,
     pub dependent: Dependent,
     pub onward: Onward,
     pub downgrades: &'a Counts,
@@ -228,7 +229,8 @@ impl<'a> BenchReport<'a> {
         let held = tally.tiers.iter().all(is_held)
             && !escrow.is_some_and(|escrow| escrow.growing)
             && verdict.count == 0;
-        let mut apart = tally.dependents.iter().chain([&tally.reads, &tally.declines]);
+        let mut apart =
+            tally.dependents.iter().chain([&tally.reads, &tally.declines, &tally.holds]);
         let dependent = |tier: Tier| Figures::from(&tally.dependents[tier as usize]);
         Self {
             offered: all.count,
@@ -254,6 +256,7 @@ impl<'a> BenchReport<'a> {
             apart: &scoring.apart,
             reads: (&tally.reads).into(),
             declines: (&tally.declines).into(),
+            holds: (&tally.holds).into(),
             dependent: Dependent { fast: dependent(Tier::Fast), safe: dependent(Tier::Safe) },
             onward: Onward {
                 figures: (&tally.onward).into(),

@@ -37,6 +37,7 @@ impl BenchReport<'_> {
         let apart = [
             ("reads", &self.reads),
             ("declines", &self.declines),
+            ("holds", &self.holds),
             ("dependent fast", &self.dependent.fast),
             ("dependent safe", &self.dependent.safe),
         ];
@@ -150,7 +151,7 @@ impl BenchReport<'_> {
         let network = format!("{:?}", self.network).to_lowercase();
         writeln!(f, "\nThe rate was {held}, by the {network} network's budgets.")?;
         if self.held && !self.held_in_full {
-            writeln!(f, "But reads, declines or dependent spends were NOT 99% on time.")?;
+            writeln!(f, "But reads, declines, holds or dependent spends were NOT 99% on time.")?;
         }
         f.write_str(&self.verdict.findings())
     }

@@ -306,6 +306,8 @@ pub struct Outcome {
 pub enum Stage {
     Tentative,
     Debited,
+    /// For a hold, that it was granted. A gateway says what has become of it since.
+    #[serde(alias = "active", alias = "captured", alias = "voided", alias = "expired")]
     Completed,
     Refunded,
     Reverted,

@@ -104,7 +104,8 @@ pub struct Place {
 /// The wallets of a [prefetch](Accounts::prefetch).
 pub type Places = SmallVec<[Place; 128]>;
 
-/// The places of a transfer's wallets. An issue has no payer, and a redemption no payee.
+/// The places of a transfer's wallets. An issue has no payer, a redemption or a split no one payee,
+/// and a hold neither, since it moves nothing.
 #[derive(Clone, Copy)]
 pub struct Parties {
     pub payer: Option<Place>,
@@ -165,7 +166,21 @@ impl Accounts {
 
     pub fn parties(&self, transfer: &Transfer) -> Parties {
         let place = |wallet| self.place(wallet);
-        Parties { payer: transfer.payer().map(place), payee: transfer.payee().map(place) }
+        Parties {
+            payer: transfer.payer().filter(|_| !transfer.is_hold()).map(place),
+            payee: transfer.payee().map(place),
+        }
+    }
+
+    /// The place of each payee of a transfer that has these parties, and what it gets.
+    #[inline]
+    pub fn credits(
+        &self,
+        parties: Parties,
+        transfer: &Transfer,
+    ) -> impl Iterator<Item = (Place, Amount)> {
+        let legs = transfer.legs().iter().map(|leg| (self.place(leg.to), leg.amount));
+        parties.payee.map(|payee| (payee, transfer.amount)).into_iter().chain(legs)
     }
 
     /// Brings these wallets' records into the cache. Nearly every one is a miss. Here the misses
@@ -243,9 +258,12 @@ impl Accounts {
     }
 
     /// Notes that a transfer has completed.
-    pub fn pay(&self, Parties { payer, payee }: Parties, amount: Amount) {
-        self.sums_at(payer).inspect(|sums| _ = sums.expected.fetch_sub(amount.0, Relaxed));
-        self.sums_at(payee).inspect(|sums| _ = sums.expected.fetch_add(amount.0, Relaxed));
+    pub fn pay(&self, parties: Parties, transfer: &Transfer) {
+        let payer = self.sums_at(parties.payer);
+        payer.inspect(|sums| _ = sums.expected.fetch_sub(transfer.amount.0, Relaxed));
+        for (payee, amount) in self.credits(parties, transfer) {
+            self.sums(payee.index as usize).expected.fetch_add(amount.0, Relaxed);
+        }
     }
 
     /// Reads every balance, having first opened and funded what needs it if `set_up` allows.

@@ -1,6 +1,6 @@
 //! Sends each transfer or read to a gateway, in a request and a task of its own.
 
-use std::sync::Arc;
+use std::{fmt::Write, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
@@ -8,7 +8,7 @@ use serde::Deserialize;
 use smol_str::SmolStr;
 use tokio::{sync::mpsc, time::sleep};
 use tollgate_client::{self as client, Client, Effect, HttpAnswer};
-use tollgate_ledger::{Amount, ShardId, Tier, TransferId, WalletId};
+use tollgate_ledger::{Amount, Capture, Kind, Leg, ShardId, Tier, TransferId, WalletId};
 use tollgate_wire::{Balance, Ticket};
 
 use super::{
@@ -107,26 +107,50 @@ async fn post(
     clock: Clock,
     recorder: &Recorder,
 ) -> Posted {
-    let Sent { transfer, tier, downgrade, after, .. } = sent;
-    let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
-    let to = transfer.payee().map_or(0, |payee| payee.get());
-    let after = match &after[..] {
-        [] => String::new(),
-        ids => format!(r#","after":{:?}"#, Vec::from_iter(ids.iter().map(ToString::to_string))),
-    };
-    let body = format!(
-        r#"{{"key":"{key}","from":{wallet},"to":{to},"amount":{amount},"tier":"{tier}","downgrade":{downgrade}{after}}}"#
-    );
+    let (path, body) = request(sent);
     // Either sending may start an attempt, so each is a call. The answer goes under the first.
     let again = || Sent { at_us: clock.now_us(), call: recorder.next_call(), ..sent.clone() };
     let on_resend = || recorder.record(|| Record::Sent(again()));
-    let answered = gateways.request(shard, "/v1/transfers", Some(&body), on_resend).await;
+    let answered = gateways.request(shard, path, Some(&body), on_resend).await;
     let Answered { answer, is_resend } =
         answered.map_err(|why| (why.code().into(), why != Unanswered::Lost))?;
     let posted =
         read(&answer, clock.now_us()).unwrap_or_else(|_| Err(("bad_answer".into(), false)));
     // That a resend had no effect says nothing of the sending before it.
     posted.map_err(|(code, no_effect)| (code, no_effect && !is_resend))
+}
+
+/// The path and the body.
+fn request(Sent { transfer, tier, downgrade, after, .. }: &Sent) -> (&'static str, String) {
+    let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
+    let mut body = format!(r#"{{"key":"{key}","from":{wallet}"#);
+    if let Kind::Hold { expires_in_ms } = transfer.kind {
+        return (
+            "/v1/holds",
+            format!(r#"{body},"amount":{amount},"expires_in_ms":{expires_in_ms}}}"#),
+        );
+    }
+    if let Some(to) = transfer.payee() {
+        _ = write!(body, r#","to":{to},"amount":{amount}"#);
+    } else {
+        let leg = |Leg { to, amount }: &Leg| format!(r#"{{"to":{to},"amount":{amount}}}"#);
+        _ = write!(
+            body,
+            r#","legs":[{}]"#,
+            Vec::from_iter(transfer.legs().iter().map(leg)).join(",")
+        );
+    }
+    if let Some(reference) = transfer.reference() {
+        _ = write!(body, r#","reference":{}"#, serde_json::Value::from(reference.as_str()));
+    }
+    if let Some(Capture { hold, keep }) = transfer.capture() {
+        _ = write!(body, r#","hold":"{wallet}:{hold}","keep":{keep}"#);
+    }
+    if !after.is_empty() {
+        _ = write!(body, r#","after":{:?}"#, Vec::from_iter(after.iter().map(ToString::to_string)));
+    }
+    _ = write!(body, r#","tier":"{tier}","downgrade":{downgrade}}}"#);
+    ("/v1/transfers", body)
 }
 
 type Posted = Result<(Told, Option<Ticket>), (SmolStr, bool)>;

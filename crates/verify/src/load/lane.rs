@@ -281,19 +281,21 @@ impl Lane {
         }
         let shards = self.context.shards();
         let shard = order.transfer.id.wallet.shard(shards);
-        let is_local = order.transfer.payee().is_none_or(|payee| payee.shard(shards) == shard);
+        let is_local = order.transfer.payees().all(|payee| payee.shard(shards) == shard);
         // Declines and dependent spends wait for other shards too.
         let waits_alone = !order.is_overdraft && !self.scoring.needs_two_commits(&order);
         if waits_alone && (is_local || order.tier == Tier::Fast) {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
-        parties.iter().for_each(|place| self.accounts.touch(place, &self.context.recorder));
+        parties.payer.inspect(|&payer| self.accounts.touch(payer, &self.context.recorder));
         self.accounts.claim(parties.payer, order.transfer.amount);
         let funded = !order.is_payer_shared && self.accounts.is_solvent(parties.payer);
         let payer = self.accounts.bounds(parties.payer);
         payer.inspect(|payer| payer.debit_sent(order.transfer.amount));
-        let payee = self.accounts.bounds(parties.payee);
-        payee.inspect(|payee| payee.credit_sent(order.transfer.amount));
+        for (payee, amount) in self.accounts.credits(parties, &order.transfer) {
+            self.accounts.touch(payee, &self.context.recorder);
+            self.accounts.bounds(Some(payee)).inspect(|payee| payee.credit_sent(amount));
+        }
         let flight = Flight {
             order,
             parties,
@@ -424,8 +426,9 @@ impl Lane {
         let Flight { order, parties, first, committed, known, .. } = &mut self.flights[slot];
         let (id, amount) = (&order.transfer.id, order.transfer.amount);
         if outcome.status == Stage::Completed {
-            let payee = self.accounts.bounds(parties.payee);
-            payee.inspect(|payee| payee.credit_completed(amount));
+            for (payee, amount) in self.accounts.credits(*parties, &order.transfer) {
+                self.accounts.bounds(Some(payee)).inspect(|payee| payee.credit_completed(amount));
+            }
         }
         let Some(payer) = self.accounts.bounds(parties.payer) else { return };
         if outcome.is_decline() {
@@ -457,7 +460,9 @@ impl Lane {
         let pays = debited || told.outcome.status == Stage::Tentative;
         if pays {
             flight.assured = true;
-            self.accounts.assure(flight.parties.payee, flight.order.transfer.amount);
+            for (payee, amount) in self.accounts.credits(flight.parties, &flight.order.transfer) {
+                self.accounts.assure(Some(payee), amount);
+            }
         }
         if flight.written_off {
             return;
@@ -466,6 +471,10 @@ impl Lane {
         let in_time = at_us <= order.due_us + self.scoring.budget_us(order);
         self.unmetered[1] += 1;
         self.unmetered[2] += u64::from(in_time && told.downgraded.is_none());
+        if let Some(capture) = flight.order.capture.take().filter(|_| pays) {
+            return self.send_unscheduled(Order { due_us: at_us, ..*capture });
+        }
+        let order = &flight.order;
         let Some(chain) = order.chain.filter(|_| pays) else { return };
         match self.traffic.onward(order, at_us) {
             Some(onward) => {
@@ -489,7 +498,7 @@ impl Lane {
         let first = first.expect("an end is also an acknowledgment");
         if is_news {
             match outcome.status {
-                Stage::Completed => self.accounts.pay(parties, order.transfer.amount),
+                Stage::Completed => self.accounts.pay(parties, &order.transfer),
                 Stage::Reverted => {
                     let at_us = at_us.saturating_sub(self.start_us);
                     self.tally.revert(&order, outcome, first.at_us, at_us);
@@ -528,11 +537,13 @@ impl Lane {
 
     /// A flight has moved no money.
     fn take_back(&self, Flight { order, parties, assured, committed, .. }: &Flight) {
-        let (payer, payee, amount) = (parties.payer, parties.payee, order.transfer.amount);
+        let (payer, amount) = (parties.payer, order.transfer.amount);
         self.accounts.assure(payer, amount);
-        self.accounts.claim(payee.filter(|_| *assured), amount);
         self.accounts.bounds(payer).inspect(|payer| payer.debit_failed(amount, *committed));
-        self.accounts.bounds(payee).inspect(|payee| payee.credit_failed(amount));
+        for (payee, amount) in self.accounts.credits(*parties, &order.transfer) {
+            self.accounts.claim(assured.then_some(payee), amount);
+            self.accounts.bounds(Some(payee)).inspect(|payee| payee.credit_failed(amount));
+        }
     }
 
     fn score(&mut self, order: &Order, at_us: u64, ending: &Ending) {

@@ -75,6 +75,8 @@ pub struct Order {
     pub is_payer_shared: bool,
     /// Whether it comes from a client that knows nothing of its funding.
     pub from_other_client: bool,
+    /// For a hold: the payment that captures it, which is sent once the hold is granted.
+    pub capture: Option<Box<Order>>,
 }
 
 impl Order {
@@ -90,12 +92,13 @@ impl Order {
             is_dependent: false,
             is_payer_shared: false,
             from_other_client: false,
+            capture: None,
         }
     }
 
     /// The wallets whose money it would move.
-    pub fn wallets(&self) -> impl Iterator<Item = WalletId> + use<> {
-        self.transfer.payer().into_iter().chain(self.transfer.payee())
+    pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
+        self.transfer.payer().into_iter().chain(self.transfer.payees())
     }
 }
 

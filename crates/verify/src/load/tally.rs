@@ -4,7 +4,7 @@
 //! of when it was due, and not reverted afterwards. A refusal, a downgrade, a timeout and a revert
 //! are misses. Only a real overdraft and a key conflict are left out.
 //!
-//! Three more classes are scored apart, each against its own budget: reads, declines, and fast or
+//! Four more classes are scored apart, each against its own budget: reads, declines, holds, and fast or
 //! safe spends of money that is not final yet. The last are then left out of their tiers too.
 
 use std::{collections::BTreeMap, ops::AddAssign};
@@ -184,6 +184,9 @@ pub struct Tally {
     pub failed_reads: Counts,
     /// Real overdrafts, and the orders that were meant to be.
     pub declines: Score,
+    /// The holds that captures need. They are no part of the rate.
+    #[serde(default)]
+    pub holds: Score,
     /// By tier, the spends that need two commits in a row. No instant one does.
     pub dependents: [Score; 3],
     /// What was found by checking answers as they came.
@@ -222,6 +225,9 @@ impl Tally {
 
     /// Scores a transfer, which must not be done twice.
     pub fn score(&mut self, scoring: &Scoring, order: &Order, at_us: u64, ending: &Ending) {
+        if order.transfer.is_hold() {
+            return self.score_hold(scoring, order, at_us, ending);
+        }
         let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
         let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
         if let Ending::Decided(_, outcome, funded) = ending {
@@ -285,6 +291,17 @@ impl Tally {
         }
     }
 
+    fn score_hold(&mut self, scoring: &Scoring, order: &Order, at_us: u64, ending: &Ending) {
+        let Some(since_us) = order.due_us.checked_sub(scoring.warmup_us) else { return };
+        let (has_wait, is_granted) = match ending {
+            Ending::Decided(_, outcome, _) => (true, outcome.status == Stage::Completed),
+            Ending::Failed(failed) => (!failed.no_effect, false),
+        };
+        let waited_us = has_wait.then(|| at_us.saturating_sub(order.due_us));
+        let is_on_time = self.holds.record(waited_us, is_granted, scoring.budget_us(order));
+        self.timeline.score(since_us, Class::Tier(order.tier), is_on_time);
+    }
+
     /// Scores a read that was answered, or that failed with this code.
     pub fn score_read(
         &mut self,
@@ -337,9 +354,11 @@ impl Tally {
     ) -> [Option<&mut Score>; 5] {
         let (tier, shards) = (order.tier as usize, self.shards.len() as u16);
         let source = order.transfer.id.wallet.shard(shards);
-        let destination = order.transfer.payee().map_or(source, |payee| payee.shard(shards));
+        let destinations = order.transfer.payees().map(|payee| payee.shard(shards));
+        let crosses = destinations.clone().any(|shard| shard != source);
         let apart = &scoring.apart;
-        let clear = !apart.is_empty() && !apart.contains(&source) && !apart.contains(&destination);
+        let clear =
+            !apart.is_empty() && !destinations.chain([source]).any(|it| apart.contains(&it));
         let second = (since_us / 1_000_000) as usize;
         if self.seconds.len() <= second {
             self.seconds.resize_with(second + 1, coarse_score);
@@ -348,7 +367,7 @@ impl Tally {
             Some(&mut self.tiers[tier]),
             Some(&mut self.shards[usize::from(source)]),
             Some(&mut self.seconds[second]),
-            (source != destination).then_some(&mut self.cross_shard[tier]),
+            crosses.then_some(&mut self.cross_shard[tier]),
             clear.then_some(&mut self.unaffected[tier]),
         ]
     }
@@ -400,6 +419,7 @@ impl Tally {
         self.rejected_spends += other.rejected_spends;
         self.reads += &other.reads;
         self.declines += &other.declines;
+        self.holds += &other.holds;
         self.verdict.include(other.verdict);
         self.chains += &other.chains;
         self.completed += other.completed;

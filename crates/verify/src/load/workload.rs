@@ -11,7 +11,9 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use tollgate_ledger::{Amount, Key, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, Capture, Key, Kind, Leg, ShardId, Tier, Transfer, TransferId, WalletId,
+};
 use uuid::Builder;
 
 use super::{Chain, Grid, Order, ReadOrder, Traffic};
@@ -26,6 +28,9 @@ const SKEW: i32 = 3;
 /// The employer pays a whole second's salaries in the first quarter of it.
 const PAYROLL_PERIOD_US: f64 = 1e6;
 const PAYROLL_US: f64 = 250e3;
+
+/// A hold outlasts any outage that its capture could wait out.
+const HOLD_MS: u64 = 600_000;
 
 /// What keys look like.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -67,6 +72,10 @@ pub struct Mix {
     pub salaries: f64,
     /// Balance reads for each transfer.
     pub reads: f64,
+    /// The share that has three legs and a reference, and the share that captures a hold. Both are
+    /// drawn among customers' ordinary payments, so one may be both.
+    pub splits: f64,
+    pub captures: f64,
     pub downgrade: bool,
     pub keys: Keys,
 }
@@ -90,6 +99,8 @@ impl Mix {
             declines: 0.0,
             salaries: 0.0,
             reads: 0.0,
+            splits: 0.0,
+            captures: 0.0,
             downgrade: true,
             keys: Keys::Uuid7,
         }
@@ -134,6 +145,8 @@ pub struct Workload {
     /// The chances for a transfer that is not in a chain, and not to the merchant.
     tiers: [f64; 3],
     cross_shard: f64,
+    /// The share of all transfers that are customers' ordinary payments.
+    ordinary: f64,
     /// When the next arrival is due.
     due_us: f64,
     /// When the next salary is, on a clock that stands still between payrolls.
@@ -177,6 +190,7 @@ impl Workload {
             kinds: kinds.map(|it| it / arrivals),
             tiers,
             cross_shard: (mix.cross_shard - merchant_across) / (1.0 - mix.merchant),
+            ordinary: 1.0 - salaries - declines - chained - mix.hot_payer,
             due_us: 0.0,
             payroll_us: 0.0,
             salary_us: 0.0,
@@ -321,7 +335,44 @@ impl Workload {
         };
         let chain = (kind == CHAIN).then_some(Chain { begun_us: due_us, hop: 0 });
         let order = self.order(due_us, [payer, payee], amount, tier);
-        Order { chain, is_overdraft: kind == DECLINE, ..order }
+        if matches!(kind, CHAIN | HOT_PAYER | DECLINE) {
+            return Order { chain, is_overdraft: kind == DECLINE, ..order };
+        }
+        let order = if self.is_among(self.mix.splits) { self.with_fees(order) } else { order };
+        if self.is_among(self.mix.captures) { self.hold_for(order) } else { order }
+    }
+
+    /// Whether an ordinary payment is one of this share of all transfers. At no share it draws nothing.
+    fn is_among(&mut self, share: f64) -> bool {
+        share > 0.0 && self.draws.random::<f64>() * self.ordinary < share
+    }
+
+    /// Adds a reference, and legs for a fee and a tax, whose payees are drawn as any other is.
+    fn with_fees(&mut self, order: Order) -> Order {
+        let Transfer { id, amount, .. } = order.transfer.clone();
+        let mut legs = Vec::from_iter(order.transfer.payee().map(|to| Leg { to, amount }));
+        for part in [20, 10] {
+            legs.push(Leg {
+                to: self.payee(id.wallet, false),
+                amount: Amount(amount.0.div_ceil(part)),
+            });
+        }
+        let reference = format!("Order {:016X} of the marketplace", self.entropy.random::<u64>());
+        Order {
+            transfer: Transfer::split(id, legs).with_reference(reference.parse().ok()),
+            ..order
+        }
+    }
+
+    /// A hold for a tenth more than `order`, which then captures it.
+    fn hold_for(&mut self, order: Order) -> Order {
+        let id = TransferId { wallet: order.transfer.id.wallet, key: self.key() };
+        let capture = Capture { hold: id.key.clone(), keep: false };
+        let amount = order.transfer.amount + Amount(order.transfer.amount.0 / 10);
+        let hold = Transfer::new(id, Kind::Hold { expires_in_ms: HOLD_MS }, amount);
+        let (due_us, transfer) = (order.due_us, order.transfer.with_capture(Some(capture)));
+        let capture = Some(Box::new(Order { transfer, ..order }));
+        Order { capture, ..Order::new(due_us, hold, Tier::Fast) }
     }
 
     fn salary(&mut self, due_us: u64) -> Order {
@@ -410,6 +461,21 @@ mod tests {
         near(0.06, &|order| order.chain.is_some_and(|chain| chain.hop > 0));
         near(0.8, &|order| order.tier == Tier::Instant && order.transfer.amount.0 < 100);
         near(0.05, &|order| order.tier == Tier::Safe);
+    }
+
+    #[test]
+    fn splits_and_captures_are_shares_of_all_transfers() {
+        let mix = Mix { splits: 0.3, captures: 0.1, ..Mix::wallet(50_000.0, 64) };
+        let (_, orders) = draw(&mix, 0.0..1.0);
+        let payments =
+            Vec::from_iter(orders.iter().map(|it| &it.capture.as_deref().unwrap_or(it).transfer));
+        let near = |wanted: f64, test: &dyn Fn(&Transfer) -> bool| {
+            let share = payments.iter().filter(|it| test(it)).count() as f64 / 200_000.0;
+            assert!((share - wanted).abs() < 0.01, "{share} is not {wanted}");
+        };
+        near(1.0, &|it| it.flaw().is_none() && !it.is_hold());
+        near(0.3, &|it| it.legs().len() == 3 && it.reference().is_some());
+        near(0.1, &|it| it.capture().is_some());
     }
 
     #[test]
