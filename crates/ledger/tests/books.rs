@@ -1,8 +1,9 @@
 //! The books on their own, fed ops by hand: also the ops that no correct leader would propose.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Binder, Books, Breach, Cap, Cut, Event, Fact, Kind, MemoryArchive,
-    Op, PAGES, Reason, Receipt, Status, Step, Torn, Totals, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Archive, Binder, Books, Breach, Cap, Cut, Event, Fact, Kind, Leg,
+    MemoryArchive, Op, PAGES, Reason, Receipt, Status, Step, Torn, Totals, Transfer, TransferId,
+    WalletId,
 };
 
 /// On shard 0 of two.
@@ -345,4 +346,49 @@ fn the_lineage_of_a_leader_that_a_third_shard_has_named_is_completed_only_by_its
         assert_eq!(books.last_leader_of(1), (5, 7));
     }
     assert_eq!(books.lineage_of(1), own);
+}
+
+fn split(key: &str, legs: &[(u64, u64)]) -> Transfer {
+    let legs = legs.iter().map(|&(to, amount)| Leg { to: wallet(to), amount: Amount(amount) });
+    Transfer::split(pay(ALICE, key, BOB, 1).id, legs.collect())
+}
+
+#[test]
+fn a_split_that_breaks_a_rule_pays_no_leg() {
+    let sound = split("k", &[(BOB, 1), (CAROL, 2)]);
+    for (transfer, breach) in [
+        (split("k", &[(BOB, 1), (CAROL, 100)]), "an overdraft"),
+        (split("k", &[(BOB, 1), (ALICE, 1)]), "a wallet cannot pay itself"),
+        (split("k", &[(BOB, 1), (CAROL, 0)]), "the amount must be at least 1"),
+        (split("k", &[(BOB, 1); 99]), "a transfer has from 1 to 16 legs"),
+        (Transfer { amount: Amount(1), ..sound.clone() }, "the amount must be the sum of the legs"),
+        (Transfer { kind: Kind::Issue, ..sound.clone() }, "only a split can have legs"),
+        (sound.part(0).into_owned(), "a leg cannot be sent without the rest of its transfer"),
+    ] {
+        let (mut shard, _) = Shard::pair();
+        let before = shard.books.clone();
+        assert_eq!(shard.apply(post(transfer)), Err(Breach(breach)));
+        assert!(shard.books == before, "{breach} changed the books");
+    }
+}
+
+#[test]
+fn a_split_is_put_together_again_from_the_events_of_its_legs() {
+    let (mut ours, mut theirs) = Shard::pair();
+    let legs = [(6, 1), (CAROL, 2), (BOB, 4), (NOBODY, 8)];
+    let order = split("k", &legs).with_reference("Order 17".parse().ok());
+    ours.apply(post(order.clone())).unwrap();
+    assert_eq!((ours.status("2:k"), escrow(&ours, &theirs)), (Status::Debited, 10));
+    for escrowed in ours.books.channel(1).outbox.clone() {
+        theirs.credit(escrowed.receipt).unwrap();
+    }
+    ours.credit(theirs.last_receipt()).unwrap();
+    assert_eq!(ours.status("2:k"), Status::Debited);
+    ours.settle(&theirs).unwrap();
+
+    let (found, status, parts) = ours.books.outcome(&order.id, &ours.archive).unwrap();
+    assert_eq!((found, status), (order, Status::PartlyRefunded(Reason::UnknownPayee)));
+    let statuses = Vec::from_iter(parts.iter().map(|part| part.status.name()));
+    assert_eq!(statuses, ["refunded", "completed", "completed", "refunded"]);
+    assert_eq!([ours.balance(ALICE), ours.balance(BOB), theirs.balance(CAROL)], [94, 4, 2]);
 }

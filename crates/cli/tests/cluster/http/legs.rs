@@ -208,3 +208,33 @@ async fn a_split_from_the_command_line_is_exported_and_restored() {
     assert_eq!(dev.run(&pay).await.stdout, paid.stdout);
     assert_eq!(dev.finals([alice, bob]).await, [10, 90]);
 }
+
+#[tokio::test]
+async fn a_split_captures_only_its_payers_hold() {
+    let dev = Dev::start(2, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 100).await);
+    for from in [alice, bob] {
+        let hold = json!({"key": "h", "from": from, "amount": 100, "expires_in_ms": 600_000});
+        http.post("/v1/holds", hold).await.ok();
+    }
+    let mut order = split("k", alice, &[(bob, 30), (dev.unopened(0), 5)], "safe");
+    order["keep"] = json!(true);
+    for (hold, words) in
+        [(json!(null), "needs a `hold`"), (json!(format!("{bob}:h")), "another wallet")]
+    {
+        order["hold"] = hold;
+        let problem = http.post("/v1/transfers", &order).await.problem(422, "invalid_input");
+        assert!(problem["detail"].as_str().unwrap().contains(words), "{problem}");
+    }
+    order["hold"] = json!(format!("{alice}:h"));
+    let row = http.post("/v1/transfers/batch", json!([order])).await.ok()["results"][0].take();
+    has(&row, json!({"status": "partly_refunded", "hold": order["hold"], "keep": true}));
+    has(&http.get(&format!("/v1/wallets/{alice}")).await.ok(), json!({"final": 70, "held": 65}));
+    order["keep"] = json!(false);
+    http.post("/v1/transfers", &order).await.problem(409, "conflict");
+
+    let rest = format!("transfer --key rest --from {alice} --to {bob} --amount 1 --hold");
+    dev.run(&format!("{rest} {bob}:h")).await.says(1, "another wallet");
+    dev.run(&format!("{rest} {alice}:h")).await.says(0, &format!("out of the hold {alice}:h"));
+    has(&http.get(&format!("/v1/wallets/{alice}")).await.ok(), json!({"final": 69, "held": 0}));
+}
