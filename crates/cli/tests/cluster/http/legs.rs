@@ -186,7 +186,7 @@ async fn a_split_from_the_command_line_is_exported_and_restored() {
     dev.run(&format!("lookup {alice}:k~0")).await.says(0, &format!("to {bob}  \"order-17\""));
     dev.run(&format!("{pay} --amount 100")).await.says(2, "cannot be used with");
     dev.run(&format!("{pay} --leg 7")).await.says(2, "WALLET:AMOUNT");
-    dev.run(&format!("{pay} --leg {alice}:1")).await.says(1, "cannot pay itself");
+    dev.run(&format!("{pay} --leg {alice}:1")).await.says(3, "cannot pay itself");
 
     let (backup, csv) = (kept.path().join("backup"), kept.path().join("csv"));
     dev.run(&format!("backup {}", backup.display())).await.says(0, "balanced");
