@@ -64,6 +64,9 @@ pub mod transfer {
         /// The index of one leg, and how many there are.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         leg: Option<(u8, u8)>,
+        /// For a hold: how long it lasts.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        expires_in_ms: Option<u64>,
         /// The key of the hold that it captures, and whether the rest is kept.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         captures: Option<(String, bool)>,
@@ -79,16 +82,23 @@ pub mod transfer {
             reference: transfer.reference().map(ToString::to_string),
             legs: transfer.legs().iter().map(|leg| (leg.to, leg.amount)).collect(),
             leg: transfer.leg().map(|place| (place.index, place.count)),
+            expires_in_ms: if let Kind::Hold { expires_in_ms } = transfer.kind {
+                Some(expires_in_ms)
+            } else {
+                None
+            },
             captures: transfer.capture().map(|it| (it.hold.to_string(), it.keep)),
         }
         .serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Transfer, D::Error> {
-        let Spelt { id: Id(id), issue, to, amount, reference, legs, leg, captures } =
+        let Spelt { id: Id(id), issue, to, amount, reference, legs, leg, expires_in_ms, captures } =
             Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
-        let transfer = if legs.is_empty() {
+        let transfer = if let Some(expires_in_ms) = expires_in_ms {
+            Transfer::new(id, Kind::Hold { expires_in_ms }, amount)
+        } else if legs.is_empty() {
             Transfer::new(id, kind, amount)
         } else {
             Transfer::split(id, legs.into_iter().map(|(to, amount)| Leg { to, amount }).collect())
