@@ -8,8 +8,8 @@ use std::{
 
 use tollgate_consensus::{Disk, Limits, Recovered, Role};
 use tollgate_ledger::{
-    Amount, Batch, Event, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason, Transfer,
-    TransferId,
+    Amount, Batch, Event, EventOrigin, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason,
+    Transfer, TransferId,
 };
 
 use super::{tests::cluster, *};
@@ -48,6 +48,14 @@ impl Archive for SlowArchive {
 
     fn skip_to(&mut self, first: u64) {
         self.inner.skip_to(first);
+    }
+
+    fn note_copied(&mut self, through: EventOrigin) {
+        self.inner.note_copied(through);
+    }
+
+    fn copied(&self) -> Option<EventOrigin> {
+        self.inner.copied()
     }
 
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
@@ -329,7 +337,6 @@ fn the_copy_ends_although_new_streams_wait_behind_old_ones_on_a_slow_path() {
 
 /// There are 16 pieces of events, and each life of the asker lasts for eight.
 #[test]
-#[should_panic(expected = "bug 283")]
 fn the_copy_of_the_events_ends_although_the_asker_keeps_crashing() {
     let mut shard = Shard::after_a_broken_copy(0..0, 1);
     shard.path = Some(VecDeque::new());
