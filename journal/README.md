@@ -394,7 +394,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [280](bugs/bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |
 | [281](bugs/bug-281-money-that-was-passed-on.md) | Money that had been passed on was spent again when two shards went back together |
 | [282](bugs/bug-282-follower-led-to-a-removed-machine.md) | A follower could lead a client to a machine that the client knew to be removed |
-| [283](bugs/bug-283-crashing-replica-never-finishes-a-copy.md) | A replica that keeps crashing never finishes its copy of the history (open) |
+| [283](bugs/bug-283-crashing-replica-never-finishes-a-copy.md) | A replica that keeps crashing never finished its copy of the history |
 | [284](bugs/bug-284-own-books-of-another-history.md) | A copy joined two histories if the asker's own books were of the lost one |
 | [285](bugs/bug-285-backup-pages-of-two-histories.md) | A backup still joined two histories if its last event fitted |
 | [286](bugs/bug-286-given-up-key-hid-a-later-one.md) | An event that a copy had given up hid a later decision of the same key |

@@ -36,7 +36,7 @@ mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
 pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
-pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
+pub use archive::{Archive, EventOrigin, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach, Outcome, PartOutcome};
 pub use cap::Cap;
 pub use channel::{Channel, Escrowed, Head, Receipt, Report, Return};

@@ -17,6 +17,7 @@
 //! and date. So events that lie ahead of our books are asked for again and compared one by one, unless
 //! this process has [already done that](Compared) with a donor of the same history. Those that our
 //! books have made are vouched for by [the leader of the last](BooksEnd), which the donor checks.
+//! The archive keeps the same of the last event that a copy has checked, so that a copy goes on after a restart.
 //!
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
@@ -32,7 +33,9 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Binder, Books, Event, Nonce, PAGES, PendingRead, Query, Term};
+use tollgate_ledger::{
+    Archive, Binder, Books, Event, Fact, Nonce, PAGES, PendingRead, Query, Term,
+};
 use tollgate_wire::Seat;
 
 use crate::{Snapshot, Urgency};
@@ -79,9 +82,19 @@ pub(crate) struct Ask {
     pub committed: Position,
     pub books_end: BooksEnd,
     pub last_event: u64,
+    /// A later event that an earlier copy has brought. A donor that has it too goes on from there.
+    pub copied: Option<BooksEnd>,
     /// The snapshot being put together, and the next page of it.
     pub bound: Option<(Position, u32)>,
     pub urgency: Urgency,
+}
+
+impl Ask {
+    /// Leaves out what an earlier copy has brought, if that is of the history of these `books`.
+    pub fn resumed(self, books: &Books, archive: &dyn Archive) -> Self {
+        let copied = self.copied.filter(|it| it.is_in(books, archive) == Some(true));
+        Self { last_event: copied.map_or(self.last_event, |it| it.event), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -183,6 +196,8 @@ pub(crate) enum Content {
         first: u64,
         /// Whether all earlier ones are forgotten, so that the asker may go without them.
         oldest: bool,
+        /// If so, the leader that made the first.
+        leader: Option<(Term, Nonce)>,
         /// Each is some events, encoded.
         slices: Vec<Bytes>,
     },
@@ -239,14 +254,22 @@ impl BooksEnd {
         if self.event < books.horizon().forgotten() {
             return Some(true);
         }
-        let mut search =
-            (self.event <= books.last_event()).then(|| books.search_term(self.event))?;
-        while let Some(number) = search.needs() {
-            search.take(&event(archive, number)?);
-        }
         // Only events from a backup of an earlier format have no leader, and all histories share those.
-        Some(search.found().is_none_or(|start| (start.term, start.nonce) == self.leader))
+        leader_of(self.event, books, archive).map(|it| it == self.leader || it == (0, 0))
     }
+}
+
+/// The leader that made an event of these `books`, or zeros if it has none.
+pub(crate) fn leader_of(
+    number: u64,
+    books: &Books,
+    archive: &dyn Archive,
+) -> Option<(Term, Nonce)> {
+    let mut search = (number <= books.last_event()).then(|| books.search_term(number))?;
+    while let Some(needed) = search.needs() {
+        search.take(&event(archive, needed)?);
+    }
+    Some(search.found().map_or((0, 0), |start| (start.term, start.nonce)))
 }
 
 /// This donor is of no use.
@@ -259,9 +282,18 @@ pub(crate) struct Compared {
     /// Books that a donor has offered, which have all those events. Any books with an
     /// entry of the same leader share their history.
     source: Option<Position>,
+    /// The leader that made the last event, if that is known.
+    leader: Option<(Term, Nonce)>,
 }
 
 impl Compared {
+    /// Counts the events that our own books have made.
+    pub fn include(&mut self, books: BooksEnd) {
+        if self.last_event <= books.event {
+            (self.last_event, self.leader) = (books.event, Some(books.leader));
+        }
+    }
+
     /// Lets later books of another leader stand for the source, if our own log shows that they follow
     /// from it. A log that ends in a leader's entry is the beginning of that leader's log.
     pub fn follow_log(&mut self, consensus: &Consensus, books: Position) {
@@ -302,6 +334,7 @@ pub(crate) struct Fetch {
 
 struct Stream {
     least_index: u64,
+    copied: Option<BooksEnd>,
     /// How many pieces we have taken, and whether the donor is yet to hear from us since its last.
     taken: u32,
     owes_answer: bool,
@@ -392,13 +425,15 @@ impl Fetch {
             // We are silent meanwhile, so a disk that hangs keeps no snapshot transfer from other replicas.
             Some(_) if is_reading => Ok(None),
             Some(Stream { taken: 0, .. }) => Err(GiveUp),
-            Some(_) | None => Ok(Some(self.open_stream(least_index))),
+            Some(_) | None => Ok(Some(self.open_stream(least_index, archive))),
         }
     }
 
-    fn open_stream(&mut self, least_index: u64) -> CatchUp {
+    fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
         self.streams = self.streams.wrapping_add(1);
-        self.stream = Some(Stream { least_index, taken: 0, owes_answer: false });
+        let copied = archive.copied().map(|(event, leader)| BooksEnd { event, leader });
+        let copied = copied.filter(|it| it.event > self.compared.last_event);
+        self.stream = Some(Stream { least_index, copied, taken: 0, owes_answer: false });
         let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
         CatchUp::Ask(Ask {
             stream: self.streams,
@@ -406,6 +441,7 @@ impl Fetch {
             committed: self.committed,
             books_end: self.books_end,
             last_event: self.compared.last_event,
+            copied,
             bound,
             urgency: self.urgency,
         })
@@ -422,6 +458,13 @@ impl Fetch {
         let Some(stream) = self.stream.as_mut().filter(is_news) else { return Ok(None) };
         let (is_first, is_next) = (stream.taken == 0, piece.number == stream.taken);
         stream.owes_answer = true;
+        // The stream begins there only if the donor has found that event in its own history.
+        if let Some(BooksEnd { event, leader }) = stream.copied
+            && piece.number == 0
+            && piece.seam.0.as_ref().is_some_and(|(number, _)| *number == event)
+        {
+            self.compared = Compared { last_event: event, source: None, leader: Some(leader) };
+        }
         if matches!(piece.content, Content::Reading) {
             self.reading_since.get_or_insert(now);
         } else {
@@ -462,7 +505,7 @@ impl Fetch {
         match content {
             // The rest of the donor's window is given up, and asked for again when there is room.
             Content::Events { .. } if archive.is_full() => return Ok(false),
-            Content::Events { first, oldest, slices } => {
+            Content::Events { first, oldest, leader, slices } => {
                 let next = self.compared.last_event + 1;
                 if first < next || (first > next && !oldest) {
                     return Ok(false);
@@ -472,11 +515,20 @@ impl Fetch {
                 if oldest && first > archive.last().clamp(1, next) && !events.is_empty() {
                     archive.skip_to(first);
                 }
+                if first > next && !events.is_empty() {
+                    self.compared.leader = leader;
+                }
                 for (number, event) in (first..).zip(events) {
+                    if let Fact::Term(term, nonce, _) = event.fact {
+                        self.compared.leader = Some((term, nonce));
+                    }
                     if number > archive.last() {
                         archive.append(event);
                     }
                     self.compared.last_event = number;
+                }
+                if let Some(leader) = self.compared.leader {
+                    archive.note_copied((self.compared.last_event, leader));
                 }
             }
             // A late piece, from an earlier transfer.
@@ -598,7 +650,7 @@ mod tests {
         for lent in [2, 4] {
             let (_, mut archive) = state_after(&[(10, decide(10)), (20, resent.clone())]);
             let donor = (state_after(&history[..lent]).0, state_after(&history).1);
-            let applied = &mut Compared { last_event: archive.last(), source: None };
+            let applied = &mut Compared { last_event: archive.last(), ..Compared::default() };
             if let Some(Snapshot { mut books, .. }) = try_fetch(&donor, &mut archive, applied) {
                 assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()), "after {lent} ops");
             }
@@ -762,7 +814,9 @@ mod tests {
             (Fetch::new(0, now, 0), SnapshotTransfers::new(PIECE_BYTES));
         for (term, books, polls) in [(1, &before, 1), (2, &after, 4)] {
             let lent = Some((Position { term, index: term, nonce: 0 }, books));
-            let CatchUp::Ask(ask) = fetch.open_stream(1) else { unreachable!() };
+            let CatchUp::Ask(ask) = fetch.open_stream(1, &MemoryArchive::default()) else {
+                unreachable!()
+            };
             snapshot_transfers.lend(now, (1, ask), lent);
             (0..polls)
                 .for_each(|_| snapshot_transfers.poll(now, lent, &theirs, |_, it| pieces.push(it)));
@@ -781,12 +835,14 @@ mod tests {
 
     /// Opens a stream and takes these pieces, each of which fits. Gives the event that it asked from.
     fn take_stream(fetch: &mut Fetch, archive: &mut MemoryArchive, offers: &[Offer]) -> u64 {
-        let CatchUp::Ask(ask) = fetch.open_stream(1) else { unreachable!() };
+        let CatchUp::Ask(ask) = fetch.open_stream(1, &MemoryArchive::default()) else {
+            unreachable!()
+        };
         let (_, all) = state_after(&(1..10).map(|it| (it, decide(it))).collect::<Vec<_>>());
         for (number, &((term, index, last_event), (first, last))) in (0..).zip(offers) {
             let events = all.read(first, (last + 1 - first) as usize);
             let slices = vec![postcard::to_stdvec(&events).unwrap().into()];
-            let content = Content::Events { first, oldest: number == 0, slices };
+            let content = Content::Events { first, oldest: number == 0, leader: None, slices };
             let (position, seam) = (Position { term, index, nonce: 0 }, Seam::default());
             let piece = Piece { stream: ask.stream, number, seam, position, last_event, content };
             assert!(fetch.take(Instant::now(), piece, archive).is_ok());

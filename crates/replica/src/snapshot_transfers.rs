@@ -20,7 +20,7 @@ use tollgate_wire::Seat;
 
 use crate::{
     Allowance, Snapshot, Urgency,
-    fetch::{Ask, CatchUp, Content, Piece, Seam},
+    fetch::{Ask, CatchUp, Content, Piece, Seam, leader_of},
 };
 
 /// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes.
@@ -301,7 +301,8 @@ impl Draft {
             (Content::Nothing, 0)
         } else if needless < last_event {
             let (first, oldest) = (needless + 1, needless == forgotten);
-            (Content::Events { first, oldest, slices: Vec::new() }, first)
+            let leader = oldest.then(|| leader_of(first, &lent.books, archive)).flatten();
+            (Content::Events { first, oldest, leader, slices: Vec::new() }, first)
         } else {
             let bound = rest.bound.filter(|&(position, _)| position == lent.position);
             let first = bound.map_or(0, |(_, page)| page);
@@ -389,6 +390,7 @@ mod tests {
         let (mut snapshot_transfers, lent) =
             (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
         let ask = Ask {
+            copied: None,
             stream: 1,
             least_index: 1,
             committed: Position::default(),
@@ -430,6 +432,7 @@ mod tests {
         let mut snapshot_transfers = SnapshotTransfers::new(PIECE_BYTES);
         let (last_event, bound, urgency) = (0, None, Urgency::Routine);
         let ask = Ask {
+            copied: None,
             stream: 1,
             least_index: 1,
             committed: Position::default(),
@@ -469,6 +472,7 @@ mod tests {
         let (mut snapshot_transfers, lent) =
             (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
         let ask = |stream| Ask {
+            copied: None,
             stream,
             least_index: 1,
             committed: Position::default(),
@@ -507,6 +511,7 @@ mod tests {
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));
         let ask = Ask {
+            copied: None,
             stream: 1,
             least_index: 1,
             committed: Position::default(),

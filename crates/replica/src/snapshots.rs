@@ -240,7 +240,7 @@ impl Snapshots {
         let least_index = consensus.least_useful_snapshot();
         if let Some(Fetch { compared, books_end, .. }) = &mut self.fetch {
             *books_end = BooksEnd::of(books);
-            compared.last_event = compared.last_event.max(books.last_event());
+            compared.include(*books_end);
         }
         if self.search.is_some() || self.fetch.is_some() {
             self.poll_search(now, least_index, urgency(consensus), out);

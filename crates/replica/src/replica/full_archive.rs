@@ -115,7 +115,7 @@ fn it_takes_no_piece_of_history_and_asks_again_when_there_is_room() {
     for number in 0..3 {
         let first = u64::from(number) + 1;
         let slices = vec![postcard::to_stdvec(&donor.read(first, 1)).unwrap().into()];
-        let content = Content::Events { first, oldest: false, slices };
+        let content = Content::Events { first, oldest: false, leader: None, slices };
         let piece = Piece {
             stream: 1,
             number,

@@ -17,8 +17,8 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{
-    Amount, Batch, Event, Horizon, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason,
-    Transfer, TransferId,
+    Amount, Batch, Event, EventOrigin, Horizon, Kind, Mark, MemoryArchive, Op, PendingRead, Query,
+    Reason, Transfer, TransferId,
 };
 
 use super::{tests::cluster, *};
@@ -70,6 +70,14 @@ impl Archive for SlowArchive {
 
     fn skip_to(&mut self, first: u64) {
         self.inner.skip_to(first);
+    }
+
+    fn note_copied(&mut self, through: EventOrigin) {
+        self.inner.note_copied(through);
+    }
+
+    fn copied(&self) -> Option<EventOrigin> {
+        self.inner.copied()
     }
 
     fn cut_back(&mut self, last: u64) {

@@ -5,7 +5,7 @@
 
 use std::{hash::BuildHasher, ops::Range};
 
-use tollgate_ledger::{Event, prefetch};
+use tollgate_ledger::{Event, EventOrigin, prefetch};
 
 use super::{key::IndexKey, store::BLOCK_EVENTS};
 
@@ -40,6 +40,8 @@ pub(super) struct Batch {
     /// It is empty until the first event, so that an idle archive takes no memory.
     slots: Box<[u32]>,
     high: Option<u128>,
+    /// What a copy has noted while this batch was open. It names no later event than the batch has.
+    pub copied: Option<EventOrigin>,
 }
 
 impl Batch {
@@ -47,7 +49,7 @@ impl Batch {
     pub fn new(first: u64, capacity: usize) -> Self {
         let (encoded, ends, slots, high) = Default::default();
         let events_max = events_max(first, capacity);
-        Self { first, capacity, events_max, encoded, ends, slots, high }
+        Self { first, capacity, events_max, encoded, ends, slots, high, copied: None }
     }
 
     /// As [`new`](Self::new), in this batch's memory if that has the right size.
@@ -58,7 +60,7 @@ impl Batch {
         self.encoded.clear();
         self.ends.clear();
         self.slots.fill(FREE);
-        Self { first, events_max: events_max(first, capacity), high: None, ..self }
+        Self { first, events_max: events_max(first, capacity), high: None, copied: None, ..self }
     }
 
     pub fn numbers(&self) -> Range<u64> {

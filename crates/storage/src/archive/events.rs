@@ -24,7 +24,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::Event;
+use tollgate_ledger::{Event, EventOrigin};
 
 pub(super) use self::walk::Walk;
 use super::{
@@ -67,6 +67,9 @@ pub(super) struct Head {
     /// Each event after the last full block, behind its length (2 bytes).
     partial: Vec<u8>,
     pub origins: Origins,
+    /// How far a copy has checked the events. It is stored behind the rest, and only if there is one.
+    #[serde(skip)]
+    pub copied: Option<EventOrigin>,
 }
 
 /// Tells the archive's tables from those of its other lives.
@@ -95,7 +98,10 @@ impl Events {
     pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
         let head: Head = match fs::read(disk.path(Name::Head)) {
             Ok(file) => {
-                postcard::from_bytes(disk.unseal(Name::Head, 0, &file)?).map_err(unreadable)?
+                let bytes = disk.unseal(Name::Head, 0, &file)?;
+                let (head, rest) = postcard::take_from_bytes(bytes).map_err(unreadable)?;
+                let copied = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+                Head { copied: copied.transpose().map_err(unreadable)?, ..head }
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // There is a head before there is any table.
@@ -225,7 +231,8 @@ impl Events {
         }
         let anchor = if head.anchor <= last { head.anchor } else { 0 };
         let origins = Origins { last_block, ..head.origins.clone() };
-        *head = Head { last, anchor, offsets, partial, origins, ..*head };
+        let copied = head.copied.filter(|&(number, _)| number <= last);
+        *head = Head { last, anchor, offsets, partial, origins, copied, ..*head };
         self.has_life.store(false, SeqCst);
         self.disk.cache.retain(|&(archive, ..), _| archive != self.disk.archive);
         self.save(head, &mut self.pacing.rests(1))
@@ -303,7 +310,11 @@ impl Events {
     fn save(&self, head: &Head, rests: &mut Rests) -> Result<()> {
         let path = self.disk.path(Name::Head);
         let mut draft = Appender::new(&disk::draft_of(&path), Name::Head, 0)?;
-        draft.push(0, &postcard::to_stdvec(head).expect("it is plain data"), rests)?;
+        let bytes = match head.copied {
+            Some(copied) => postcard::to_stdvec(&(head, copied)),
+            None => postcard::to_stdvec(head),
+        };
+        draft.push(0, &bytes.expect("it is plain data"), rests)?;
         draft.sync()?;
         disk::publish(&path)?;
         self.is_confirmed.store(true, SeqCst);

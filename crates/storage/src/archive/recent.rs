@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, iter, mem, ops::Range, sync::Arc};
 
-use tollgate_ledger::{Event, Mark, Query, TransferId};
+use tollgate_ledger::{Event, EventOrigin, Mark, Query, TransferId};
 
 use super::{
     batch::Batch,
@@ -90,6 +90,10 @@ impl Recent {
             self.undated.add(key);
         }
         self.open.is_full()
+    }
+
+    pub fn note_copied(&mut self, through: EventOrigin) {
+        self.open.copied = Some(through);
     }
 
     /// Queues the open batch for the disk.
