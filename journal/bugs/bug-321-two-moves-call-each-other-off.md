@@ -10,3 +10,15 @@ A move now waits up to 5 s while another seat of its shard has a joiner. That ou
 because an interrupted command leaves its joiner behind, and the next move must be able to replace that. The probe is unchanged.
 
 Two operators who both retry at once can still stop each other if a copy takes longer than 5 s. Each is told that somebody else has called the move off.
+
+## The second reading, and the whole fix
+
+The time limit answered the wrong question. An interrupted move finishes by itself, so it need not be replaced. Only a move that *cannot* end must be, and that has two causes: its joiner is down, or it waits for the very seat that wants to move.
+
+A move therefore now waits for as long as the leader hears the other joiner and its own seat has no trouble, and says every 10 s what it waits for. The 5 s count only from when that ends.
+The leader's status used to show a joiner's last report for good, even one of an earlier joiner. It now leaves out a report that is 2 s old.
+
+Two commands that begin in the same moment can both find no joiner. The first is then called off once, and waits when it is run again.
+Two operators who send the *same* seat to different machines still call each other off, and are told so. That is also how one operator changes a destination.
+
+`a_move_waits_for_a_long_copy_of_its_shard_but_not_for_a_dead_joiner` runs real processes with a copy of about 9 s.

@@ -70,8 +70,8 @@ pub struct Leader {
     handover: Handover,
     budgets: Budgets,
 
-    /// What the shard's joiner has last reported.
-    pub copy_progress: Option<CopyProgress>,
+    /// What the shard's joiner has last reported, and until when that counts as a sign of life.
+    pub copy_progress: Option<(CopyProgress, Instant)>,
     /// The seat whose joiner has had to copy again, because the log had left it behind.
     pub keeps_log_for: Option<Seat>,
 
@@ -240,7 +240,7 @@ impl Leader {
         let wall_ms = self.wall_ms + (now - self.polled_at).as_millis() as u64;
         LeaderStatus {
             wall_ms,
-            joiner: self.copy_progress,
+            joiner: self.copy_progress.filter(|&(_, until)| now < until).map(|(it, _)| it),
             exposure: exposure.total,
             exposure_count: exposure.count,
             dependent: self.speculation.dependent_count() as u32,

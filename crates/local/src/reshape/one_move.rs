@@ -13,7 +13,8 @@ use crate::survey;
 const HANDOVER_MAX: Duration = Duration::from_secs(10);
 /// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
 const REFUSAL_MAX: Duration = Duration::from_secs(5);
-/// How long a move waits for another of its shard, before it calls that one off by beginning.
+/// How long a move waits for another of its shard that cannot advance, before it calls that one off by
+/// beginning. It outlasts the longest pause before a joiner is restarted.
 const GIVE_WAY_MAX: Duration = Duration::from_secs(5);
 /// How often a move that takes long says what it is waiting for.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
@@ -115,16 +116,29 @@ impl OneMove {
     }
 
     /// A shard has one joiner, so two operators who both keep trying would call off each other's moves
-    /// for good. The wait has an end because the other move may have been abandoned.
+    /// for good. So this waits for another seat's move, however long its copy takes. But that move
+    /// would never end if its joiner is down, or if it waits for this very seat to be well.
     async fn give_way(&self) {
-        let start = Instant::now();
-        while start.elapsed() < GIVE_WAY_MAX {
+        let (mut advanced_at, mut report_at) = (Instant::now(), Instant::now() + REPORT_INTERVAL);
+        while advanced_at.elapsed() < GIVE_WAY_MAX {
             // The leader's file is the latest, and this finds the leader.
             self.client.ask(self.node.shard, Request::Ping).await.ok();
             self.learn_cluster().await;
-            let cluster = self.client.cluster();
-            if self.seats().all(|node| node == self.node || cluster.joiner_of(node).is_none()) {
-                return;
+            let joining = self.client.cluster().joining(self.node.shard).map(|(node, _)| node);
+            let Some(other) = joining.filter(|&it| it != self.node) else { return };
+            let statuses = self.statuses().await;
+            let is_well = statuses.iter().any(|it| it.node == self.node && it.trouble.is_none());
+            if is_well && survey::leader_among(statuses).and_then(|it| it.leader?.joiner).is_some()
+            {
+                advanced_at = Instant::now();
+            }
+            if Instant::now() >= report_at {
+                report_at += REPORT_INTERVAL;
+                (self.say)(format!(
+                    "Replica {} waits for the move of {other}. To call that off, move {other} to \
+                     the machine that has it now.",
+                    self.node
+                ));
             }
             sleep(POLL).await;
         }

@@ -24,6 +24,8 @@ const EARLIER_TERMS_MAX: usize = 32;
 const UNAPPLIED_ENTRIES_MAX: usize = 1_024;
 /// For how many election timeouts after its joiner was named a seat's holder may be waited for.
 const HOLDER_WAIT_TIMEOUTS: u32 = 4;
+/// A joiner that has not reported for this long is left out of its leader's status.
+const JOINER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// The last entry that a replica has applied of each recent leader but the latest. The log and the
 /// lineage forget those too soon.
@@ -166,7 +168,7 @@ impl<A: Archive> Replica<A> {
         }
         let is_holder_awaited = self.is_holder_awaited();
         let Some(leader) = &mut self.leader else { return };
-        leader.copy_progress = Some(report.progress);
+        leader.copy_progress = Some((report.progress, self.now + JOINER_SILENCE_MAX));
         if leader.is_leaving() || self.unsaved_move.is_some() {
             return;
         }

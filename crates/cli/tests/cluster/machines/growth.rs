@@ -15,7 +15,7 @@ use tollgate_ledger::{Kind, Tier, Transfer, WalletId};
 use tollgate_local::{Folder, Layout, Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
 use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble};
 
-use super::{MACHINES, NONE, Shared, Site};
+use super::{MACHINES, NONE, SETTINGS, Shared, Site};
 use crate::harness::{
     Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, patiently, payment,
     processes_in, until,
@@ -469,6 +469,29 @@ impl Site {
         let (client, request) = (self.client(), Request::CopyAndMove(order));
         until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
     }
+}
+
+/// Bug 321. At this pace the first copy takes about 9 s, which is longer than a move waits for a dead joiner.
+#[tokio::test]
+async fn a_move_waits_for_a_long_copy_of_its_shard_but_not_for_a_dead_joiner() {
+    let site = Site::new(ALL).await;
+    let machines = MACHINES.map(|name| site.spec(name)).join(" ");
+    let shape = "--shards 1 --replicas 3 --base-port 12401 --set copy_mib_per_s=1";
+    site.run(&format!("init {machines} {shape} {SETTINGS}")).await.says(0, "--found");
+    let (mut site, load) = site.start().await;
+    assert_eq!(site.run("bench --setup-only --wallets 220000").await.code, Some(0));
+    site.interrupt_move_to_dead_machine(0).await;
+    for name in ["e", "f"] {
+        site.run(&format!("move 9.0 --to {}", site.spec(name))).await.says(1, "no replica 9.0");
+        site.up(name, "");
+    }
+    let mut first = Daemon::start(site.command("move 0.1 --to e"));
+    let (client, seat) = (site.client(), Node { shard: 0, seat: 1 });
+    let is_copying = |it: &_| matches!(it, Ok(Reply::Cluster(it)) if it.joiner_of(seat).is_some());
+    until(async || client.ask(0, Request::Describe).await, is_copying).await.unwrap();
+    let mut second = Daemon::start(site.command("move 0.2 --to f"));
+    assert_eq!([first.ended().await, second.ended().await], [Some(0); 2]);
+    load.finish().await;
 }
 
 #[tokio::test]
