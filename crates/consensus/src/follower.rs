@@ -66,6 +66,8 @@ pub(crate) struct Follower {
     heartbeat: Option<(u64, Instant)>,
     /// Smoothed time to sync an append and answer, and its mean deviation, as TCP keeps them.
     latency: Option<(Duration, Duration)>,
+    /// The last such time, however long.
+    pub last_latency: Duration,
     /// When it will be late, unless it answers first. Every poll asks, so it is worked out beforehand.
     late_at: Option<Instant>,
     /// How long it may take before that.
@@ -109,6 +111,7 @@ impl Follower {
             window: FIRST_FLIGHTS,
             heartbeat: None,
             latency: None,
+            last_latency: Duration::MAX,
             late_at: None,
             patience: config.heartbeat,
             backlogged: false,
@@ -359,7 +362,8 @@ impl Follower {
             }
         }
         let Some(sent_at) = newest else { return };
-        let sample = now.saturating_duration_since(sent_at).min(config.election_timeout);
+        self.last_latency = now.saturating_duration_since(sent_at);
+        let sample = self.last_latency.min(config.election_timeout);
         let (mean, spread) = self.latency.map_or((sample, sample / 2), |(mean, spread)| {
             ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
         });

@@ -5,6 +5,9 @@
 //! crowded, or it has two hot shards. A slow follower is passed over, and a slow leader makes every
 //! one of its clients late. So a leader under far more strain than is typical *rebalances*: it hands over to a follower.
 //!
+//! A machine that is far slower is *evacuated*: all its leaders leave at once. That is so if its disk keeps
+//! them waiting, which shows in no strain if every sync is as slow, or if most of them are under gross strain.
+//!
 //! A seat that is about to move does not lead, since moving a leader would revert payments.
 //!
 //! Strain is only ever compared, so a cluster that is overloaded everywhere stays as it is. Each
@@ -27,6 +30,10 @@ const FAILED_RETURNS_MAX: u32 = 6;
 /// How long strain is borne before a first rebalance. Each rebalance makes it four times that.
 const ENDURANCE: Duration = Duration::from_secs(1);
 const TURNS: u16 = 11;
+/// How long a machine must be far slower before its leaders all leave. It grows as the other does.
+const EVACUATION_AFTER: Duration = Duration::from_millis(700);
+/// Strain is gross at this many times the limit.
+const GROSS_FACTOR: u32 = 3;
 /// The most rebalances that count, and how long it takes for one to be forgotten.
 const REBALANCES_MAX: u32 = 5;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
@@ -42,6 +49,8 @@ const BELIEVED_MAX: Duration = Duration::from_secs(3_600);
 pub(crate) struct View<'a> {
     pub cluster: &'a Cluster,
     pub strain: Option<Duration>,
+    /// Whether its own disk is far slower than its followers'.
+    pub is_disk_outrun: bool,
     /// The other shards' leaders, with the strain that they have lately told of.
     pub others: Vec<(Node, Option<Duration>)>,
     /// The followers that are caught up, with how much the time of their answers varies.
@@ -68,6 +77,7 @@ pub(crate) struct Seating {
     /// By seat: its jitter over the last few seconds.
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
+    far_slower_from: Instant,
     probation_from: Instant,
     /// How often this leader has tried to return or to leave in its present term.
     returns: u32,
@@ -82,6 +92,7 @@ impl Seating {
             has_left_preferred_seat: false,
             jitters: vec![None; seats.into()],
             strained_from: now,
+            far_slower_from: now,
             probation_from: now,
             returns: 0,
         }
@@ -118,9 +129,10 @@ impl Seating {
         let rebalances =
             count.saturating_sub((now - rebalanced_at).div_duration_f32(FORGOTTEN_AFTER) as u32);
         let chosen = (self.departure(now, view))
+            .or_else(|| self.evacuation(now, view, rebalances))
             .or_else(|| self.rebalance(now, view, rebalances))
             .or_else(|| self.homecoming(now, view, rebalances))?;
-        (self.strained_from, self.probation_from) = (now, now);
+        (self.strained_from, self.far_slower_from, self.probation_from) = (now, now, now);
         match chosen {
             Move::Rebalance(_, count) => self.note_rebalance(now, self.node.seat, count),
             Move::Return(_) | Move::Leave(_) => {
@@ -142,6 +154,31 @@ impl Seating {
         let preferred =
             view.followers.iter().find(|it| it.0 == PREFERRED_SEAT && self.returns == 0);
         preferred.or(in_turn).map(|&(seat, _)| Move::Leave(seat))
+    }
+
+    /// The leaders of one machine take the other machines in turn, so that they need not wait for each other.
+    fn evacuation(&mut self, now: Instant, view: &View, rebalances: u32) -> Option<Move> {
+        let is_allowed = view.cluster.settings.strain_limit_percent > 0;
+        let gross = view.strain_limit().map(|limit| limit * GROSS_FACTOR);
+        let is_starved = |node: Node| {
+            let strained = view.strains_beside(node).filter(|&it| gross.is_some() && it > gross);
+            strained.count() > view.strains_beside(node).count() / 2
+        };
+        if !(is_allowed && (view.is_disk_outrun || (view.strain > gross && is_starved(self.node))))
+        {
+            self.far_slower_from = now;
+        }
+        if now < self.far_slower_from + EVACUATION_AFTER * 4u32.pow(rebalances) {
+            return None;
+        }
+        let mut refuges =
+            Vec::from_iter(view.followers.iter().map(|it| Node { seat: it.0, ..self.node }));
+        refuges.retain(|&it| view.machine(it) != view.machine(self.node) && !is_starved(it));
+        refuges.sort_by_key(|&it| view.machine(it));
+        let is_led_here =
+            |shard| view.machine(Node { shard, seat: PREFERRED_SEAT }) == view.machine(self.node);
+        let turn = (0..self.node.shard).filter(|&it| is_led_here(it)).count();
+        Some(Move::Rebalance(refuges.get(turn.checked_rem(refuges.len())?)?.seat, rebalances + 1))
     }
 
     fn rebalance(&mut self, now: Instant, view: &View, rebalances: u32) -> Option<Move> {
@@ -266,6 +303,7 @@ mod tests {
             let view = View {
                 cluster: &self.cluster,
                 strain: Some(ms(self.strain)),
+                is_disk_outrun: false,
                 others: (1..).zip(self.others).map(other).collect(),
                 followers: (0..).zip(self.jitters.map(ms)).filter(|it| it.0 != own).collect(),
             };
@@ -290,11 +328,44 @@ mod tests {
         assert_eq!(forbidden.next_move(), None);
     }
 
+    /// Sixty shards of five on five machines, of which the first is starved.
+    #[test]
+    fn all_leaders_leave_a_starved_machine_at_once_and_spread_evenly() {
+        let (mut cluster, ms) = (Scene::new(0).cluster, Duration::from_millis);
+        let placement = |n| Placement::first(format!("m{}", n % 5), 2);
+        cluster.machines.truncate(5);
+        cluster.shards = (0..60).map(|n| Shard::new((n..n + 5).map(placement).collect())).collect();
+        let mut arrivals = [0; 5];
+        for own in (0..60).step_by(5) {
+            let strain = |shard: u16| Some(ms(if shard.is_multiple_of(5) { 10 } else { 1 }));
+            let others = (0..60).filter(|&shard| shard != own);
+            let view = View {
+                cluster: &cluster,
+                strain: strain(own),
+                is_disk_outrun: false,
+                others: others.map(|shard| (Node { shard, seat: 0 }, strain(shard))).collect(),
+                followers: (1..5).map(|seat| (seat, ms(1))).collect(),
+            };
+            let start = Instant::now();
+            let mut seating = Seating::new(start, Node { shard: own, seat: 0 }, 5);
+            let chosen = (1..=4).find_map(|turn| seating.review(start + REVIEW_GAP * turn, &view));
+            let Some(Move::Rebalance(seat, _)) = chosen else { panic!("shard {own} stays") };
+            arrivals[usize::from(seat)] += 1;
+        }
+        assert_eq!(arrivals, [0, 3, 3, 3, 3]);
+    }
+
     #[test]
     fn no_strain_that_others_tell_of_is_too_large() {
         let mut scene = Scene::new(0);
         let others = (1..6).map(|shard| (Node { shard, seat: 0 }, Some(Duration::MAX))).collect();
-        let view = View { cluster: &scene.cluster, strain: None, others, followers: Vec::new() };
+        let view = View {
+            cluster: &scene.cluster,
+            strain: None,
+            is_disk_outrun: false,
+            others,
+            followers: Vec::new(),
+        };
         assert_eq!(scene.seating.review(scene.now, &view), None);
     }
 

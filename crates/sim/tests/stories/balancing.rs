@@ -17,6 +17,17 @@ stories! {
         leader of alice is seat 0       => no
         term of alice                   => 2
     "
+    a_leader_leaves_a_slow_disk_within_a_second_but_not_if_all_are_as_slow: "
+        fund alice 2000
+        fund bob 2000
+        slow disks 0 of alice by 50ms; slow disks of bob by 50ms
+        stream alice to bob, bob to alice for 1300ms
+        leader of alice is seat 0       => no
+        term of bob                     => 1
+        slow disks of bob by 0ms; slow disks 0 of bob by 400ms
+        stream bob to alice for 3000ms
+        leader of bob is seat 0         => no
+    "
     a_slow_follower_is_no_refuge: "
         five seats
         fund alice 2000

@@ -178,3 +178,45 @@ fn with_lost_after_ms_they_lose_a_commit() {
     let ending = "wait 6000ms => breaks P12 \n balances => alice 100";
     two_rollbacks_and_a_late_machine("set lost_after_ms 3000", ending);
 }
+
+/// Seat 4 is dead, and the machines of the others reboot in turn, each `after` the last.
+fn reboots_beside_a_dead_machine(setting: &str, after: impl Fn(u8) -> String, ending: &str) {
+    let reboots = (0..4).map(|seat| format!("start seat {seat} of alice; {}; ", after(seat)));
+    let reboots = String::from_iter(reboots);
+    tollgate_sim::tell(&format!(
+        "
+        {setting}
+        five seats
+        fund alice 100; fund bob 1
+        stop seat 4 of alice
+        pay alice bob 10 safe          => completed
+        {reboots} {ending}
+        pay alice bob 10 safe          => completed
+        "
+    ));
+}
+
+#[test]
+fn a_reboot_may_follow_the_last_as_soon_as_that_replica_votes_although_a_machine_is_dead() {
+    let after = |seat| format!("wait for seat {seat} of alice to rejoin");
+    reboots_beside_a_dead_machine("", after, "wait 1000ms");
+}
+
+/// Two disks without marks could have gone back past a commit that they made with the dead one.
+#[test]
+fn quicker_reboots_wait_for_the_word_that_it_is_lost() {
+    let ending = "wait 5000ms
+        trouble of seat 3 of alice     => strict
+        declare 4 lost at seat 3 of alice; wait 1000ms";
+    for gap_ms in [0, 20, 200] {
+        reboots_beside_a_dead_machine("", |_| format!("wait {gap_ms}ms"), ending);
+    }
+}
+
+#[test]
+fn and_with_lost_after_ms_no_pace_of_reboots_needs_an_operator() {
+    for gap_ms in (0..600).step_by(15) {
+        let after = |_| format!("wait {gap_ms}ms");
+        reboots_beside_a_dead_machine("set lost_after_ms 3000", after, "wait 4000ms");
+    }
+}
