@@ -60,7 +60,8 @@ pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Re
         "caps.age_ms, pending_timeout_ms and election_timeout_ms are widened to build this up",
     );
 
-    let mut mix = Mix::usual(sized(small, 5_000.0, 200.0), test_cluster.shards());
+    let rate = test_cluster.args.rate.unwrap_or(sized(small, 5_000, 200));
+    let mut mix = Mix::usual(rate.into(), test_cluster.shards());
     mix.among.retain(|&shard| shard != VICTIM);
     let before = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     let unrelated = trial.offer(&crowd, &mix).await?;
@@ -221,13 +222,15 @@ fn unwinding(
 
 /// Compares the unrelated traffic's seconds before the fault with those of the unwinding.
 fn bystanders(tally: &Tally, usual_until: usize, [from, to]: [usize; 2], report: &mut DrillReport) {
-    let p99_ms =
-        |skip, take| Score::sum(tally.seconds.iter().skip(skip).take(take)).waits.quantile_ms(0.99);
+    let score = |skip, take| Score::sum(tally.seconds.iter().skip(skip).take(take));
     // The first second opens connections.
-    let usual_ms = p99_ms(1, usual_until.saturating_sub(1));
-    let during_ms = p99_ms(from, (to + 1).saturating_sub(from));
+    let (usual, during) =
+        (score(1, usual_until.saturating_sub(1)), score(from, (to + 1).saturating_sub(from)));
+    let [usual_ms, during_ms] = [&usual, &during].map(|it| it.waits.quantile_ms(0.99));
     report.traffic("unrelated", tally);
     report.figure("unrelated_usual_p99_ms", "unrelated traffic: p99 beforehand, ms", usual_ms);
     report.figure("unrelated_unwind_p99_ms", "unrelated traffic: p99 meanwhile, ms", during_ms);
+    report.figure("unrelated_usual_on_time", "on time beforehand, %", 100.0 * usual.share());
+    report.figure("unrelated_unwind_on_time", "on time meanwhile, %", 100.0 * during.share());
     report.aim("unrelated traffic's p99 within twice its usual", during_ms <= 2.0 * usual_ms);
 }

@@ -48,6 +48,9 @@ pub struct Args {
     /// How many transfers the cut-off leader of `cascade` acknowledges [default: 3000]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..=12_000))]
     roots: Option<u64>,
+    /// How many unrelated transfers a second run beside `cascade` [default: 5000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
     /// What the traffic and the faults are drawn from [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
