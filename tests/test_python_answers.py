@@ -96,6 +96,7 @@ def test_clients_results_and_errors_pass_between_processes(dev, method):
 PAID = outcome({"key": "k", "from": 1, "to": 2, "amount": 5})
 CONFLICT = {"status": 409, "code": "conflict", "detail": "", "effect": "none", "id": "1:other"}
 WALLET = {"id": 9, "final": 1, "reserved": 0, "pending": 0, "depends_on": [], "closed": False}
+WALLET |= {"held": 0, "frozen": False}
 
 
 @pytest.mark.parametrize(

@@ -25,9 +25,11 @@ def no_route_ignores_a_parameter_or_a_field(it):
         "/v1/transfers/batch": {"transfers": [payment]},
         "/v1/issues": {"key": new_key(), "to": payee, "amount": 1},
         "/v1/redemptions": {"key": new_key(), "from": payer, "amount": 1},
+        "/v1/holds": {"key": new_key(), "from": payer, "amount": 1},
+        "/v1/wallets/{id}": {"frozen": True},
     }
     for route, operations in it.ask("GET", "/openapi.json")["paths"].items():
-        path = route.replace("{id}", paid["id"] if "transfers" in route else str(payee))
+        path = route.replace("{id}", str(payee) if "wallets" in route else paid["id"])
         for method, operation in operations.items():
             method, body = method.upper(), bodies[route] if "requestBody" in operation else None
             required = "ids=1&" if (method, route) == ("GET", "/v1/wallets") else ""
@@ -40,7 +42,8 @@ def no_route_ignores_a_parameter_or_a_field(it):
     assert [each and (each["final"], each["closed"]) for each in wallets] == [(99, False), None, (0, False)], wallets
     # So it was only what had been added that was refused.
     for route, body in bodies.items():
-        assert it.send("POST", route, body).status == 200, route
+        method = "PATCH" if "{id}" in route else "POST"
+        assert it.send(method, route.format(id=payee), body).status == 200, route
 
 
 @alone("D87")

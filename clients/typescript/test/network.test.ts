@@ -10,7 +10,8 @@ import { Client, type ClientOptions } from "../src/index.js";
 import { connect, deadUrl, serve, take } from "./cluster.js";
 
 const PAYMENT = { key: "k", from: 1, to: 2, amount: 5 };
-const WALLET = '{"id":1,"final":7,"reserved":0,"pending":0,"depends_on":[],"closed":false}';
+const WALLET =
+  '{"id":1,"final":7,"reserved":0,"pending":0,"depends_on":[],"closed":false,"held":0,"frozen":false}';
 const STREAM = { "content-type": "text/event-stream" };
 
 function message(type: string, key: string, cursor: string): string {

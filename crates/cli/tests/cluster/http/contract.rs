@@ -19,14 +19,15 @@ async fn examples(http: &Http) -> Vec<Example> {
         "/v1/transfers" | "/v1/transfers/cancel" => payment.clone(),
         "/v1/transfers/batch" => json!({"transfers": [payment]}),
         "/v1/issues" => json!({"key": "k", "to": 1, "amount": 5}),
-        "/v1/redemptions" => json!({"key": "k", "from": 1, "amount": 5}),
+        "/v1/redemptions" | "/v1/holds" => json!({"key": "k", "from": 1, "amount": 5}),
         "/v1/wallets" => json!({"id": 3}),
+        "/v1/wallets/{id}" => json!({"frozen": true}),
         "/v1/faults" => json!({"action": "heal", "shard": 0}),
         _ => panic!("this test needs a body for {path}"),
     };
     let mut examples = Vec::new();
     for (path, item) in http.get("/openapi.json").await.ok()["paths"].as_object().unwrap() {
-        let id = if path.starts_with("/v1/transfers") { "1:opening" } else { "2" };
+        let id = if path.starts_with("/v1/wallets") { "2" } else { "1:opening" };
         examples.extend(item.as_object().unwrap().iter().map(|(method, operation)| Example {
             line: format!("{} {}", method.to_uppercase(), path.replace("{id}", id)),
             body: operation.get("requestBody").map(|_| body(path)),
