@@ -132,3 +132,18 @@ def test_a_split_shows_each_leg_and_its_reference_stays_text(dev, page):
     expect(page.locator("#found td .pill")).to_have_text(["debited", "credited", "completed"])
     page.locator("#found").get_by_role("link", name=str(bob)).click()
     expect(page.locator("#found tr", has_text="+9")).to_contain_text(reference)
+
+
+def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
+    alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
+    hold = ledger.authorize(key="cart", payer=alice, amount=60)
+    ledger.transfer(key="parcel", payer=alice, payee=bob, amount=25, hold=hold.id, keep=True)
+    ledger.set_frozen(alice, True)
+    page.goto(f"{dev.url}/#{alice}")
+    expect(page.locator("#found h3 .pill")).to_have_text("frozen")
+    expect(page.locator("#found tr", has_text="Held").first).to_contain_text("35")
+    page.locator("#found").get_by_role("link", name=hold.id).click()
+    expect(page.locator("#found h3 .pill")).to_have_text("active")
+    expect(page.locator("#found tr", has_text=":parcel")).to_contain_text("25")
+    ledger.void(hold.id)
+    expect(page.locator("#found h3 .pill")).to_have_text("voided")

@@ -17,7 +17,7 @@ export type Status = z.infer<typeof status>;
 const movement = {
   id: text,
   key: text,
-  kind: z.enum(["payment", "issue", "redemption"]),
+  kind: z.enum(["payment", "issue", "redemption", "hold"]),
   from: exact.nullable(),
   to: exact.nullable(),
   amount: exact,
@@ -83,6 +83,9 @@ export const wallet = z.object({
   pending: exact,
   depends_on: z.array(text),
   closed: z.boolean(),
+  /** The part of `final` that only captures of its holds can spend. */
+  held: exact,
+  frozen: z.boolean(),
 });
 /** A wallet, now. Only `final` is money, since `pending` may be withdrawn. */
 export type Wallet = z.infer<typeof wallet>;
@@ -91,14 +94,43 @@ export const wallets = z.object({ wallets: z.array(wallet.nullable()) });
 export const opened = z.object({ count, created_count: count });
 export const closed = z.object({ id: exact, closed: z.literal(true) });
 
+export const hold = z.object({
+  id: text,
+  key: text,
+  from: exact,
+  amount: exact,
+  reference: text.optional(),
+  status: z.enum(["active", "captured", "voided", "expired", "rejected"]),
+  reason: text.nullable(),
+  remaining: exact,
+  captured: exact,
+  released: exact,
+  expires_at_ms: count.nullable(),
+});
+/** A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`. */
+export type Hold = z.infer<typeof hold>;
+
+export const freezeEvent = z.object({
+  type: z.enum(["frozen", "unfrozen"]),
+  wallet: exact,
+  shard: count,
+  number: count,
+  at_ms: count,
+});
+export type FreezeEvent = z.infer<typeof freezeEvent>;
+
 export const transferEvent = z.object({
-  type: z.enum([...legStatus.options, "pending", "credited", "withdrawn"]),
+  type: z.enum([...legStatus.options, "pending", "credited", "withdrawn", "held", "released"]),
   ...movement,
   status: status.nullable(),
   reason: text.nullable(),
   caused_by: text.nullable(),
   debit: exact.nullable(),
   credit: exact.nullable(),
+  /** For `held`. */
+  expires_at_ms: count.optional(),
+  /** For `released`: the part of `amount` that was not captured. */
+  released: exact.optional(),
   shard: count,
   number: count.nullable(),
   at_ms: count.nullable(),
@@ -108,6 +140,7 @@ export type TransferEvent = z.infer<typeof transferEvent>;
 
 export const streamEvent = z.discriminatedUnion("type", [
   transferEvent,
+  freezeEvent,
   z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
   z.object({ type: z.literal("stalled"), shard: count }),
   z.object({ type: z.literal("cursor") }),

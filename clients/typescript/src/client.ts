@@ -5,6 +5,7 @@ import * as answers from "./answers.js";
 import type {
   Audit,
   ClusterStatus,
+  Hold,
   Outcome,
   Readiness,
   StreamEvent,
@@ -19,6 +20,7 @@ import { type EventOptions, follow } from "./events.js";
 import { Gateway } from "./gateway.js";
 import * as requests from "./requests.js";
 import {
+  type Authorization,
   type Body,
   encode,
   type Issue,
@@ -251,6 +253,44 @@ export class Client {
     });
   }
 
+  /** Holds money for payments that name its `id` as their `hold`. Check that it is `active`. */
+  async authorize(authorization: Authorization, options?: CallOptions): Promise<Hold> {
+    const body = encode(requests.authorization, authorization, "authorization");
+    const call: Call<Hold> = {
+      method: "POST",
+      path: "/v1/holds",
+      body: JSON.stringify(body),
+      wallet: body.from,
+      answer: answers.hold,
+      matches: (hold) => hold.id === requests.idOf(body) && String(hold.amount) === body.amount,
+    };
+    return this.#call(call, options);
+  }
+
+  /** What has become of a hold. */
+  hold(id: string, options?: CallOptions): Promise<Hold> {
+    return aboutAnEarlierCall(() => this.#call(aboutHold(id), options));
+  }
+
+  /** Releases what a hold has left. If it has ended already, `status` says how. */
+  async void(id: string, options?: CallOptions): Promise<Hold> {
+    const read = aboutHold(id);
+    const matches = (hold: Hold): boolean => hold.id === id && hold.status !== "active";
+    return this.#call({ ...read, method: "POST", path: `${read.path}/void`, matches }, options);
+  }
+
+  /** Stops a wallet from paying, or lets it pay again. This needs the `admin` scope. */
+  async setFrozen(id: Whole, frozen: boolean, options?: CallOptions): Promise<Wallet> {
+    const call: Call<Wallet> = {
+      ...aboutWallet(id),
+      method: "PATCH",
+      body: JSON.stringify({ frozen }),
+      answer: answers.wallet,
+      matches: (wallet) => wallet.id === BigInt(id) && wallet.frozen === frozen,
+    };
+    return this.#call(call, options);
+  }
+
   /**
    * Streams events, and misses or repeats none that is committed. The first has the type `cursor`,
    * and must come within the deadline. After that it reconnects for ever. Every `pending` is followed
@@ -312,6 +352,12 @@ function trust(path: string | undefined): SecureContext {
   }
 }
 
+function aboutHold(id: string): Call<Hold> {
+  const path = `/v1/holds/${encode(requests.transferId, id, "id")}`;
+  const wallet = id.replace(/:.*/, "");
+  return { method: "GET", path, wallet, answer: answers.hold, matches: (hold) => hold.id === id };
+}
+
 function aboutWallet(id: Whole): {
   path: string;
   wallet: string;
@@ -335,7 +381,7 @@ function satisfies(outcome: Outcome, tier: Tier): boolean {
 }
 
 /** Whatever a failed request did itself, it has not ruled out the payment that it is about. */
-async function aboutAnEarlierCall(call: () => Promise<Outcome>): Promise<Outcome> {
+async function aboutAnEarlierCall<T>(call: () => Promise<T>): Promise<T> {
   try {
     return await call();
   } catch (error) {

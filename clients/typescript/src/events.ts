@@ -15,7 +15,9 @@ export interface EventOptions {
   /** Only this shard's events. */
   shard?: number | undefined;
   /** Of the events about transfers, only these. `any_credit` is all that raise a final balance. */
-  types?: readonly (TransferEvent["type"] | "any_credit" | "any_debit")[] | undefined;
+  types?:
+    | readonly ((TransferEvent | answers.FreezeEvent)["type"] | "any_credit" | "any_debit")[]
+    | undefined;
   /** An event's `cursor`, or "start" for the oldest event kept. Without it the stream starts now. */
   cursor?: string | undefined;
   /** Ends the stream. */
@@ -23,7 +25,13 @@ export interface EventOptions {
 }
 
 const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
-const KNOWN_TYPES = [...answers.transferEvent.shape.type.options, "term", "stalled", "cursor"];
+const KNOWN_TYPES = [
+  ...answers.transferEvent.shape.type.options,
+  ...answers.freezeEvent.shape.type.options,
+  "term",
+  "stalled",
+  "cursor",
+];
 
 /** @internal The deadline applies only until the first event. */
 export async function* follow(

@@ -17,7 +17,7 @@ export const SILENCE_MAX_MS = 15_000;
 const LASTING_FAULT = /^(ENOTFOUND|ERR_SSL_|ERR_TLS_|HPE_|UNABLE_TO_)|CERT|HTTPParserError/;
 
 export interface Request<T> {
-  method: "GET" | "POST" | "DELETE";
+  method: "GET" | "POST" | "PATCH" | "DELETE";
   path: string;
   query?: Record<string, string | number | undefined>;
   body?: string;

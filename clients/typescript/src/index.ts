@@ -3,6 +3,8 @@ import { v7 } from "uuid";
 export type {
   Audit,
   ClusterStatus,
+  FreezeEvent,
+  Hold,
   LegOutcome,
   Outcome,
   Readiness,
@@ -16,7 +18,7 @@ export { isTerminal } from "./answers.js";
 export { type CallOptions, Client, type ClientOptions, type LookupOptions } from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
-export type { Issue, Leg, Payment, Redemption, Split, Whole } from "./requests.js";
+export type { Authorization, Issue, Leg, Payment, Redemption, Split, Whole } from "./requests.js";
 
 /** A fresh UUIDv7. Store it before you send it, so that a restart sends the same one. */
 export function newKey(): string {

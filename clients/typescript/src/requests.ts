@@ -28,6 +28,11 @@ export interface Redemption {
   after?: readonly string[] | undefined;
 }
 
+export interface Authorization extends Redemption {
+  /** How long the hold lasts: 7 days unless given, and at most 365. A retry must repeat it. */
+  expires_in_ms?: number | undefined;
+}
+
 export interface Payment extends Redemption {
   to: Whole;
   /** The ID of a hold to take the money from. Its rest is released, unless `keep` is true. */
@@ -80,6 +85,7 @@ export const redemption = z.strictObject({
   reference,
   after: z.array(transferId).optional(),
 });
+export const authorization = redemption.extend({ expires_in_ms: z.int().positive().optional() });
 export const payment = redemption
   .extend({
     to: whole.optional(),

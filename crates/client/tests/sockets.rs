@@ -312,6 +312,7 @@ impl Books {
                 last_event: 0,
                 last_event_leader: (0, 0),
                 wallets: 0,
+                holds: 0,
                 checkpoint: 6,
                 diverged: false,
                 keeps_mark: true,

@@ -52,9 +52,10 @@ async function wallet(id) {
   const change = ({ debit, credit, amount }) =>
     debit === found.id ? `−${whole(amount)}` : credit === found.id ? `+${whole(amount)}` : "";
   return [
-    h("h3", `Wallet ${found.id} `, found.closed && pill("closed")),
+    h("h3", `Wallet ${found.id} `, found.closed && pill("closed"), found.frozen && pill("frozen")),
     table(null, [
       ["Final", h("b", whole(found.final))],
+      ["Held", whole(found.held)],
       ["Reserved", whole(found.reserved)],
       ["Pending", h(found.pending ? "b.pending" : "span", whole(found.pending))],
     ]),
@@ -69,6 +70,7 @@ async function wallet(id) {
 async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
+  if (found.kind === "hold") return hold(id);
   const steps = await timeline(found);
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
@@ -97,6 +99,30 @@ async function transfer(id) {
       : h("p.quiet", found.status === "tentative"
         ? "Acknowledged, and not committed yet."
         : `Its steps are not among its wallets' last ${whole(HISTORY_SEARCHED)} events.`),
+  ];
+}
+
+async function hold(id) {
+  const found = await get(`holds/${encodeURIComponent(id)}`);
+  const events = await history(found.from, HISTORY_SEARCHED).catch(() => []);
+  const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
+  if (found.status !== "active") settled = id;
+  return [
+    h("h3", `Hold ${found.id} `, pill(found.status)),
+    table(null, [
+      ["In", link(found.from)],
+      ["Amount", h("b", whole(found.amount))],
+      found.reference && ["Reference", reference(found)],
+      found.reason && ["Reason", words(found.reason)],
+      ["Remaining", whole(found.remaining)],
+      ["Captured", whole(found.captured)],
+      ["Released", whole(found.released)],
+      found.status === "active" && ["Expires", new Date(found.expires_at_ms).toLocaleString()],
+    ].filter(Boolean)),
+    captures.length > 0 && [
+      h("h3", "Latest captures"),
+      table(null, captures.slice(-HISTORY_SHOWN).map((each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount)])),
+    ],
   ];
 }
 

@@ -155,7 +155,7 @@ impl Snapshots {
     /// Whether it would freeze its books now, if it were allowed to.
     pub fn is_due(&self, now: Instant, books: &Books) -> bool {
         let is_busy = self.own.is_some() || self.saving_since.is_some();
-        !is_busy && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
+        !is_busy && (self.is_overdue || self.schedule.is_due(now, books.size_in_wallets()))
     }
 
     /// Whether the next snapshot is more than `slack` bytes of log overdue because the disk has not

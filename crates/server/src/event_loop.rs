@@ -124,7 +124,7 @@ impl EventLoop {
             self.overload.note_delay(sent_at, now);
             note_if_slow(sent_at - now, clock::now() - sent_at);
             if self.is_shared {
-                let wallets = self.host.replicas().map(|it| it.books().wallet_count());
+                let wallets = self.host.replicas().map(|it| it.books().size_in_wallets());
                 self.memory.check_books(now, || wallets.sum());
             }
             if self.id.index() == 0 && now >= check_mark_at {

@@ -43,6 +43,8 @@ pub struct ReplicaStatus {
     pub last_event_leader: (tollgate_ledger::Term, tollgate_ledger::Nonce),
     /// How many wallets were ever opened on its shard.
     pub wallets: u64,
+    /// How many holds are active there.
+    pub holds: u64,
     /// The last checkpoint that it has cut.
     pub checkpoint: u64,
     /// Whether most of its peers have other books than its own.

@@ -3,6 +3,7 @@
 from ._client import AsyncClient, Client
 from ._types import (
     Event,
+    Hold,
     Leg,
     LegOutcome,
     Outcome,
@@ -18,6 +19,7 @@ __all__ = [
     "AsyncClient",
     "Client",
     "Event",
+    "Hold",
     "Leg",
     "LegOutcome",
     "Outcome",

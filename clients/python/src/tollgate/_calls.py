@@ -15,6 +15,7 @@ from ._sender import Request, Sender, with_query
 from ._types import (
     MISDIRECTED,
     Event,
+    Hold,
     Json,
     Legs,
     Outcome,
@@ -227,6 +228,39 @@ class Calls:
             raise TollgateError("unavailable", detail, status=503, may_have_happened=True)
         return outcome
 
+    async def authorize(
+        self,
+        *,
+        key: str,
+        payer: int,
+        amount: int,
+        expires_in_ms: int | None = None,
+        reference: str | None = None,
+        after: Sequence[str] = (),
+    ) -> Hold:
+        """Holds money for transfers that name its `id` as their `hold`, by default for 7 days."""
+        body = {"key": key, "from": payer, "amount": amount, "expires_in_ms": expires_in_ms}
+        body = with_reference(body | {"after": list(after)}, reference)
+        request = Request("POST", "holds", matching.is_for_authorization, body, payer)
+        return Hold.from_json(await self._sender.call(request))
+
+    async def hold(self, id: str) -> Hold:
+        """What has become of a hold."""
+        request = Request("GET", _hold_path(id), matching.is_for_lookup, id)
+        with _about_an_earlier_call():
+            return Hold.from_json(await self._sender.call(request))
+
+    async def void(self, id: str) -> Hold:
+        """Releases what a hold has left. If it has ended already, `status` says how."""
+        request = Request("POST", f"{_hold_path(id)}/void", partial(matching.is_for_void, id), {})
+        return Hold.from_json(await self._sender.call(request))
+
+    async def set_frozen(self, id: int, frozen: bool) -> Wallet:
+        """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope."""
+        is_answered_by, body = partial(matching.is_for_freeze, id), {"frozen": frozen}
+        request = Request("PATCH", _wallet_path(id), is_answered_by, body, id)
+        return Wallet.from_json(await self._sender.call(request))
+
     async def _submit(
         self, path: str, wallet: int, body: Json, deadline: Deadline | None = None
     ) -> Outcome:
@@ -280,6 +314,10 @@ def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) ->
     timeout_ms = max(1, int(1000 * wait_s)) if wait_s < _LOOKUP_WAIT_S else None
     path = f"transfers/{quote(id, safe='')}"
     return with_query(path, wait=wait, ticket=ticket or None, timeout_ms=timeout_ms)
+
+
+def _hold_path(id: str) -> str:
+    return f"holds/{quote(id, safe='')}"
 
 
 def _wallet_path(id: int) -> str:

@@ -82,6 +82,10 @@ class Client:
     batch = _blocking(Calls.batch, is_bulk=True)
     lookup = _blocking(Calls.lookup)
     settle = _blocking(Calls.settle)
+    authorize = _blocking(Calls.authorize)
+    hold = _blocking(Calls.hold)
+    void = _blocking(Calls.void)
+    set_frozen = _blocking(Calls.set_frozen)
 
     def history(self, id: int) -> Generator[Event, None, None]:
         """A wallet's committed events, newest first."""

@@ -38,6 +38,18 @@ def is_for_lookup(id: str, answer: Json) -> bool:
     return str(answer["id"]) == id.lstrip("+0")
 
 
+def is_for_authorization(request: Json, answer: Json) -> bool:
+    return is_for_transfer(request, answer) and "remaining" in answer
+
+
+def is_for_void(id: str, _: Json, answer: Json) -> bool:
+    return is_for_lookup(id, answer) and answer["status"] != "active"
+
+
+def is_for_freeze(id: int, request: Json, answer: Json) -> bool:
+    return is_for_wallet(id, answer) and answer["frozen"] == request["frozen"]
+
+
 def is_for_wallet(id: int, answer: Json) -> bool:
     return int(answer["id"]) == int(id)
 

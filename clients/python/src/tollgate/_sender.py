@@ -41,7 +41,7 @@ class Request:
     is_answered_by: Callable[[Any, Json], bool]
     """One of the checks in `_matching`, which is given `subject` and an answer."""
     subject: Any
-    """What the request is about. For a POST this is also its body."""
+    """What the request is about. For a POST or a PATCH this is also its body."""
     wallet: int | None = None
     """The first try goes to the gateway beside this wallet's leader, if that is known."""
     is_in_doubt: bool = False
@@ -105,7 +105,7 @@ class Sender:
     async def send(self, request: Request, deadline: Deadline) -> Json:
         """One try. It passes over a hinted gateway that fails, and any URL that cannot work."""
         gateways, (waiter, routes) = self._gateways, self.network()
-        body = _encode(request.subject).encode() if request.method == "POST" else b""
+        body = _encode(request.subject).encode() if request.method in ("POST", "PATCH") else b""
         try:
             await waiter.enter(deadline.end)
         except TimeoutError:

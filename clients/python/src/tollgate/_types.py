@@ -176,6 +176,9 @@ class Wallet:
     pending: int
     depends_on: tuple[str, ...]
     closed: bool
+    held: int = 0
+    """The part of `final` that only captures of its holds can spend."""
+    frozen: bool = False
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
@@ -183,7 +186,33 @@ class Wallet:
             **{name: int(json[name]) for name in ("id", "final", "reserved", "pending")},
             depends_on=tuple(json["depends_on"]),
             closed=json["closed"],
+            held=int(json["held"]),
+            frozen=json["frozen"],
         )
+
+
+@dataclass(frozen=True, kw_only=True)
+class Hold:
+    """A hold, now. Unless rejected, `captured`, `released` and `remaining` add up to `amount`."""
+
+    id: str
+    key: str
+    payer: int
+    amount: int
+    reference: str | None
+    status: Literal["active", "captured", "voided", "expired", "rejected"]
+    reason: str | None
+    remaining: int
+    captured: int
+    released: int
+    expires_at_ms: int | None
+
+    @classmethod
+    def from_json(cls, json: Json) -> Hold:
+        fields = {name: json[name] for name in ("id", "key", "status", "reason", "expires_at_ms")}
+        for name in ("amount", "remaining", "captured", "released"):
+            fields[name] = int(json[name])
+        return cls(**fields, payer=int(json["from"]), reference=json.get("reference"))
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -9,7 +9,7 @@ use tollgate_local::Remote;
 
 use super::{
     lookup::without_verdict,
-    transfer::{Common, Funding, amount},
+    transfer::{Common, Funding, Payment, amount, pay},
 };
 use crate::{exit::Exit, output::Format};
 
@@ -31,6 +31,14 @@ pub enum Command {
         funding: Funding,
         #[command(flatten)]
         common: Common,
+    },
+    /// Pay from a hold, and release the rest
+    Capture {
+        /// The hold, as WALLET:KEY
+        #[arg(value_name = "ID")]
+        hold: TransferId,
+        #[command(flatten)]
+        payment: Payment,
     },
     /// Show what has become of a hold
     Show(Named),
@@ -54,6 +62,7 @@ pub async fn run(command: Command) -> Result<Exit> {
             let hold = common.transfer(from, |id| authorization(id, amount, expires_in));
             common.send(hold, Tier::Safe, false, funding.after, false).await
         }
+        Command::Capture { hold, payment } => pay(hold.wallet, Some(hold), payment).await,
         Command::Show(Named { id, format, remote }) => {
             let hold = remote.connect().await?.hold(id.clone()).await;
             Ok(format.outcome(&hold.map_err(|error| without_verdict(id, error))?))

@@ -26,6 +26,15 @@ pub struct Args {
     /// The payer
     #[arg(long, value_name = "WALLET")]
     from: WalletId,
+    /// Take the money from this hold of the payer's, and release the rest
+    #[arg(long, value_name = "ID")]
+    hold: Option<TransferId>,
+    #[command(flatten)]
+    payment: Payment,
+}
+
+#[derive(clap::Args)]
+pub struct Payment {
     /// The payee
     #[arg(long, value_name = "WALLET", required_unless_present = "legs")]
     to: Option<WalletId>,
@@ -36,9 +45,6 @@ pub struct Args {
     /// and a leg whose payee is unknown or closed comes back alone
     #[arg(long = "leg", value_name = "WALLET:AMOUNT", value_parser = leg, conflicts_with_all = ["to", "amount"])]
     legs: Vec<Leg>,
-    /// Take the money from this hold of the payer's, and release the rest
-    #[arg(long, value_name = "ID")]
-    hold: Option<TransferId>,
     /// Leave the rest of the hold held
     #[arg(long, requires = "hold")]
     keep: bool,
@@ -130,11 +136,15 @@ fn funding(text: &str) -> Result<TransferId, BadName> {
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
-    let transfer = args.common.transfer(args.from, |id| match args.to.zip(args.amount) {
+    pay(args.from, args.hold, args.payment).await
+}
+
+pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Result<Exit> {
+    let transfer = args.common.transfer(from, |id| match args.to.zip(args.amount) {
         Some((to, amount)) => Transfer::new(id, Kind::Payment(to), amount),
         None => Transfer::split(id, args.legs),
     });
-    let capture = args.hold.map(|hold| Capture::new(args.from, hold, args.keep));
+    let capture = hold.map(|hold| Capture::new(from, hold, args.keep));
     let transfer = transfer.with_capture(capture.transpose().map_err(anyhow::Error::msg)?);
     if args.cancel {
         return args.common.cancel(transfer).await;

@@ -486,6 +486,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             last_event: 0,
             last_event_leader: (0, 0),
             wallets: 0,
+            holds: 0,
             checkpoint: 0,
             diverged: false,
             keeps_mark: true,

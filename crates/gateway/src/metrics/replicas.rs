@@ -25,6 +25,7 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
         of.applied_index
     }),
     ("wallets", "Wallets ever opened on its shard", |of| of.wallets),
+    ("holds", "Active holds on its shard", |of| of.holds),
     ("exposure_peak", "Its highest exposure since it started", |of| of.counters.exposure_peak.0),
     ("exposure_transfers_peak", "The most transfers in its exposure since it started", |of| {
         of.counters.exposure_count_peak.into()
@@ -56,6 +57,7 @@ const LIMITS: &[(&str, &str, Limit)] = &[
     ("incoming_cap", "The cap on each shard's incoming value", |of, _| of.caps.incoming.0),
     ("window", "The most receipts in escrow for one peer", |of, shards| of.window(shards).into()),
     ("wallets_max", "The most wallets that a shard may have", |of, _| of.wallets_max),
+    ("holds_max", "The most active holds that a shard may have", |of, _| of.holds_max),
 ];
 
 const COUNTERS: Table<Counters, u64> = &[

@@ -28,6 +28,12 @@ impl Books {
         self.restraints.hold_count() as u64
     }
 
+    /// How many wallets would take about as much memory as these wallets and holds do.
+    pub fn size_in_wallets(&self) -> u64 {
+        const WALLETS_PER_HOLD: u64 = 4;
+        self.wallet_count() + WALLETS_PER_HOLD * self.hold_count()
+    }
+
     /// The active holds in the order in which they expire, from the first or after a given one.
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         self.restraints.holds_by_expiry(after)
@@ -104,9 +110,10 @@ impl Books {
     /// Takes a payment that has just been debited out of the hold that it captures.
     pub(super) fn capture(&mut self, hold: &Hold, payment: &Transfer, archive: &mut impl Archive) {
         let rest = hold.remaining - payment.amount;
-        if payment.capture().is_some_and(|it| it.keep) && !rest.is_zero() {
-            let forgets = planted::bug("kept-hold-stays-whole");
-            self.restraints.reduce(hold, if forgets { Amount::ZERO } else { payment.amount });
+        let keeps =
+            payment.capture().is_some_and(|it| it.keep || planted::bug("every-capture-keeps"));
+        if keeps && !rest.is_zero() {
+            self.restraints.reduce(hold, payment.amount);
         } else {
             self.end_hold(hold, HoldEnd::Captured, rest, archive);
         }

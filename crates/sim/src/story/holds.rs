@@ -5,6 +5,7 @@
 //! | `authorise alice 60 for 500ms` | holds her money. The hold takes her next key, unless `as 1` follows |
 //! | `capture alice:1 bob 40 instant` | pays from it. Add `keep` to keep the rest |
 //! | `void alice:1` | gives the hold as it has ended |
+//! | `read alice:1 at seat 0` | a second client asks that seat about it. Only the oracle hears the answer |
 //! | `freeze alice`, `unfreeze alice` | gives her wallet afterwards |
 //!
 //! With `begin to` in front, a step does not wait for its answer.
@@ -36,6 +37,13 @@ pub fn play(stage: &mut Stage, words: &[&str]) -> Option<String> {
             let (name, key) = hold.split_once(':')?;
             let id = stage.name_transfer(name, Some(key));
             stage.order(id.wallet, Request::Void(id))
+        }
+        ["read", hold, "at", "seat", seat] => {
+            let (name, key) = hold.split_once(':')?;
+            let (id, holder) =
+                (stage.name_transfer(name, Some(key)), stage.holders(name)[number(seat) as usize]);
+            stage.world.operate(holder, Request::Lookup { id, ticket: None, wait: Tier::Instant });
+            return Some(String::new());
         }
         [verb @ ("freeze" | "unfreeze"), name] => {
             let wallet = stage.wallet(name);

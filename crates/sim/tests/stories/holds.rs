@@ -84,6 +84,16 @@ stories! {
         capture alice:1 bob 60 safe        => rejected, hold_not_active
         balance alice                      => final 100
     "
+    a_replaced_leader_calls_no_hold_active: "
+        fund alice 100
+        authorise alice 60 for 200ms       => active, 60 left
+        leader of alice is seat 0          => yes
+        isolate leader of alice
+        elect another leader of alice
+        wait 300ms
+        read alice:1 at seat 0
+        lookup alice:1                     => expired, 60 released
+    "
     a_hold_expires_on_time_on_a_quiet_shard: "
         fund alice 100
         authorise alice 10 for 60000ms     => active, 10 left

@@ -6,6 +6,7 @@ mod conflicts;
 mod contract;
 mod events;
 mod funding;
+mod holds;
 mod http2;
 mod keys;
 mod legs;
