@@ -50,7 +50,7 @@ mod sync_delay;
 mod writer;
 
 pub use config::{Config, Limits};
-pub use consensus::{Consensus, Objection, Output, Role, View, WaitingFor};
+pub use consensus::{Consensus, Objection, Output, Role, UnconfirmedRead, View, WaitingFor};
 pub use message::Message;
 pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};

@@ -8,9 +8,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_consensus::View;
+use tollgate_consensus::{UnconfirmedRead, View};
 use tollgate_ledger::{Archive, ShardId, Term};
-pub use tollgate_shard::{EchoResult, LeaderId, Poll, PollRequest, RollCall, Word};
+pub use tollgate_shard::{LeaderId, Poll, PollRequest, PollResult, Polling, RollCall};
 use tollgate_wire::Node;
 
 use crate::Replica;
@@ -55,26 +55,12 @@ pub struct Echo {
     pub paying: Vec<(Node, ShardId)>,
 }
 
-/// What a leader wants from the next echo.
-pub struct Ask {
-    pub term: Term,
-    pub read_index: Option<u64>,
-    pub call: Option<PollRequest>,
-}
-
-/// For how long a leader leaves each kind of question to the echo alone. `None` means that its host
-/// makes no echo for that kind.
-#[derive(Clone, Copy, Default)]
-pub struct Patience {
-    pub reads: Option<Duration>,
-    pub calls: Option<Duration>,
-}
-
 /// What an echo brings a leader.
 pub enum EchoInput {
     /// The read index with this number, in this term, is confirmed.
     Confirmed(Term, u64),
-    Result(Box<EchoResult>),
+    /// For this shard, which has called it as a hub.
+    Result(ShardId, Box<PollResult>),
     /// Its host has said that it is paying these callers.
     Flush(Vec<(ShardId, RollCall)>),
 }
@@ -93,19 +79,25 @@ impl<A: Archive> Replica<A> {
         self.consensus.incarnations()[usize::from(self.node.seat)]
     }
 
-    pub fn set_echo_patience(&mut self, now: Instant, patience: Patience) {
+    /// Says how it is to make roll calls, and for how long it should leave a read to the echo.
+    pub fn rely_on_echo(&mut self, now: Instant, polling: Polling, patience: Duration) {
         let Some(leader) = &mut self.leader else { return };
-        leader.set_echo_patience(patience.calls);
+        leader.set_polling(polling);
         // An echo renews no lease, so a leader that lacks one sends its heartbeats at once.
-        let reads = patience.reads.filter(|it| !it.is_zero() && leader.has_lease(now));
-        self.consensus.set_read_patience(reads);
+        self.consensus.set_read_patience(if leader.has_lease(now) {
+            patience
+        } else {
+            Duration::ZERO
+        });
     }
 
-    /// What it has come to need since the last call.
-    pub fn take_echo_ask(&mut self) -> Option<Ask> {
-        let leader = self.leader.as_mut()?;
-        let (read_index, call) = leader.take_echo_ask();
-        Some(Ask { term: leader.term(), read_index, call })
+    pub fn unconfirmed_read(&self) -> Option<UnconfirmedRead> {
+        self.consensus.unconfirmed_read()
+    }
+
+    /// The roll calls that it has got as a hub, each with its caller.
+    pub fn drain_roll_calls(&mut self) -> impl Iterator<Item = (ShardId, PollRequest)> {
+        self.leader.iter_mut().flat_map(|leader| leader.drain_roll_calls())
     }
 
     /// The calls in a poll to whose wallets it may have money on its way.
@@ -122,9 +114,9 @@ impl<A: Archive> Replica<A> {
                 self.consensus.confirm_read_index(number);
             }
             EchoInput::Confirmed(..) => {}
-            EchoInput::Result(result) => {
+            EchoInput::Result(caller, result) => {
                 self.state.counters.echoed_roll_calls += 1;
-                leader.handle_echo_result(now, *result);
+                leader.handle_echo_result(now, caller, *result);
             }
             EchoInput::Flush(calls) => leader.flush_for(now, process, &calls),
         }

@@ -19,7 +19,7 @@ use tollgate_wire::{
 };
 
 use crate::{
-    Caller, Context, EchoResult, LeaderId, Log, Poll, PollRequest, RollCall, Sums,
+    Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Sums,
     admin::{self, Admin, OPENING_BYTES, Opening},
     admission::{Admission, Decision, Delay, Review},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
@@ -834,14 +834,13 @@ impl Leader {
 
 /// The echo, by which its host serves the read indexes and roll calls of all its leaders at once.
 impl Leader {
-    /// For how long a roll call is left to the echo alone, if the host makes any.
-    pub fn set_echo_patience(&mut self, patience: Option<Duration>) {
-        self.roll.set_echo_patience(patience);
+    pub fn set_polling(&mut self, polling: Polling) {
+        self.roll.set_polling(polling);
     }
 
-    /// The latest read index and the latest roll call, if they are new.
-    pub fn take_echo_ask(&mut self) -> (Option<u64>, Option<PollRequest>) {
-        (self.read_index.take_new(), self.roll.take_echo_request())
+    /// The roll calls that it has got as a hub, each with its caller.
+    pub fn drain_roll_calls(&mut self) -> impl Iterator<Item = (ShardId, PollRequest)> {
+        self.roll.drain_for_echo()
     }
 
     /// The calls in a poll to whose wallets it may have money on its way.
@@ -854,8 +853,8 @@ impl Leader {
         roll::flush(now, &mut self.peers, LeaderId { term: self.term, process }, calls);
     }
 
-    pub fn handle_echo_result(&mut self, now: Instant, result: EchoResult) {
-        self.roll.take_echo(now, &mut self.peers, result);
+    pub fn handle_echo_result(&mut self, now: Instant, caller: ShardId, result: PollResult) {
+        self.roll.pass_on(now, &mut self.peers, caller, result);
     }
 }
 
@@ -1132,7 +1131,7 @@ impl Leader {
         if cx.now >= self.tick_at {
             self.tick(cx);
         }
-        cx.counters.linked_roll_calls += u64::from(self.roll.poll(cx.now, &mut self.peers));
+        cx.counters.direct_roll_calls += u64::from(self.roll.poll(cx.now, &mut self.peers));
         self.serve_reads(cx, sums);
         if let Some(more_at) = self.speculation.next_reverts(cx.now) {
             self.peers.hold_withdrawals(more_at);

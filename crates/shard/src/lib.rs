@@ -53,8 +53,8 @@ pub use self::{
     leader::Leader,
     peer::{
         LinkMessage, Peers, Record,
-        message::{Poll, PollRequest, RollCall},
+        message::{LeaderId, Poll, PollRequest, PollResult, RollCall},
         seal_key,
     },
-    roll::{EchoResult, LeaderId, Word},
+    roll::Polling,
 };

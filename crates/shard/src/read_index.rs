@@ -37,8 +37,6 @@ pub(crate) struct ReadIndex {
     /// With the read index that each needs, and when it arrived.
     queue: VecDeque<(u64, Instant, Deferred)>,
     asked: u64,
-    /// The last that the host has been told of, so that its echo can confirm it.
-    shared: u64,
     /// Whether a payment may be among them.
     has_payments: bool,
 }
@@ -90,11 +88,6 @@ impl ReadIndex {
             log.read_index(self.asked);
         }
         asks
-    }
-
-    /// The latest read index, if it has been asked for since the last call.
-    pub fn take_new(&mut self) -> Option<u64> {
-        (std::mem::replace(&mut self.shared, self.asked) < self.asked).then_some(self.asked)
     }
 
     pub fn expire(&mut self, cx: &mut Context) {

@@ -166,8 +166,8 @@ pub struct Counters {
     pub echoed_read_indexes: u64,
     /// Rounds of the echo that answered a roll call.
     pub echoed_roll_calls: u64,
-    /// Roll calls that it made on its links, to a hub or directly.
-    pub linked_roll_calls: u64,
+    /// Roll calls that it made to some shard directly.
+    pub direct_roll_calls: u64,
 }
 
 /// The upper bounds of [`Latency`]'s buckets. One more bucket has none.

@@ -22,6 +22,15 @@ pub struct View {
     processes: BySeat<u64>,
 }
 
+/// A read index that no majority has confirmed yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct UnconfirmedRead {
+    pub term: u64,
+    pub number: u64,
+    /// Whether appends have left whose acknowledgments would confirm it.
+    pub is_carried: bool,
+}
+
 impl View {
     pub fn term(&self) -> u64 {
         self.term
@@ -64,8 +73,13 @@ impl Consensus {
     }
 
     /// For so long, a new read index causes no heartbeat, because the caller is gathering views for it.
-    pub fn set_read_patience(&mut self, patience: Option<std::time::Duration>) {
+    pub fn set_read_patience(&mut self, patience: std::time::Duration) {
         self.leadership.iter_mut().for_each(|it| it.read_patience = patience);
+    }
+
+    /// The latest read index, if views could confirm it.
+    pub fn unconfirmed_read(&self) -> Option<UnconfirmedRead> {
+        self.leadership.as_ref()?.unconfirmed_read()
     }
 
     /// A majority's views support this leader's. All were taken after this read index was asked for.

@@ -76,7 +76,7 @@ const COUNTERS: Table<Counters, u64> = &[
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
     ("echoed_read_indexes", "Echoes that confirmed reads", |of| of.echoed_read_indexes),
     ("echoed_roll_calls", "Echoes that answered a roll call", |of| of.echoed_roll_calls),
-    ("linked_roll_calls", "Roll calls made on links between leaders", |of| of.linked_roll_calls),
+    ("direct_roll_calls", "Roll calls made to some shard directly", |of| of.direct_roll_calls),
 ];
 
 /// Tells what a machine's replicas said.

@@ -6,9 +6,10 @@
 //!
 //! A round serves only what was asked before it began, and counts only the echoes that name it. So
 //! every view in it was taken after the question, in whatever order messages arrive. Clocks decide
-//! only when a round begins, and when a leader also tries its own heartbeats or a hub.
+//! only when a round begins, whom it pings, and when it is given up.
 
 mod directory;
+mod pace;
 mod round;
 
 use std::{
@@ -18,37 +19,50 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::Term;
-use tollgate_replica::echo::{
-    Ask, Echo, EchoInput, HostId, Patience, Ping, Poll, PollRequest, Serial,
+use tollgate_consensus::UnconfirmedRead;
+use tollgate_ledger::ShardId;
+use tollgate_replica::echo::{Echo, EchoInput, HostId, Ping, Poll, PollRequest, Polling, Serial};
+use tollgate_wire::{Cluster, LoopId, Node};
+
+use self::{
+    directory::{Directory, Target},
+    pace::Pace,
+    round::Round,
 };
-use tollgate_wire::{Cluster, Node};
 
-use self::{directory::Directory, round::Round};
-
-/// A roll call pings every host, so in a cluster of more hosts it is left to a hub, which all callers
-/// share. `journal/echo.md` has the arithmetic.
-const CALL_HOSTS_MAX: usize = 20;
-/// How many rounds may wait for echoes. The oldest is then given up.
+/// A roll call pings every host. Among more than this many, all leaders share the rounds of one hub.
+const OWN_POLL_HOSTS_MAX: usize = 20;
+/// An append confirms a read only after a sync. A host with this many leaders spares its reads that
+/// wait, since they share the price of a round.
+const SHARING_LEADERS_MIN: usize = 3;
+/// One round in so many pings every follower, to find out which have become the quickest.
+const SURVEY_ROUNDS: u64 = 61;
+/// How many rounds are remembered. An older one is given up.
 const ROUNDS_MAX: usize = 256;
-/// A leader leaves a question to the echo for so many times what a round usually takes, within bounds.
-const PATIENCE_ROUNDS: u32 = 3;
-const PATIENCE_MIN: Duration = Duration::from_millis(4);
+/// A round is overdue after so many times what one usually takes, within bounds. A read then causes a
+/// heartbeat, which costs little. A call goes directly to each shard that has not been heard.
+const PATIENCE_ROUNDS: u32 = 2;
+const READ_PATIENCE_MIN: Duration = Duration::from_millis(4);
+const CALL_PATIENCE_MIN: Duration = Duration::from_millis(50);
 const PATIENCE_MAX: Duration = Duration::from_millis(100);
 
 /// The rounds that one host has begun, and those that it is about to.
 pub(crate) struct Rounds {
     last: Serial,
-    reads: BTreeMap<Node, (Term, u64)>,
-    calls: BTreeMap<Node, PollRequest>,
-    next_at: Instant,
-    gap: Duration,
+    /// Its loop, unless it is a process with one replica.
+    own_loop: Option<LoopId>,
+    /// About how many hosts the cluster has, and how many leaders this one.
+    hosts: usize,
+    leaders: usize,
+    reads: BTreeMap<Node, UnconfirmedRead>,
+    /// By the hub, and the shard that has called it.
+    calls: BTreeMap<(Node, ShardId), PollRequest>,
+    pace: Pace,
     /// Oldest first.
     open: VecDeque<Round>,
+    /// When the latest rounds began, newest first.
+    beginnings: VecDeque<Instant>,
     directory: Directory,
-    /// When the latest round began that has served all its reads, and the same for calls.
-    reads_served: Option<Instant>,
-    calls_served: Option<Instant>,
     usual_time: Duration,
 }
 
@@ -56,14 +70,15 @@ impl Rounds {
     pub fn new(now: Instant, cluster: &Cluster) -> Self {
         Self {
             last: Serial::default(),
+            own_loop: None,
+            hosts: 0,
+            leaders: 0,
             reads: BTreeMap::new(),
             calls: BTreeMap::new(),
-            next_at: now,
-            gap: Duration::from_micros(cluster.settings.read_wait_us),
+            pace: Pace::new(now, Duration::from_micros(cluster.settings.read_wait_us)),
             open: VecDeque::new(),
-            directory: Directory::new(cluster),
-            reads_served: None,
-            calls_served: None,
+            beginnings: VecDeque::new(),
+            directory: Directory::new(cluster.shard_count()),
             usual_time: Duration::ZERO,
         }
     }
@@ -76,82 +91,152 @@ impl Rounds {
         self.last.host
     }
 
-    /// What leaders may expect of a host among about so many `hosts`.
-    pub fn patience(&self, now: Instant, is_alone: bool, hosts: usize) -> Patience {
-        // A replica that is alone has nobody to share a ping with, and its appends carry most reads.
-        if is_alone {
-            return Patience::default();
-        }
-        let limit = (self.usual_time * PATIENCE_ROUNDS).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        let patience = |served: Option<Instant>, waits: fn(&Round) -> bool| {
-            let mut later = self.open.iter().rev().take_while(|it| Some(it.began) > served);
-            let is_failing =
-                served.is_none() || later.any(|it| waits(it) && it.began + limit <= now);
-            if is_failing { Duration::ZERO } else { self.gap + limit }
-        };
-        let are_few = hosts.max(self.directory.len()) <= CALL_HOSTS_MAX;
-        Patience {
-            reads: Some(patience(self.reads_served, Round::has_reads)),
-            calls: are_few.then(|| patience(self.calls_served, Round::has_calls)),
+    pub fn set_layout(&mut self, cluster: &Cluster, own_loop: Option<LoopId>, leaders: usize) {
+        let loops = own_loop.map_or(1, |it| 1 + it.siblings().count());
+        self.own_loop = own_loop;
+        self.hosts = self.directory.len().max(cluster.machines.len() * loops);
+        self.leaders = leaders;
+    }
+
+    /// How its leaders are to make their roll calls.
+    pub fn polling(&self) -> Polling {
+        match self.own_loop {
+            None => Polling::Links,
+            Some(_) if self.hosts > OWN_POLL_HOSTS_MAX => Polling::SharedEcho,
+            Some(_) => Polling::OwnEcho,
         }
     }
 
-    /// A leader's later question covers its earlier one.
-    pub fn ask(&mut self, leader: Node, Ask { term, read_index, call }: Ask) {
-        self.reads.extend(read_index.map(|number| (leader, (term, number))));
-        self.calls.extend(call.map(|call| (leader, call)));
+    /// For how long a leader should leave a read to the echo.
+    pub fn read_patience(&self) -> Duration {
+        self.pace.read_gap + self.patience(READ_PATIENCE_MIN)
+    }
+
+    fn patience(&self, least: Duration) -> Duration {
+        (self.usual_time * PATIENCE_ROUNDS).clamp(least, PATIENCE_MAX)
+    }
+
+    /// A leader's latest unconfirmed read index has changed. It covers the earlier ones.
+    pub fn set_read(
+        &mut self,
+        now: Instant,
+        leader: Node,
+        read: Option<UnconfirmedRead>,
+        is_new: bool,
+    ) {
+        let Some(read) = read else {
+            self.reads.remove(&leader);
+            return;
+        };
+        if is_new && (!self.reads.is_empty() || self.open.back().is_some_and(Round::has_reads)) {
+            self.pace.note_overlap(now);
+        }
+        if is_new || self.reads.contains_key(&leader) {
+            self.reads.insert(leader, read);
+        }
+    }
+
+    /// A caller's later call covers its earlier one.
+    pub fn add_call(&mut self, hub: Node, caller: ShardId, request: PollRequest) {
+        self.calls.insert((hub, caller), request);
     }
 
     /// A replica has stopped. Its next start may lead in the same term, and number its questions afresh.
     pub fn forget(&mut self, node: Node) {
         self.reads.remove(&node);
-        self.calls.remove(&node);
+        self.calls.retain(|(hub, _), _| *hub != node);
         self.open.iter_mut().for_each(|round| round.forget(node));
     }
 
     /// Seats may have moved, so every host must say again which it has.
     pub fn reconfigure(&mut self, cluster: &Cluster) {
-        self.directory = Directory::new(cluster);
-        self.reads_served = None;
-        self.calls_served = None;
+        self.directory = Directory::new(cluster.shard_count());
+    }
+
+    fn reads_due(&self) -> Option<Instant> {
+        let is_shared = self.leaders >= SHARING_LEADERS_MIN;
+        self.reads.values().any(|it| is_shared || !it.is_carried).then(|| self.pace.reads_due())
+    }
+
+    fn calls_due(&self) -> Option<Instant> {
+        (!self.calls.is_empty()).then_some(self.pace.calls_due)
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        (!self.reads.is_empty() || !self.calls.is_empty()).then_some(self.next_at)
+        let deadline = self.open.front().map(|it| it.began + self.patience(CALL_PATIENCE_MIN));
+        [self.reads_due(), self.calls_due(), deadline].into_iter().flatten().min()
+    }
+
+    /// Ends the rounds that are overdue.
+    pub fn expire(&mut self, now: Instant, mut deliver: impl FnMut(Node, EchoInput)) {
+        while let Some(round) = self.open.front()
+            && (self.open.len() > ROUNDS_MAX
+                || now >= round.began + self.patience(CALL_PATIENCE_MIN))
+        {
+            self.open.pop_front().expect("it is the first").end(&mut deliver);
+        }
     }
 
     /// Begins a round if one is due. Its ping must first be [answered](Self::take_own) by this host.
-    pub fn begin(&mut self, now: Instant) -> Option<Ping> {
-        self.next_wake().filter(|due| *due <= now)?;
-        self.next_at = now + self.gap;
-        self.last.number += 1;
-        let requests = mem::take(&mut self.calls);
-        let by_shard = requests.iter().map(|(node, request)| (node.shard, request));
-        let poll = (!requests.is_empty()).then(|| Arc::new(Poll::of(self.last.number, by_shard)));
-        let calls = requests.iter().map(|(&node, request)| (node, request.call)).collect();
-        let reads = mem::take(&mut self.reads).into_iter().collect();
-        if self.open.len() == ROUNDS_MAX {
-            self.open.pop_front();
+    pub fn begin(&mut self, now: Instant, cluster: &Cluster) -> Option<Ping> {
+        let has_calls = self.calls_due().is_some_and(|due| due <= now);
+        if !has_calls && self.reads_due().is_none_or(|due| now < due) {
+            return None;
         }
-        self.open.push_back(Round::new(now, self.last, reads, calls));
-        Some(Ping { round: self.last, known: None, poll })
+        self.last.number += 1;
+        self.pace.note_round(now);
+        self.beginnings.push_front(now);
+        self.beginnings.truncate(ROUNDS_MAX);
+        let mut round =
+            Round::new(now, self.last, mem::take(&mut self.reads).into_iter().collect());
+        let poll = has_calls.then(|| {
+            self.pace.note_calls(self.hosts);
+            let requests = mem::take(&mut self.calls);
+            let calls = requests.iter().map(|(&(hub, caller), it)| (hub, caller, it.call));
+            round.set_calls(calls.collect(), cluster.shard_count());
+            Poll::of(self.last.number, requests.iter().map(|(&(_, caller), it)| (caller, it)))
+        });
+        self.open.push_back(round);
+        Some(Ping { round: self.last, known: None, poll: poll.map(Arc::new) })
     }
 
-    /// Takes this host's own echo for the round just begun. Returns a replica of each host that is
-    /// to be pinged, with the version of that host's views that we have.
+    /// Takes this host's own echo for the round just begun. Returns whom to ping.
     pub fn take_own(
         &mut self,
         now: Instant,
         cluster: &Cluster,
         echo: Echo,
         deliver: impl FnMut(Node, EchoInput),
-    ) -> Vec<(Node, Option<Serial>)> {
-        let (round, views) = self.open.back().zip(echo.views.as_ref()).expect("it has just begun");
-        self.directory.learn(echo.version, views);
-        let seats = cluster.nodes().filter(|node| round.needs(node.shard));
-        let targets = self.directory.targets(cluster, self.last, seats);
-        self.count(now, cluster, echo, deliver);
+    ) -> Vec<Target> {
+        let (layout, patience) = ((cluster, self.own_loop), self.patience(CALL_PATIENCE_MIN));
+        let mut round = self.open.pop_back().expect("it has just begun");
+        self.directory.learn(echo.version, echo.views.as_ref().expect("its ping knew none"));
+        let targets = if round.has_calls() {
+            self.directory.ping(now, layout, self.last, cluster.nodes())
+        } else {
+            let seats = round.readers().flat_map(|it| self.quickest_followers(now, cluster, it));
+            let seats = Vec::from_iter(seats);
+            self.directory.ping(now, layout, self.last, seats)
+        };
+        // A host that has let a round run out is still pinged, but delays no later one.
+        let awaited = targets.iter().filter(|it| now < it.owes_since + patience);
+        round.awaited = awaited.map(|it| it.to).collect();
+        self.open.push_back(round);
+        self.count(now, cluster, None, echo, deliver);
         targets
+    }
+
+    fn quickest_followers(&self, now: Instant, cluster: &Cluster, leader: Node) -> Vec<Node> {
+        let seats = (0..cluster.seat_count()).filter(|&seat| seat != leader.seat);
+        let mut followers = Vec::from_iter(seats.map(|seat| Node { seat, ..leader }));
+        let wanted = usize::from(cluster.settings.eager_followers.max(cluster.seat_count() / 2));
+        let delay = |node: &Node| self.directory.delay(now, *node);
+        followers.sort_by_key(delay);
+        let are_enough = followers.iter().take(wanted).all(|it| delay(it) < Duration::MAX);
+        if are_enough && !self.last.number.is_multiple_of(SURVEY_ROUNDS) {
+            followers.truncate(wanted);
+        }
+        followers
     }
 
     /// Takes an echo from the host of the replica `from`.
@@ -172,31 +257,27 @@ impl Rounds {
         } else {
             echo.views = self.directory.views(echo.version, from);
         }
-        self.count(now, cluster, echo, deliver);
+        let began = self.beginnings.get(self.last.number.wrapping_sub(echo.round.number) as usize);
+        self.directory.note_echo(echo.version.host, began.map_or(PATIENCE_MAX, |at| now - *at));
+        self.count(now, cluster, Some(from), echo, deliver);
     }
 
     fn count(
         &mut self,
         now: Instant,
         cluster: &Cluster,
+        from: Option<Node>,
         echo: Echo,
         mut deliver: impl FnMut(Node, EchoInput),
     ) {
         let is_named = |it: &Round| it.serial == echo.round || planted::bug("echo-of-any-round");
-        let Some((at, views)) = self.open.iter().rposition(is_named).zip(echo.views) else {
-            return;
-        };
+        let Some(at) = self.open.iter().rposition(is_named) else { return };
         let round = &mut self.open[at];
-        round.add(echo.version.host, views, echo.paying);
-        if round.serve_reads(cluster, &mut deliver) {
-            self.reads_served = self.reads_served.max(Some(round.began));
-        }
-        if round.serve_calls(cluster, &mut deliver) {
-            self.calls_served = self.calls_served.max(Some(round.began));
-        }
-        if !round.has_reads() && !round.has_calls() {
-            self.usual_time = (self.usual_time * 7 + (now - round.began).min(PATIENCE_MAX)) / 8;
-            self.open.remove(at);
+        round.awaited.retain(|it| Some(*it) != from);
+        round.add(cluster.seat_count(), echo, &mut deliver);
+        if round.is_complete() || round.awaited.is_empty() {
+            self.usual_time = (self.usual_time * 7 + (now - round.began)) / 8;
+            self.open.remove(at).expect("it was found").end(deliver);
         }
     }
 }

@@ -2,23 +2,27 @@
 
 use std::time::Instant;
 
-use tollgate_consensus::View;
-use tollgate_ledger::{ShardId, Term};
+use tollgate_consensus::{UnconfirmedRead, View};
+use tollgate_ledger::ShardId;
 use tollgate_replica::echo::{
-    EchoInput, EchoResult, HostId, LeaderId, RollCall, Serial, Views, Word,
+    Echo, EchoInput, HostId, LeaderId, PollResult, RollCall, Serial, Views,
 };
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::Node;
 
 pub(super) struct Round {
     pub serial: Serial,
     pub began: Instant,
-    /// The questions that it has yet to answer, in the order of their leaders.
-    reads: Vec<(Node, (Term, u64))>,
-    calls: Vec<(Node, RollCall)>,
+    /// The pinged replicas whose echoes are worth waiting for.
+    pub awaited: Vec<Node>,
+    /// The read indexes that it has yet to confirm.
+    reads: Vec<(Node, UnconfirmedRead)>,
+    /// Each with its hub, and its caller's shard.
+    calls: Vec<(Node, ShardId, RollCall)>,
     /// The first is this host's own.
     samples: Vec<Sample>,
-    /// The proven leaders of the first so many shards, each with the index of its sample.
-    leaders: Vec<(Node, LeaderId, usize)>,
+    /// By shard, if it has calls.
+    proofs: Vec<Proof>,
+    unproven: usize,
 }
 
 /// What one host has echoed.
@@ -28,14 +32,29 @@ struct Sample {
     paying: Vec<(Node, ShardId)>,
 }
 
+/// The index of a sample, and of a view in it.
+type Place = (u16, u16);
+
+/// How far the echoes have got in proving a leader of one shard.
+#[derive(Clone, Copy, Default)]
+struct Proof {
+    /// Of the replicas that lead by their own views, the one with the latest term.
+    leader: Option<Place>,
+    /// A bit for each seat that supports it.
+    supporters: u8,
+    is_proven: bool,
+}
+
 impl Round {
-    pub fn new(
-        began: Instant,
-        serial: Serial,
-        reads: Vec<(Node, (Term, u64))>,
-        calls: Vec<(Node, RollCall)>,
-    ) -> Self {
-        Self { serial, began, reads, calls, samples: Vec::new(), leaders: Vec::new() }
+    pub fn new(began: Instant, serial: Serial, reads: Vec<(Node, UnconfirmedRead)>) -> Self {
+        let (awaited, calls, samples, proofs) = Default::default();
+        Self { serial, began, awaited, reads, calls, samples, proofs, unproven: 0 }
+    }
+
+    pub fn set_calls(&mut self, calls: Vec<(Node, ShardId, RollCall)>, shards: u16) {
+        self.calls = calls;
+        self.unproven = shards.into();
+        self.proofs = vec![Proof::default(); self.unproven];
     }
 
     pub fn has_reads(&self) -> bool {
@@ -46,74 +65,80 @@ impl Round {
         !self.calls.is_empty()
     }
 
-    /// Whether it needs the views of this shard.
-    pub fn needs(&self, shard: ShardId) -> bool {
-        self.has_calls() || self.reads.binary_search_by_key(&shard, |(it, _)| it.shard).is_ok()
+    pub fn is_complete(&self) -> bool {
+        !self.has_reads() && self.unproven == 0
+    }
+
+    /// The leaders whose reads it serves.
+    pub fn readers(&self) -> impl Iterator<Item = Node> {
+        self.reads.iter().map(|(leader, _)| *leader)
     }
 
     pub fn forget(&mut self, node: Node) {
         self.reads.retain(|(leader, _)| *leader != node);
-        self.calls.retain(|(leader, _)| *leader != node);
+        self.calls.retain(|(hub, ..)| *hub != node);
     }
 
-    pub fn add(&mut self, host: HostId, views: Views, paying: Vec<(Node, ShardId)>) {
-        if self.samples.iter().all(|it| it.host != host) {
-            self.samples.push(Sample { host, views, paying });
+    /// Takes an echo, and confirms the read indexes whose leaders now have a majority of the `seats`.
+    pub fn add(&mut self, seats: u8, echo: Echo, mut deliver: impl FnMut(Node, EchoInput)) {
+        let Echo { version: Serial { host, .. }, views: Some(views), paying, .. } = echo else {
+            return;
+        };
+        if self.samples.iter().any(|it| it.host == host) {
+            return;
         }
-    }
-
-    /// Confirms the read indexes whose leaders have a majority. Says whether that ended the last.
-    pub fn serve_reads(
-        &mut self,
-        cluster: &Cluster,
-        mut deliver: impl FnMut(Node, EchoInput),
-    ) -> bool {
-        let (had_reads, samples) = (self.has_reads(), &self.samples);
-        let is_confirmed = |&mut (leader, (term, _)): &mut (Node, (Term, u64))| {
-            let mut own = samples[0].views_of(leader.shard);
+        self.samples.push(Sample { host, views, paying });
+        let is_majority = |supporters: u8| supporters.count_ones() > u32::from(seats / 2);
+        if self.unproven > 0 {
+            self.extend_proofs(is_majority);
+        }
+        let is_confirmed = |&mut (leader, read): &mut (Node, UnconfirmedRead)| {
             planted::bug("echo-reads-alone")
-                || own.any(|(node, view)| {
-                    node == leader && view.term() == term && leads(cluster, samples, node, view)
+                || self.samples[0].views_of(leader.shard).any(|(node, view)| {
+                    (node, view.leader(), view.term()) == (leader, leader.seat, read.term)
+                        && is_majority(supporters(&self.samples, node.shard, view))
                 })
         };
-        for (leader, (term, number)) in self.reads.extract_if(.., is_confirmed) {
-            deliver(leader, EchoInput::Confirmed(term, number));
+        for (leader, read) in self.reads.extract_if(.., is_confirmed) {
+            deliver(leader, EchoInput::Confirmed(read.term, read.number));
         }
-        had_reads && !self.has_reads()
     }
 
-    /// Answers the calls, if every shard has a leader with a majority. Says whether it did.
-    pub fn serve_calls(
-        &mut self,
-        cluster: &Cluster,
-        mut deliver: impl FnMut(Node, EchoInput),
-    ) -> bool {
-        if !self.has_calls() {
-            return false;
+    /// Counts the views of the latest sample.
+    fn extend_proofs(&mut self, is_majority: impl Fn(u8) -> bool) {
+        let (samples, latest) = (&self.samples, self.samples.len() - 1);
+        for (index, (node, view)) in (0..).zip(&*samples[latest].views) {
+            let proof = &mut self.proofs[usize::from(node.shard)];
+            let Some(view) = view.as_ref().filter(|_| !proof.is_proven) else { continue };
+            let leaders = proof.leader.map(|place| view_at(samples, place).1);
+            if view.leader() == node.seat && leaders.is_none_or(|it| it.term() < view.term()) {
+                proof.leader = Some((latest as u16, index));
+                proof.supporters = supporters(samples, node.shard, view);
+            } else if leaders.is_some_and(|it| view.supports(node.seat, it)) {
+                proof.supporters |= 1 << node.seat;
+            }
+            proof.is_proven = is_majority(proof.supporters)
+                || (planted::bug("echo-believes-any-leader") && proof.leader.is_some());
+            self.unproven -= usize::from(proof.is_proven);
         }
-        for shard in self.leaders.len() as ShardId..cluster.shard_count() {
-            let Some(leader) = self.leader_of(cluster, shard) else { return false };
-            self.leaders.push(leader);
-        }
-        for (caller, call) in self.calls.drain(..) {
-            let words = self.leaders.iter().map(|&(node, leader, sample)| {
-                let is_paying = self.samples[sample].paying.contains(&(node, caller.shard));
-                Word { leader, is_paying: is_paying && !planted::bug("echo-trusts-frame-order") }
-            });
-            let result = EchoResult { call, words: words.collect() };
-            deliver(caller, EchoInput::Result(Box::new(result)));
-        }
-        true
     }
 
-    fn leader_of(&self, cluster: &Cluster, shard: ShardId) -> Option<(Node, LeaderId, usize)> {
-        self.samples.iter().enumerate().find_map(|(index, sample)| {
-            let (node, view) = sample.views_of(shard).find(|&(node, view)| {
-                leads(cluster, &self.samples, node, view)
-                    || (planted::bug("echo-believes-any-leader") && view.leader() == node.seat)
-            })?;
-            Some((node, LeaderId { term: view.term(), process: view.process(node.seat)? }, index))
-        })
+    /// Tells each caller of the leaders that it has proven.
+    pub fn end(self, mut deliver: impl FnMut(Node, EchoInput)) {
+        for (hub, caller, call) in self.calls {
+            let mut result = PollResult::new(call, vec![None; self.proofs.len()]);
+            for place in self.proofs.iter().filter(|it| it.is_proven).filter_map(|it| it.leader) {
+                let (node, view) = view_at(&self.samples, place);
+                let is_paying = self.samples[usize::from(place.0)].paying.contains(&(node, caller));
+                if is_paying && !planted::bug("echo-trusts-frame-order") {
+                    let leader = |process| (node.shard, LeaderId { term: view.term(), process });
+                    result.paying.extend(view.process(node.seat).map(leader));
+                } else {
+                    result.clear[usize::from(node.shard)] = Some(view.term());
+                }
+            }
+            deliver(hub, EchoInput::Result(caller, Box::new(result)));
+        }
     }
 }
 
@@ -125,10 +150,14 @@ impl Sample {
     }
 }
 
-/// Whether `node` leads by its own `view`, and a majority of the seats support that.
-fn leads(cluster: &Cluster, samples: &[Sample], node: Node, view: &View) -> bool {
-    let views = samples.iter().flat_map(|sample| sample.views_of(node.shard));
-    let supporters = views.filter(|(other, theirs)| theirs.supports(other.seat, view));
-    let seats = || supporters.fold(0u8, |seats, (other, _)| seats | 1 << other.seat);
-    view.leader() == node.seat && seats().count_ones() > u32::from(cluster.seat_count() / 2)
+fn view_at(samples: &[Sample], (sample, index): Place) -> (Node, &View) {
+    let (node, view) = &samples[usize::from(sample)].views[usize::from(index)];
+    (*node, view.as_ref().expect("only views have places"))
+}
+
+/// A bit for each seat of `shard` that supports the leader with this view.
+fn supporters(samples: &[Sample], shard: ShardId, leaders: &View) -> u8 {
+    let views = samples.iter().flat_map(|sample| sample.views_of(shard));
+    let supporters = views.filter(|(node, view)| view.supports(node.seat, leaders));
+    supporters.fold(0, |seats, (node, _)| seats | 1 << node.seat)
 }

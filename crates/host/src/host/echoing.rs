@@ -28,20 +28,20 @@ impl<A: Archive> Host<A> {
                 }
             }
         }
-        let hosts = self.cluster.machines.len() * (1 + self.id.siblings().count());
+        self.rounds.expire(now, |node, input| self.members.deliver(node, Input::Echo(input)));
         let is_alone = self.id == LoopId::ONLY && self.members.len() < 2;
-        self.patience = self.rounds.patience(now, is_alone, hosts);
+        self.rounds.set_layout(&self.cluster, (!is_alone).then_some(self.id), self.leaders.len());
     }
 
     /// Begins a round, if the turns have asked for one and it is due.
     pub(super) fn begin_round(&mut self, now: Instant, out: &mut Output) {
-        let Some(ping) = self.rounds.begin(now) else { return };
+        let Some(ping) = self.rounds.begin(now, &self.cluster) else { return };
         let own = self.answer(&ping);
         let (from, _) = self.members.views()[0];
         let deliver = |node, input| self.members.deliver(node, Input::Echo(input));
-        for (to, known) in self.rounds.take_own(now, &self.cluster, own, deliver) {
-            let ping = EchoMessage::Ping(Ping { known, ..ping.clone() });
-            self.send(from, from, to, ping.into(), out);
+        for target in self.rounds.take_own(now, &self.cluster, own, deliver) {
+            let ping = EchoMessage::Ping(Ping { known: target.known, ..ping.clone() });
+            self.send(from, from, target.to, ping.into(), out);
         }
     }
 

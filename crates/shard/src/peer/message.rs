@@ -10,7 +10,6 @@ use tollgate_ledger::{
 use tollgate_speculation::Offer;
 
 use super::{commits::Commits, record::Record};
-use crate::LeaderId;
 
 /// Declares [`Item`], into which each protocol's items convert.
 macro_rules! protocols {
@@ -186,10 +185,25 @@ pub(crate) struct PollReply {
 
 /// What a poll has found out for one call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct PollResult {
+pub struct PollResult {
     pub call: RollCall,
     /// By shard: the term of the leader that has nothing on its way to the call's wallets.
     pub clear: Vec<Option<Term>>,
+    /// The leaders that an echo has proven, and that do have something. Each flushes its link.
+    pub paying: Vec<(ShardId, LeaderId)>,
+}
+
+impl PollResult {
+    pub fn new(call: RollCall, clear: Vec<Option<Term>>) -> Self {
+        Self { call, clear, paying: Vec::new() }
+    }
+}
+
+/// Names a leader. After a rollback, one term can have had two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderId {
+    pub term: Term,
+    pub process: u64,
 }
 
 /// Asks whether a transfer may still bring money to `payee`.

@@ -7,11 +7,11 @@ use std::{
 
 use tollgate_ledger::{ShardId, Term, WalletId};
 
-use super::echo::{EchoCalls, EchoResult, LeaderId, Word};
+use super::Polling;
 use crate::peer::{
     Peers,
     attendance::HUB_TIMEOUT,
-    message::{PollRequest, PollResult, RollCall},
+    message::{LeaderId, PollRequest, PollResult, RollCall},
 };
 
 /// The pause after a call, for each wallet that it named or each shard that it went to directly.
@@ -23,8 +23,8 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(10);
 const OTHER_HUB_GAP: Duration = Duration::from_millis(200);
 /// The most wallets that a call names, when a hub is the only way to a silent shard.
 const WALLETS_MAX: usize = 1_024;
-/// The most that a call by the echo names. Each names all that are waiting, so a flood calls directly.
-const ECHO_WALLETS_MAX: usize = 64;
+/// So many wallets cost an echo next to nothing, and cause no pause.
+const ECHO_FREE_WALLETS: usize = 16;
 
 /// One leader's calls. They are numbered from 1, and an answer to one covers all before it.
 pub(super) struct Roll {
@@ -37,7 +37,7 @@ pub(super) struct Roll {
     over: u64,
     /// What `over` was when the waiting transfers were last woken.
     announced: u64,
-    pub echo: EchoCalls,
+    pub polling: Polling,
     /// The calls that a hub has yet to answer, oldest first.
     at_hub: VecDeque<HubCall>,
     /// The hub to be called at once, for a silent shard's word on the call with this number.
@@ -92,7 +92,7 @@ impl Roll {
             wanted: 0,
             over: if peers.shard_count() > 1 { 0 } else { u64::MAX },
             announced: 0,
-            echo: EchoCalls::default(),
+            polling: Polling::Links,
             at_hub: VecDeque::new(),
             detour: None,
             other_hub: peers.own(),
@@ -183,7 +183,8 @@ impl Roll {
         // only for the word of a silent shard, and nobody waits out the long pause after it.
         let (shards, any_silent) =
             (usize::from(peers.shard_count()), lacks_silent(now, peers, u64::MAX));
-        let can_use_hub = self.wallets.len() <= if any_silent { WALLETS_MAX } else { shards }
+        let can_use_hub = self.wallets.len()
+            <= if any_silent { WALLETS_MAX } else { shards + self.free_wallets() }
             && self.next_hub_call <= now + PAUSE_EACH * shards as u32;
         let mut due = now + REVIEW_INTERVAL;
         let mut calls = Calls::default();
@@ -194,19 +195,13 @@ impl Roll {
                 self.end_hub_call(serves);
             }
         }
-        if self.echo.begin(now, self.wanted, self.wallets.len() <= ECHO_WALLETS_MAX) {
-            let call = self.next_call();
-            self.echo.request = Some(self.request(call));
-        }
-        let unserved = self.echo.expire(now, over);
-        due = self.echo.next_deadline().map_or(due, |deadline| due.min(deadline));
-        let served = self.at_hub.iter().map(|it| it.serves).fold(self.direct_through, u64::max);
-        if unserved > served.max(over) {
+        if self.wanted > self.at_hub.iter().map(|it| it.serves).fold(self.direct_through, u64::max)
+        {
             if !can_use_hub {
                 self.direct_through = self.wanted;
             } else if now >= self.next_hub_call {
                 let hub = self.poll_other_hub(now, peers);
-                let hub = hub.unwrap_or_else(|| usual_hub(now, peers));
+                let hub = hub.unwrap_or_else(|| usual_hub(now, peers, self.polling));
                 calls.to_hub = Some(self.call_hub(now, peers, hub, None));
             } else {
                 due = due.min(self.next_hub_call);
@@ -251,24 +246,20 @@ impl Roll {
         let call = self.call(now, peers, hub);
         let (number, serves) = (call.number, serves.unwrap_or(call.number));
         self.at_hub.push_back(HubCall { number, serves, hub, deadline: now + HUB_TIMEOUT });
-        self.next_hub_call = now + PAUSE_EACH * self.wallets.len() as u32;
-        (hub, self.request(call))
+        self.next_hub_call =
+            now + PAUSE_EACH * self.wallets.len().saturating_sub(self.free_wallets()) as u32;
+        (hub, PollRequest { call, wallets: self.wallets.iter().copied().collect() })
     }
 
-    fn request(&self, call: RollCall) -> PollRequest {
-        PollRequest { call, wallets: self.wallets.iter().copied().collect() }
-    }
-
-    fn next_call(&mut self) -> RollCall {
-        self.last_number += 1;
-        RollCall { term: self.term, number: self.last_number }
+    fn free_wallets(&self) -> usize {
+        if self.polling == Polling::Links { 0 } else { ECHO_FREE_WALLETS }
     }
 
     /// A call for `peer`, which owes a direct answer from now on.
     pub fn call(&mut self, now: Instant, peers: &mut Peers, peer: ShardId) -> RollCall {
-        let call = self.next_call();
-        peers.get_mut(peer).attendance.note_call(now, call.number);
-        call
+        self.last_number += 1;
+        peers.get_mut(peer).attendance.note_call(now, self.last_number);
+        RollCall { term: self.term, number: self.last_number }
     }
 
     /// `peer` has a new leader.
@@ -296,6 +287,11 @@ impl Roll {
                 peer.attendance.take_word(number);
             }
         }
+        for &(shard, leader) in &result.paying {
+            if shard < peers.shard_count() && leader.term >= peers.get(shard).link.peer_term() {
+                peers.get_mut(shard).attendance.take_proof(leader, number);
+            }
+        }
         if let Some(&HubCall { serves, hub, .. }) =
             self.at_hub.iter().find(|it| it.number == number)
         {
@@ -310,24 +306,6 @@ impl Roll {
             self.at_hub.retain(|it| it.number > number || it.serves > serves);
             if self.detour.is_none() {
                 self.end_hub_call(serves);
-            }
-        }
-        self.due = Some(now);
-    }
-
-    /// Takes what an echo has found out.
-    pub fn take_echo(&mut self, now: Instant, peers: &mut Peers, result: EchoResult) {
-        let Some(number) = self.number_of(result.call) else { return };
-        for shard in peers.ids() {
-            let Word { leader, is_paying } = result.words[usize::from(shard)];
-            let mut peer = peers.get_mut(shard);
-            if leader.term < peer.link.peer_term() {
-                continue;
-            }
-            if is_paying {
-                peer.attendance.take_proof(leader, number);
-            } else {
-                peer.attendance.take_word(number);
             }
         }
         self.due = Some(now);
@@ -372,9 +350,14 @@ fn lacks_silent(now: Instant, peers: &Peers, number: u64) -> bool {
 
 /// Leaders that see the same shards alive choose the same hub. If they differ, it costs only
 /// frames. Shard 0 comes last, because it already begins the checkpoints.
-fn usual_hub(now: Instant, peers: &Peers) -> ShardId {
+fn usual_hub(now: Instant, peers: &Peers, polling: Polling) -> ShardId {
+    let own = (polling == Polling::OwnEcho).then(|| peers.own());
     let proven = peers.iter().filter_map(|peer| peer.attendance.proven_hub());
-    proven.chain(1..peers.shard_count()).find(|&hub| is_usable_hub(now, peers, hub)).unwrap_or(0)
+    proven
+        .chain(own)
+        .chain(1..peers.shard_count())
+        .find(|&hub| is_usable_hub(now, peers, hub))
+        .unwrap_or(0)
 }
 
 fn is_usable_hub(now: Instant, peers: &Peers, hub: ShardId) -> bool {

@@ -1,4 +1,5 @@
-//! The hub: a leader that polls all the others once, on behalf of everyone who has asked it to.
+//! The hub of a process with one replica: a leader that polls all the others on its links, once,
+//! on behalf of everyone who has asked it to.
 //!
 //! A poll serves only the requests that arrived before it began, so each reply is made after each
 //! of those calls. Polls overlap, so a long round trip adds no queueing.
@@ -133,7 +134,7 @@ impl Hub {
                     _ if planted::bug("hub-vouches-for-silence") => Some(Term::MAX),
                     Reply::Awaited | Reply::NotAwaited => None,
                 });
-                (caller, PollResult { call, clear: clear.collect() })
+                (caller, PollResult::new(call, clear.collect()))
             }));
         }
         results

@@ -1,15 +1,12 @@
 //! The roll call: evidence that no money is on its way, before a transfer is rejected for lack of it.
 //!
 //! After the transfer has arrived, its leader makes a numbered call. Every other shard's leader must
-//! then give its word, in one of three ways. Each needs a majority behind that leader, since a successor may have
-//! acknowledged more. A lease would not do, for it rests on clocks and a rejection is for good.
+//! then give its word, in one of two ways. Each needs a majority behind that leader, since a successor
+//! may have acknowledged more. A lease would not do, for it rests on clocks and a rejection is for good.
 //!
-//! - **By an [echo].** The call names the wallets that are short, and the caller's host asks every
-//!   other host. This is tried first where the hosts are few.
-//! - **Through the [hub](Hub).** The call names the wallets that are short. One leader gathers the
-//!   calls of the whole cluster, and polls all leaders once for all of them. Nearly always a leader
-//!   has no live offer and no unreported receipt for those wallets, and says so. That costs two
-//!   frames a shard for each poll, however many leaders are calling.
+//! - **Through a hub.** The call names the wallets that are short. A leader gathers the calls that it
+//!   gets, and [polls](Polling) all leaders once for all of them. Nearly always a leader has no live
+//!   offer and no unreported receipt for those wallets, and the poll shows that.
 //! - **Directly.** A leader puts an offer or a receipt on its link in the very step in which it
 //!   acknowledges the transfer, and links keep order. So an answer on that link comes behind all that
 //!   it had acknowledged. A leader that does have money for a polled wallet answers in this way, and
@@ -24,7 +21,6 @@
 //! path is looked for. Each silent shard is then asked through the hub that last brought its word.
 
 mod caller;
-mod echo;
 mod hub;
 #[cfg(test)]
 mod tests;
@@ -37,23 +33,35 @@ use std::{
 use tollgate_ledger::{Books, ShardId, Term, WalletId};
 
 pub(crate) use self::caller::Progress;
-pub use self::echo::{EchoResult, LeaderId, Word};
 use self::{caller::Roll, hub::Hub};
 use crate::{
     Context,
     peer::{
         Peer, Peers, Priority,
-        message::{Poll, PollReply, PollRequest, RollCall, RollItem},
+        message::{LeaderId, Poll, PollReply, PollRequest, PollResult, RollCall, RollItem},
     },
 };
 
 /// How many offers and receipts are searched for a polled wallet. A direct answer costs less than more.
 const POLL_SEARCH_MAX: usize = 512;
 
+/// How a hub polls, and who is one. The leader's host chooses that by the cluster's layout.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Polling {
+    /// Each leader is its own hub, and polls by its host's echo. That takes one round trip.
+    OwnEcho,
+    /// There are too many hosts for each to ping all, so the leaders share a hub. That takes two.
+    SharedEcho,
+    /// Each replica is a host. The hub asks only the leaders, on its links, which takes three.
+    Links,
+}
+
 /// A leader's three roles in roll calls: it makes them, answers them, and may be their hub.
 pub(crate) struct RollCalls {
     roll: Roll,
     hub: Hub,
+    /// The calls that it has got as a hub, until its host takes them for an echo.
+    for_echo: Vec<(ShardId, PollRequest)>,
 }
 
 /// Another leader's question, which is [answered](Self::answer) after a read index.
@@ -65,7 +73,7 @@ pub(crate) enum Question {
 
 impl RollCalls {
     pub fn new(now: Instant, term: Term, peers: &Peers) -> Self {
-        Self { roll: Roll::new(now, term, peers), hub: Hub::new(now) }
+        Self { roll: Roll::new(now, term, peers), hub: Hub::new(now), for_echo: Vec::new() }
     }
 
     pub fn set_machines(&mut self, shards: u16, machines: usize) {
@@ -76,16 +84,34 @@ impl RollCalls {
         self.hub.set_read_index_time(time);
     }
 
-    pub fn set_echo_patience(&mut self, patience: Option<Duration>) {
-        self.roll.echo.patience = patience;
+    pub fn set_polling(&mut self, polling: Polling) {
+        self.roll.polling = polling;
     }
 
-    pub fn take_echo_request(&mut self) -> Option<PollRequest> {
-        self.roll.echo.request.take()
+    pub fn drain_for_echo(&mut self) -> impl Iterator<Item = (ShardId, PollRequest)> {
+        self.for_echo.drain(..)
     }
 
-    pub fn take_echo(&mut self, now: Instant, peers: &mut Peers, result: EchoResult) {
-        self.roll.take_echo(now, peers, result);
+    fn take_request(&mut self, caller: ShardId, request: PollRequest) {
+        match self.roll.polling {
+            Polling::OwnEcho | Polling::SharedEcho => self.for_echo.push((caller, request)),
+            Polling::Links => self.hub.request(caller, request),
+        }
+    }
+
+    /// Gives `caller` the result of a poll that this leader has made as its hub.
+    pub fn pass_on(
+        &mut self,
+        now: Instant,
+        peers: &mut Peers,
+        caller: ShardId,
+        result: PollResult,
+    ) {
+        if caller == peers.own() {
+            self.roll.take_result(now, peers, result);
+        } else {
+            send(now, peers, caller, RollItem::PollResult(result));
+        }
     }
 
     /// Works out who is absent, and which calls are over.
@@ -144,7 +170,7 @@ impl RollCalls {
             }
             RollItem::PollRequest(request) => {
                 let call = RollItem::Call(request.call);
-                self.hub.request(peer, request);
+                self.take_request(peer, request);
                 // The hub gives its own word directly.
                 return self.receive(now, peers, (peer, term), call);
             }
@@ -166,13 +192,13 @@ impl RollCalls {
     }
 
     /// Makes the roll calls that are due, and does a hub's work for those who have asked for it.
-    /// Says whether it has called on a link.
+    /// Says whether it has called any shard directly.
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> bool {
         let calls = self.roll.poll(now, peers);
-        let has_called = calls.to_hub.is_some() || !calls.direct.is_empty();
+        let has_called = !calls.direct.is_empty();
         calls.direct.into_iter().for_each(|peer| self.call(now, peers, peer));
         match calls.to_hub {
-            Some((hub, request)) if hub == peers.own() => self.hub.request(hub, request),
+            Some((hub, request)) if hub == peers.own() => self.take_request(hub, request),
             Some((hub, request)) => send(now, peers, hub, RollItem::PollRequest(request)),
             None => {}
         }
@@ -182,11 +208,7 @@ impl RollCalls {
             }
         }
         for (caller, result) in self.hub.finish(now, peers) {
-            if caller == peers.own() {
-                self.roll.take_result(now, peers, result);
-            } else {
-                send(now, peers, caller, RollItem::PollResult(result));
-            }
+            self.pass_on(now, peers, caller, result);
         }
         has_called
     }
