@@ -264,7 +264,7 @@ fn echoes_serve_the_reads_and_declines_of_a_healthy_cluster() {
         }
         let leader = servers.hosts[0].replica(Node { shard: 2, seat: 0 }).unwrap();
         let it = leader.status(servers.now).counters;
-        [it.rejected, it.echoed_read_indexes, it.echoed_roll_calls, it.linked_roll_calls]
+        [it.rejected, it.echoed_read_indexes, it.echoed_roll_calls, it.direct_roll_calls]
     };
     let (first, second) = (read_and_overdraw(), read_and_overdraw());
     assert_eq!([0, 1, 2, 3].map(|it| second[it] - first[it]), [10, 10, 10, 0]);

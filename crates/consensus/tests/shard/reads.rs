@@ -9,8 +9,9 @@ use crate::shard::Shard;
 
 const STEP: Duration = Duration::from_micros(250);
 
-fn five(read_wait: Duration) -> Shard {
-    let mut shard = Shard::found(1, Config { read_wait, ..Config::new(0, 5) });
+fn five(patience: Duration) -> Shard {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.act(0, |process, _| process.consensus.set_read_patience(patience));
     shard.run(ms(100));
     shard
 }
@@ -29,8 +30,8 @@ fn read_for_a_second(shard: &mut Shard) -> (u64, Duration) {
 }
 
 #[test]
-fn a_read_on_a_quiet_shard_does_not_wait_for_an_append() {
-    let mut shard = five(ms(20));
+fn a_read_without_patience_does_not_wait_for_an_append() {
+    let mut shard = five(Duration::ZERO);
     let start = shard.now;
     shard.read_index(0);
     shard.until("it passes", |shard| {
@@ -47,10 +48,9 @@ fn frequent_reads_share_a_heartbeat_and_wait_no_longer_than_they_may() {
 }
 
 #[test]
-fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
+fn reads_cause_no_message_if_an_append_leaves_in_time() {
     let mut shard = five(ms(4));
-    let (origin, before) = (shard.now, shard.machines[0].sent);
-    shard.act(0, |process, _| process.consensus.set_tick_origin(origin));
+    let before = shard.machines[0].sent;
     for _ in 0..250 {
         for _ in 0..3 {
             // It goes by the time of its last poll.
@@ -67,7 +67,7 @@ fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
 }
 
 #[test]
-fn reads_between_appends_cause_at_most_one_heartbeat_for_each_tick() {
+fn reads_between_appends_cause_at_most_one_heartbeat_for_each_wait() {
     let mut shard = five(ms(5));
     let before = shard.machines[0].sent;
     for step in 0..4_000 {
@@ -123,26 +123,9 @@ fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
 }
 
 #[test]
-fn the_heartbeats_for_reads_leave_on_the_tick_that_was_given() {
-    let mut shard = five(ms(5));
-    let origin = shard.now - ms(1);
-    shard.act(0, |process, _| process.consensus.set_tick_origin(origin));
-    // The first finds the shard quiet.
-    shard.read_index(0);
-    shard.run(ms(3));
-    let sent = shard.machines[0].sent;
-    shard.read_index(0);
-    shard.run(ms(1) - STEP);
-    assert_eq!(shard.machines[0].sent, sent);
-    shard.run(2 * STEP);
-    assert_eq!(shard.machines[0].sent, sent + 2);
-}
-
-#[test]
 fn views_confirm_only_the_read_indexes_that_they_were_gathered_for() {
-    let mut shard = five(ms(5));
+    let mut shard = five(ms(10));
     let passed = |shard: &Shard| shard.process(0).read_index_passed;
-    shard.act(0, |process, _| process.consensus.set_read_patience(Some(ms(10))));
     shard.read_index(0);
     let (first, sent) = (shard.process(0).read_indexes_set, shard.machines[0].sent);
     shard.read_index(0);

@@ -57,7 +57,7 @@ fn an_absent_shard_is_waited_for_again_before_its_new_leader_has_answered() {
     };
     assert_eq!(roll.want(now, wallet(0)), 1);
     let call = call_hub(&mut roll, peers, now).1.call;
-    roll.take_result(now, peers, PollResult { call, clear: vec![None; 2] });
+    roll.take_result(now, peers, PollResult::new(call, vec![None; 2]));
     roll.forget(wallet(0));
     assert!(is_over(&mut roll, peers, now));
     roll.expect_back(now, peers, 1);
@@ -74,7 +74,7 @@ fn a_result_covers_only_the_transfers_that_arrived_before_its_call() {
     let first = roll.want(now, wallet(0));
     let call = call_hub(&mut roll, peers, now).1.call;
     let second = roll.want(now, wallet(0));
-    roll.take_result(now, peers, PollResult { call, clear: vec![Some(1); 3] });
+    roll.take_result(now, peers, PollResult::new(call, vec![Some(1); 3]));
     assert!(covers(&mut roll, peers, now, first) && !covers(&mut roll, peers, now, second));
 }
 
@@ -96,7 +96,7 @@ fn an_answer_to_an_earlier_leader_of_the_same_shard_is_ignored() {
     let mut roll = roll(now, peers);
     let number = roll.want(now, wallet(0));
     let call = RollCall { term: 0, ..call_hub(&mut roll, peers, now).1.call };
-    roll.take_result(now, peers, PollResult { call, clear: vec![Some(1); 2] });
+    roll.take_result(now, peers, PollResult::new(call, vec![Some(1); 2]));
     roll.take_answer(now, peers, 1, call);
     assert!(!covers(&mut roll, peers, now, number));
 }
@@ -108,7 +108,7 @@ fn a_shard_is_called_directly_if_the_hub_has_no_word_from_its_latest_leader() {
     let mut roll = roll(now, peers);
     let number = roll.want(now, wallet(0));
     let call = call_hub(&mut roll, peers, now).1.call;
-    roll.take_result(now, peers, PollResult { call, clear: vec![None, Some(2), Some(1), None] });
+    roll.take_result(now, peers, PollResult::new(call, vec![None, Some(2), Some(1), None]));
     assert!(!covers(&mut roll, peers, now, number));
     assert_eq!(roll.poll(now, peers).direct, [2, 3]);
 }
@@ -138,7 +138,7 @@ fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {
             let calls = roll.poll(now, peers);
             if let Some((hub, PollRequest { call, wallets, .. })) = calls.to_hub {
                 roll.take_answer(now, peers, hub, call);
-                roll.take_result(now, peers, PollResult { call, clear: vec![Some(1); 64] });
+                roll.take_result(now, peers, PollResult::new(call, vec![Some(1); 64]));
                 cost += wallets.len();
             }
             for peer in calls.direct {
@@ -240,7 +240,7 @@ fn a_hub_brings_the_word_of_an_absent_shard_for_more_wallets_than_there_are_shar
         let (hub, PollRequest { call, .. }) = call_hub(&mut roll, peers, now);
         let clear = vec![Some(1), Some(1), Some(1), (hub == 2).then_some(1)];
         roll.take_answer(now, peers, hub, call);
-        roll.take_result(now, peers, PollResult { call, clear });
+        roll.take_result(now, peers, PollResult::new(call, clear));
         peers.missing(number)
     };
     let missing = [2, 3, 4, 5].map(|waits| ask(start + waits * PATIENCE));
