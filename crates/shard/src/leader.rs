@@ -290,8 +290,13 @@ impl Leader {
             }
             Request::Balances(ref wallets) => {
                 check_wallets(cx.books, wallets)?;
-                let class = if wallets.len() == 1 { Class::Balance } else { Class::Balances };
-                self.read(cx, caller, (class, BalancesRead::bytes(wallets.len())), request)?;
+                let bytes = BalancesRead::bytes(wallets.len());
+                if let [wallet] = wallets[..] {
+                    let permit = self.budgets.admit(caller, Class::Balance, bytes)?;
+                    self.read_index.defer(cx.now, Deferred::Balance(permit, wallet));
+                } else {
+                    self.read(cx, caller, (Class::Balances, bytes), request)?;
+                }
             }
             Request::History { wallet, limit, .. } => {
                 check_wallets(cx.books, &[wallet])?;
@@ -937,6 +942,7 @@ impl Leader {
             self.roll.set_read_index_time(cx.now - since);
             match deferred {
                 Deferred::Client(permit, task) => self.reads.add(permit, task),
+                Deferred::Balance(permit, wallet) => self.reads.add_balance(permit, wallet),
                 Deferred::Payment(permit, request) => self.serve_deferred(cx, permit, request),
                 Deferred::Suspicion(peer) => self.peers.halt(peer),
                 Deferred::Roll(question) => question.answer(cx, &mut self.peers),
@@ -962,6 +968,7 @@ impl Leader {
         for step in self.reads.begin_turn() {
             self.step_and_answer(cx, sums, step);
         }
+        self.reads.answer_singles(cx, &self.speculation, &self.tokens);
         while let Some(step) = self.reads.next(cx, |it| self.subscriptions.query(books, it)) {
             let answered = cx.responses.len();
             let cost = self.step_and_answer(cx, sums, step);

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Refusal, Request};
 
 use crate::{
@@ -14,6 +14,7 @@ use crate::{
 
 pub(crate) enum Deferred {
     Client(Permit, Task),
+    Balance(Permit, WalletId),
     /// A payment that came while the lease had lapsed. It skips the scheduler, to keep its place.
     Payment(Permit, Request),
     /// The channel with this peer looks broken, as it also would to a deposed leader.
@@ -26,7 +27,9 @@ pub(crate) enum Deferred {
 impl Deferred {
     fn caller(&self) -> Option<Caller> {
         match self {
-            Self::Client(permit, _) | Self::Payment(permit, _) => Some(permit.caller),
+            Self::Client(permit, _) | Self::Balance(permit, _) | Self::Payment(permit, _) => {
+                Some(permit.caller)
+            }
             Self::Suspicion(_) | Self::Queries(..) | Self::Roll(_) => None,
         }
     }

@@ -62,11 +62,20 @@ impl<T> Scheduler<T> {
 
     /// The next step to take in this turn. Report it with [`charge`](Self::charge).
     pub fn next(&mut self) -> Option<(Permit, T)> {
-        if self.spent < TURN_COST { self.queue.pop() } else { None }
+        if self.has_time() { self.queue.pop() } else { None }
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.spent < TURN_COST
+    }
+
+    /// Counts a step that has not waited in the queue.
+    pub fn spend(&mut self, cost: Cost) {
+        self.spent += STEP_COST + cost;
     }
 
     pub fn charge(&mut self, cost: Cost) {
-        self.spent += STEP_COST + cost;
+        self.spend(cost);
         self.queue.charge(STEP_COST + cost);
     }
 

@@ -1,6 +1,6 @@
 //! [Prefetching](tollgate_ledger::prefetch) what a block of transfers, offers or receipts will need.
 
-use tollgate_ledger::{Attempt, Books, ShardId, Transfer};
+use tollgate_ledger::{Attempt, Books, ShardId, Transfer, WalletId};
 
 use crate::{Speculation, lots::LotId};
 
@@ -10,6 +10,12 @@ impl Speculation {
     pub fn anticipate(&self, transfer: &Transfer) {
         self.overlays.prefetch(transfer.id.wallet);
         transfer.payee().inspect(|&payee| self.overlays.prefetch(payee));
+    }
+
+    /// A hint that these wallets are about to be read.
+    pub fn anticipate_reads(&self, books: &Books, ids: impl Iterator<Item = WalletId> + Clone) {
+        ids.clone().for_each(|id| self.overlays.prefetch(id));
+        books.anticipate_wallets(ids);
     }
 
     /// A hint that the offers or receipts of these payments have come from `source`.

@@ -1,11 +1,17 @@
 //! Reads of wallets. A read of many is gathered over several steps, so each wallet is linearizable
 //! by itself, but they are not all from one moment.
 
-use tollgate_ledger::{Books, Restraint, WalletId};
+use tollgate_ledger::{ANTICIPATED_MAX, Books, Restraint, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
 use tollgate_wire::{Balance, Reply};
 
-use crate::scheduler::{Cost, ITEM_COST};
+use super::Task;
+use crate::{
+    Context,
+    budgets::Permit,
+    scheduler::{Cost, ITEM_COST, Scheduler},
+    tokens::Tokens,
+};
 
 const STEP_WALLETS: usize = 256;
 /// The wallets of one read share this many `depends_on` entries, though each may have one.
@@ -47,6 +53,33 @@ impl BalancesRead {
         let is_complete = self.balances.len() == self.wallets.len();
         is_complete.then(|| Reply::Balances(std::mem::take(&mut self.balances)))
     }
+}
+
+/// Answers reads of one wallet each, and waits for their memory together. Those that do not fit in
+/// this turn are left to the scheduler.
+pub(super) fn answer_singles(
+    cx: &mut Context,
+    (speculation, tokens): (&Speculation, &Tokens),
+    scheduler: &mut Scheduler<Task>,
+    singles: &mut Vec<(Permit, WalletId)>,
+) {
+    let mut reads = singles.drain(..);
+    for count in 0..reads.len() {
+        if !scheduler.has_time() {
+            break;
+        }
+        if count % ANTICIPATED_MAX == 0 {
+            let next = reads.as_slice().iter().take(ANTICIPATED_MAX);
+            speculation.anticipate_reads(cx.books, next.map(|(_, id)| *id));
+        }
+        let (permit, id) = reads.next().expect("they were counted");
+        let balance = read_balance(cx.books, speculation, id, depends_on_max(1));
+        scheduler
+            .spend(ITEM_COST + ID_BYTES * balance.as_ref().map_or(0, |it| it.depends_on.len()));
+        let is_allowed = tokens.check_unrevoked(permit.caller);
+        cx.answer(permit.caller, is_allowed.map(|()| Reply::Balances(vec![balance])));
+    }
+    reads.for_each(|(permit, id)| scheduler.add(permit, Task::balance(id)));
 }
 
 #[inline]

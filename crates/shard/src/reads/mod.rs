@@ -5,7 +5,8 @@ mod disk;
 mod history;
 
 use postcard::ser_flavors::Size;
-use tollgate_ledger::{Event, Query};
+use tollgate_ledger::{Event, Query, WalletId};
+use tollgate_speculation::Speculation;
 use tollgate_wire::{Request, Response};
 
 use self::disk::DiskReads;
@@ -18,8 +19,12 @@ use crate::{
     budgets::Permit,
     scheduler::{Cost, Scheduler},
     subscriptions::Reader,
+    tokens::Tokens,
     watcher::Inquiry,
 };
+
+/// About as many reads of one wallet as a turn answers.
+const SINGLES_MAX: usize = 512;
 
 /// The next step of a read.
 pub(crate) enum Task {
@@ -34,6 +39,12 @@ pub(crate) enum Task {
     Feed(Reader),
 }
 
+impl Task {
+    fn balance(wallet: WalletId) -> Self {
+        Self::Balances(BalancesRead::new(vec![wallet]))
+    }
+}
+
 /// A read whose turn has come, with the events that it has asked the archive for.
 pub(crate) struct Step {
     pub permit: Permit,
@@ -43,21 +54,36 @@ pub(crate) struct Step {
 
 pub(crate) struct Reads {
     scheduler: Scheduler<Task>,
+    /// Reads of one wallet that found no other read waiting, and so need no place in its queue.
+    singles: Vec<(Permit, WalletId)>,
     disk: DiskReads,
 }
 
 impl Reads {
     pub fn new() -> Self {
-        Self { scheduler: Scheduler::new(), disk: DiskReads::new() }
+        Self { scheduler: Scheduler::new(), singles: Vec::new(), disk: DiskReads::new() }
     }
 
     /// Whether no read could take a step now.
     pub fn is_idle(&self) -> bool {
-        self.scheduler.is_idle()
+        self.scheduler.is_idle() && self.singles.is_empty()
     }
 
     pub fn add(&mut self, permit: Permit, task: Task) {
         self.scheduler.add(permit, task);
+    }
+
+    pub fn add_balance(&mut self, permit: Permit, wallet: WalletId) {
+        if self.scheduler.is_idle() && self.singles.len() < SINGLES_MAX {
+            self.singles.push((permit, wallet));
+        } else {
+            self.add(permit, Task::balance(wallet));
+        }
+    }
+
+    /// Answers the reads of one wallet that have not had to queue.
+    pub fn answer_singles(&mut self, cx: &mut Context, speculation: &Speculation, tokens: &Tokens) {
+        balances::answer_singles(cx, (speculation, tokens), &mut self.scheduler, &mut self.singles);
     }
 
     /// Takes back a read that needs more steps.
@@ -109,6 +135,7 @@ impl Reads {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.scheduler.into_callers().chain(self.disk.into_callers())
+        let singles = self.singles.into_iter().map(|(permit, _)| permit.caller);
+        singles.chain(self.scheduler.into_callers()).chain(self.disk.into_callers())
     }
 }
