@@ -2,6 +2,9 @@
 //!
 //! Machine N has seat N of every shard. Disks take no time, and a message takes one step.
 
+#[path = "servers/echo.rs"]
+mod echo;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
@@ -58,6 +61,8 @@ struct Servers {
     last_lost_file: Option<Envelope>,
     /// How many questions of file checks have been sent.
     file_checks: usize,
+    /// How many pings and echoes have.
+    echo_messages: usize,
     requests: u64,
     overloaded: usize,
 }
@@ -99,6 +104,7 @@ impl Servers {
             are_files_lost: false,
             last_lost_file: None,
             file_checks: 0,
+            echo_messages: 0,
             requests: 0,
             overloaded: 0,
         };
@@ -170,6 +176,7 @@ impl Servers {
             let is_file = message.cluster_file().is_some();
             self.files_sent += usize::from(is_file);
             self.file_checks += usize::from(message.is_file_check());
+            self.echo_messages += usize::from(message.echo().is_some());
             if is_file && self.are_files_lost {
                 self.last_lost_file = Some(Envelope { from, to, message });
             } else if !(self.is_cut)(from) && !(self.is_cut)(to) {
@@ -236,38 +243,6 @@ impl Servers {
         self.step();
         count - (self.overloaded - before)
     }
-}
-
-/// Heartbeats and the hub would hide an echo that never succeeds.
-#[test]
-fn echoes_serve_the_reads_and_declines_of_a_healthy_cluster() {
-    let mut servers = Servers::new(4, 3, Pools::default());
-    let wallets: Vec<_> = servers.new_wallets(2).take(2).collect();
-    servers.ask(2, 1, Request::Open(wallets.clone()));
-    let mut read_and_overdraw = || {
-        for _ in 0..10 {
-            let id = TransferId {
-                wallet: wallets[0],
-                key: format!("k{}", servers.requests).parse().unwrap(),
-            };
-            let kind = Kind::Payment(wallets[1]);
-            let transfer = Transfer::new(id, kind, Amount(1));
-            let after = Vec::new();
-            servers.ask(
-                2,
-                1,
-                Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after },
-            );
-            servers.run(20);
-            servers.ask(2, 1, Request::Balances(wallets.clone()));
-            servers.run(20);
-        }
-        let leader = servers.hosts[0].replica(Node { shard: 2, seat: 0 }).unwrap();
-        let it = leader.status(servers.now).counters;
-        [it.rejected, it.echoed_read_indexes, it.echoed_roll_calls, it.direct_roll_calls]
-    };
-    let (first, second) = (read_and_overdraw(), read_and_overdraw());
-    assert_eq!([0, 1, 2, 3].map(|it| second[it] - first[it]), [10, 10, 10, 0]);
 }
 
 fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
