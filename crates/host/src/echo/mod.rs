@@ -54,6 +54,7 @@ pub(crate) struct Rounds {
     /// About how many hosts the cluster has, and how many leaders this one.
     hosts: usize,
     leaders: usize,
+    pub own_poll_hosts_max: usize,
     reads: BTreeMap<Node, UnconfirmedRead>,
     /// By the hub, and the shard that has called it.
     calls: BTreeMap<(Node, ShardId), PollRequest>,
@@ -73,6 +74,7 @@ impl Rounds {
             own_loop: None,
             hosts: 0,
             leaders: 0,
+            own_poll_hosts_max: OWN_POLL_HOSTS_MAX,
             reads: BTreeMap::new(),
             calls: BTreeMap::new(),
             pace: Pace::new(now, Duration::from_micros(cluster.settings.read_wait_us)),
@@ -102,7 +104,7 @@ impl Rounds {
     pub fn polling(&self) -> Polling {
         match self.own_loop {
             None => Polling::Links,
-            Some(_) if self.hosts > OWN_POLL_HOSTS_MAX => Polling::SharedEcho,
+            Some(_) if self.hosts > self.own_poll_hosts_max => Polling::SharedEcho,
             Some(_) => Polling::OwnEcho,
         }
     }

@@ -42,3 +42,24 @@ impl Pace {
         self.calls_due = self.last_at + (CALL_GAP_EACH_HOST * hosts as u32).min(CALL_GAP_MAX);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_keep_the_gap_only_while_they_overlap() {
+        let (start, gap) = (Instant::now(), Duration::from_millis(2));
+        let mut pace = Pace::new(start, gap);
+        let mut wait_after = |now, overlaps| {
+            pace.note_round(now);
+            if overlaps {
+                pace.note_overlap(now);
+            }
+            pace.reads_due() - now
+        };
+        let rounds = [(1, false), (2, true), (3, false), (2 + FREQUENT_GAPS, false)];
+        let waits = rounds.map(|(gaps, overlaps)| wait_after(start + gap * gaps, overlaps));
+        assert_eq!(waits, [Duration::ZERO, gap, gap, Duration::ZERO]);
+    }
+}

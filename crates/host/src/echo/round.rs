@@ -126,10 +126,12 @@ impl Round {
     /// Tells each caller of the leaders that it has proven.
     pub fn end(self, mut deliver: impl FnMut(Node, EchoInput)) {
         for (hub, caller, call) in self.calls {
-            let mut result = PollResult::new(call, vec![None; self.proofs.len()]);
+            let silence = planted::bug("echo-vouches-for-silence").then_some(u64::MAX);
+            let payee = if planted::bug("echo-searches-for-the-hub") { hub.shard } else { caller };
+            let mut result = PollResult::new(call, vec![silence; self.proofs.len()]);
             for place in self.proofs.iter().filter(|it| it.is_proven).filter_map(|it| it.leader) {
                 let (node, view) = view_at(&self.samples, place);
-                let is_paying = self.samples[usize::from(place.0)].paying.contains(&(node, caller));
+                let is_paying = self.samples[usize::from(place.0)].paying.contains(&(node, payee));
                 if is_paying && !planted::bug("echo-trusts-frame-order") {
                     let leader = |process| (node.shard, LeaderId { term: view.term(), process });
                     result.paying.extend(view.process(node.seat).map(leader));

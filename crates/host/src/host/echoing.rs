@@ -13,6 +13,13 @@ use crate::{
 };
 
 impl<A: Archive> Host<A> {
+    /// Its leaders share a hub with all others, however few hosts there are.
+    #[must_use]
+    pub fn with_shared_hub(mut self) -> Self {
+        self.rounds.own_poll_hosts_max = 0;
+        self
+    }
+
     /// Takes the pings and echoes that have come, before the turns that they may cause.
     pub(super) fn take_echo_messages(&mut self, now: Instant, out: &mut Output) {
         for (from, to, message) in mem::take(&mut self.echo_inbox) {

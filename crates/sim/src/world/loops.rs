@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Instant};
 
 use tollgate_consensus::Write;
-use tollgate_host::{Clock, Host, Note, Output, Pools, Shared};
+use tollgate_host::{Clock, Host, Note, Output, Shared};
 use tollgate_replica::{self as replica, Replica};
 use tollgate_wire::{Cluster, LoopId, Node};
 
@@ -32,10 +32,11 @@ struct Loop {
 }
 
 impl Loops {
-    pub fn new(count: u8, pools: Pools, cluster: Arc<Cluster>, now: Instant) -> Self {
-        let shared = Shared::new(pools);
+    pub fn new(count: u8, shape: &super::Shape, cluster: Arc<Cluster>, now: Instant) -> Self {
+        let shared = Shared::new(shape.pools());
         let new_loop = |id| {
             let host = Host::of_loop(id, shared.clone(), cluster.clone(), now);
+            let host = if shape.shares_hub { host.with_shared_hub() } else { host };
             Loop { id, host, notes: Vec::new(), has_input: false }
         };
         let loops = LoopId::all(count).map(new_loop).collect();

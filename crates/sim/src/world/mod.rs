@@ -60,6 +60,8 @@ pub struct Shape {
     pub layout: Layout,
     /// The most event loops that a shared server has.
     pub loops_max: u32,
+    /// Whether the leaders of shared servers share a hub, as they do in a far larger cluster.
+    pub shares_hub: bool,
     pub clients: usize,
     pub settings: Settings,
     pub limits: Limits,
