@@ -340,6 +340,7 @@ fn save(
     is_urgent: bool,
 ) -> Option<Position> {
     let (start, Snapshot { position, books }) = (clock::now(), snapshot);
+    let pages = tollgate_storage::Pages::of(books);
     loop {
         let shared = snapshots.upgrade()?;
         let mut snapshots = shared.lock().unwrap_or_else(PoisonError::into_inner);
@@ -347,7 +348,7 @@ fn save(
             snapshots.stop_resting();
         }
         // Until now the log would bring back any move that the file had lost in a crash.
-        match cluster_file.flush().and_then(|()| Ok(snapshots.save(position, &books)?)) {
+        match cluster_file.flush().and_then(|()| Ok(snapshots.save_pages(position, &pages)?)) {
             Ok(()) => break,
             Err(error) => {
                 let error = format!("{error:#}");
