@@ -67,6 +67,11 @@ impl Buffer {
         frame::encode_response(stream, response, &mut self.bytes);
     }
 
+    #[inline]
+    pub fn push_overloaded(&mut self, stream: StreamId, request: u64) {
+        frame::encode_overloaded(stream, request, &mut self.bytes);
+    }
+
     /// Consumes the first frame, if it is all there.
     pub fn pop_frame<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, BadFrame> {
         let mut rest = self.bytes();

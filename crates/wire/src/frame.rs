@@ -14,7 +14,9 @@ mod plain;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollgate_ledger::plain::Reader;
 
-pub use self::plain::{decode_client, decode_server, encode_call, encode_response};
+pub use self::plain::{
+    decode_client, decode_server, encode_call, encode_overloaded, encode_response, skip_submit,
+};
 use crate::{Call, LoopId, Node, Response, ServerInfo, spare::Purpose};
 
 /// Changes whenever any message does.

@@ -10,7 +10,7 @@ use tollgate_ledger::{
 
 use super::{
     BadFrame, CALL_BYTES_MAX, ClientFrame, FRAME_BYTES_MAX, ServerFrame, StreamId, decode_with,
-    encode_with,
+    encode_with, split,
 };
 use crate::{Answer, Call, Refusal, Reply, Request, Response, Seal};
 
@@ -46,7 +46,7 @@ pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
             if after.is_empty() =>
         {
             let mut writer = Writer(buffer);
-            writer.tag(tag::CALL).number(stream.into()).tag(tag::REQUEST).number(*number);
+            write_stream(writer.tag(tag::CALL), stream).tag(tag::REQUEST).number(*number);
             writer.tag(tag::SUBMIT).transfer(transfer);
             writer.0.extend([*tier as u8, (*downgrade).into(), tag::NONE]);
         }
@@ -58,12 +58,42 @@ pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
 #[inline]
 pub fn encode_response(stream: StreamId, response: &Response, buffer: &mut Vec<u8>) {
     encode_with(buffer, |buffer| {
-        let mut writer = Writer(buffer);
-        writer.tag(tag::RESPONSE).number(stream.into()).number(response.request);
+        let mut writer = begin_response(stream, response.request, buffer);
         if write_result(&mut writer, &response.result).is_none() {
             tollgate_ledger::encode(&response.result, writer.0);
         }
     });
+}
+
+/// The same for [`Refusal::Overloaded`].
+#[inline]
+pub fn encode_overloaded(stream: StreamId, request: u64, buffer: &mut Vec<u8>) {
+    encode_with(buffer, |buffer| {
+        _ = begin_response(stream, request, buffer).tag(tag::ERR).tag(tag::OVERLOADED)
+    });
+}
+
+#[inline(always)]
+fn begin_response(stream: StreamId, request: u64, buffer: &mut Vec<u8>) -> Writer<'_> {
+    let mut writer = Writer(buffer);
+    writer.tag(tag::RESPONSE);
+    write_stream(&mut writer, stream).number(request);
+    writer
+}
+
+/// It is nearly always one byte.
+#[inline(always)]
+fn write_stream<'a, 'b>(writer: &'a mut Writer<'b>, stream: StreamId) -> &'a mut Writer<'b> {
+    if stream < 0x80 { writer.tag(stream as u8) } else { writer.number(stream.into()) }
+}
+
+#[inline(always)]
+fn read_stream(reader: &mut Reader) -> Option<StreamId> {
+    if *reader.0.first()? < 0x80 {
+        reader.tag().map(Into::into)
+    } else {
+        reader.short_number().map(Into::into)
+    }
 }
 
 /// Does what [`decode`](super::decode) does, for a client's frame.
@@ -76,6 +106,16 @@ pub fn decode_client(bytes: &mut &[u8]) -> Result<Option<ClientFrame>, BadFrame>
 #[inline(always)]
 pub fn decode_server(bytes: &mut &[u8]) -> Result<Option<ServerFrame>, BadFrame> {
     decode_with(bytes, FRAME_BYTES_MAX, read_response)
+}
+
+/// If a client's bytes begin with a `Submit`, takes its frame off and gives its number. Its transfer
+/// is not looked at.
+#[inline(always)]
+pub fn skip_submit(bytes: &mut &[u8]) -> Option<u64> {
+    let (frame, rest) = split(bytes, CALL_BYTES_MAX).ok()??;
+    let (_, number) = read_submit_head(&mut Reader(frame))?;
+    *bytes = rest;
+    Some(number)
 }
 
 /// Writes all of it, or nothing.
@@ -91,10 +131,6 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             hold: None,
             legs,
         })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
-        Err(Refusal::Overloaded) => {
-            writer.tag(tag::ERR).tag(tag::OVERLOADED);
-            return Some(());
-        }
         _ => return None,
     };
     let status = match status {
@@ -116,12 +152,18 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
 }
 
 #[inline(always)]
-fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
+fn read_submit_head(reader: &mut Reader) -> Option<(StreamId, u64)> {
     reader.expect(tag::CALL)?;
-    let stream = reader.short_number()?.into();
+    let stream = read_stream(reader)?;
     reader.expect(tag::REQUEST)?;
     let number = reader.number()?;
     reader.expect(tag::SUBMIT)?;
+    Some((stream, number))
+}
+
+#[inline(always)]
+fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
+    let (stream, number) = read_submit_head(reader)?;
     let transfer = reader.transfer()?;
     let tier = *Tier::ALL.get(usize::from(reader.tag()?))?;
     let downgrade = *[false, true].get(usize::from(reader.tag()?))?;
@@ -133,7 +175,7 @@ fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
 #[inline(always)]
 fn read_response(reader: &mut Reader) -> Option<ServerFrame> {
     reader.expect(tag::RESPONSE)?;
-    let (stream, request) = (reader.short_number()?.into(), reader.number()?);
+    let (stream, request) = (read_stream(reader)?, reader.number()?);
     let result = match [reader.tag()?, reader.tag()?] {
         [tag::OK, tag::ANSWER] => Ok(Reply::Answer(read_answer(reader)?)),
         [tag::ERR, tag::OVERLOADED] => Err(Refusal::Overloaded),
@@ -218,6 +260,7 @@ mod tests {
                 let request = Request::Submit { transfer, tier, downgrade: stream == 1, after };
                 let (call, mut bytes) = (Call::Request(number, request), Vec::new());
                 encode_call(stream, &call, &mut bytes);
+                assert_eq!(skip_submit(&mut &bytes[..]), (stream < 999).then_some(number));
                 assert_agrees(
                     &ClientFrame::Call(stream, call),
                     &bytes,
@@ -252,6 +295,10 @@ mod tests {
                 let (response, mut bytes) =
                     (Response { request, result: result.clone() }, Vec::new());
                 encode_response(stream, &response, &mut bytes);
+                if result == Err(Refusal::Overloaded) {
+                    bytes.clear();
+                    encode_overloaded(stream, request, &mut bytes);
+                }
                 let frame = ServerFrame::Response(stream, response);
                 assert_agrees(&frame, &bytes, read_response, is_plain && stream < 999);
             }
