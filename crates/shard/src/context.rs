@@ -22,6 +22,17 @@ impl Context<'_> {
         self.responses.push(caller.response(result, haste));
     }
 
+    /// The same, with the response made in its place.
+    #[inline(always)]
+    pub(crate) fn respond_with(
+        &mut self,
+        caller: Caller,
+        haste: Haste,
+        result: impl FnOnce() -> Result<Reply, Refusal>,
+    ) {
+        self.responses.extend(std::iter::once_with(|| caller.response(result(), haste)));
+    }
+
     pub(crate) fn answer(&mut self, caller: Caller, result: Result<Reply, Refusal>) {
         self.respond(caller, result, Haste::Now);
     }

@@ -68,7 +68,11 @@ impl Entry {
 
     #[inline(always)]
     fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) {
-        self.watchers.retain(|watcher| watcher.tell(cx, transfer, news) == Wait::Keep);
+        let mut stays = |watcher: &mut Watcher| watcher.tell(cx, transfer, news) == Wait::Keep;
+        let [only] = &mut self.watchers[..] else { return self.watchers.retain(stays) };
+        if !stays(only) {
+            self.watchers.clear();
+        }
     }
 }
 
@@ -140,6 +144,7 @@ impl InFlightTable {
         self.entries.get(id).is_some_and(|entry| entry.credit.is_none() && !entry.debited)
     }
 
+    #[inline(always)]
     fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut Entry {
         let new = || Entry {
             tentative: None,

@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Amount, Batch, Books, Destination, Grant, Op, Reason, ShardId, Status, Term,
-    Tier, TokenHash, Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Amount, Archive, Batch, Books, Destination, Grant, Op, Reason, ShardId,
+    Status, Term, Tier, TokenHash, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::{Limits, Speculation};
 use tollgate_wire::{
@@ -254,11 +254,11 @@ impl Leader {
 
 /// Requests from clients.
 impl Leader {
-    /// A hint that this transfer is about to be submitted.
-    #[inline]
-    pub fn anticipate(&self, transfer: &Transfer) {
-        self.inflight.prefetch(&transfer.id);
-        self.speculation.anticipate(transfer);
+    /// A hint that these transfers are about to be submitted.
+    pub fn anticipate(&self, books: &Books, archive: &impl Archive, transfers: &[&Transfer]) {
+        transfers.iter().for_each(|transfer| self.inflight.prefetch(&transfer.id));
+        let in_books = || books.anticipate(transfers.iter().copied(), archive);
+        self.speculation.anticipate(transfers, in_books);
     }
 
     /// Takes a request, and answers it now or later. A refusal is for the caller to send.
@@ -405,6 +405,7 @@ impl Leader {
     }
 
     /// Decides a new transfer, refuses it, or makes it wait.
+    #[inline(always)]
     fn admit(&mut self, cx: &mut Context, mut submission: Submission) {
         let (class, bytes) = match self.decide(cx, &mut submission) {
             Ok(decision) => return self.conclude(cx, submission, decision),
@@ -437,6 +438,7 @@ impl Leader {
         }
     }
 
+    #[inline(always)]
     fn conclude(&mut self, cx: &mut Context, submission: Submission, decision: Decision) {
         match decision {
             Decision::Tentative(depends_on) => {

@@ -140,7 +140,10 @@ impl Proposer {
         while self.next_wake().is_some_and(|due| due <= cx.now) {
             let mut round = self.queued.drain(..self.queued.len().min(ROUND_OPS_MAX));
             while let count @ 1.. = ops_in_entry(round.as_slice()) {
-                let batch = Batch { at_ms, ops: pack_witnesses(round.by_ref().take(count)) };
+                let has_witness = round.as_slice()[..count].iter().any(Op::is_witness);
+                let ops = round.by_ref().take(count);
+                let ops = if has_witness { pack_witnesses(ops) } else { ops.collect() };
+                let batch = Batch { at_ms, ops };
                 let index = log.propose(batch.encode());
                 self.backlog += batch.ops.len();
                 self.entries.push_back((index, batch));

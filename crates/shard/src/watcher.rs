@@ -143,7 +143,7 @@ impl Watcher {
 
     /// Tells what it is waiting to hear of this, if anything.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> Wait {
-        let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
+        let (status, mut looked_up, mut hold) = (&news.status, None, None);
         match &self.interest {
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
             Interest::Resender(other, ..) if **other != *transfer => {
@@ -161,12 +161,10 @@ impl Watcher {
                 return Wait::Done;
             }
             Interest::Ticket(ticket) if ticket.transfer != *transfer => return Wait::Keep,
-            Interest::Ticket(_) | Interest::None => {
-                answer.transfer = Some(Box::new(transfer.clone()))
-            }
+            Interest::Ticket(_) | Interest::None => looked_up = Some(Box::new(transfer.clone())),
             Interest::Sender | Interest::Resender(..) => {}
         }
-        if !answer.status.satisfies(self.wait) {
+        if !status.satisfies(self.wait) {
             return Wait::Keep;
         }
         if matches!(self.interest, Interest::Sender) && !self.told {
@@ -174,13 +172,14 @@ impl Watcher {
                 .record((cx.now - self.since).as_micros() as u64);
         }
         if transfer.is_hold() {
-            answer.hold = cx.books.hold_state(&transfer.id, cx.archive).map(Box::new);
+            hold = cx.books.hold_state(&transfer.id, cx.archive).map(Box::new);
         }
         let follows = matches!(self.interest, Interest::Sender | Interest::Resender(..));
-        let stays = follows && !answer.status.is_terminal();
-        let haste =
-            if self.told && answer.status.reason().is_none() { Haste::Soon } else { Haste::Now };
-        cx.respond(self.caller, Ok(Reply::Answer(answer)), haste);
+        let stays = follows && !status.is_terminal();
+        let haste = if self.told && status.reason().is_none() { Haste::Soon } else { Haste::Now };
+        let answer =
+            || Answer { downgraded: self.downgraded, transfer: looked_up, hold, ..copy(news) };
+        cx.respond_with(self.caller, haste, || Ok(Reply::Answer(answer())));
         self.told = true;
         if stays { Wait::Keep } else { Wait::Done }
     }
@@ -202,5 +201,18 @@ impl Watcher {
 
     pub fn awaits(&self, tier: Tier) -> bool {
         !self.told && self.wait >= tier
+    }
+}
+
+/// A clone that is cheap for the usual answer, whose lists are empty.
+#[inline(always)]
+fn copy(answer: &Answer) -> Answer {
+    match answer {
+        Answer { status, downgraded: None, seal, depends_on, transfer: None, legs, hold: None }
+            if depends_on.is_empty() && legs.is_empty() =>
+        {
+            Answer { seal: seal.clone(), ..status.clone().into() }
+        }
+        _ => answer.clone(),
     }
 }

@@ -5,11 +5,13 @@ use tollgate_ledger::{Attempt, Books, ShardId, Transfer, WalletId};
 use crate::{Speculation, lots::LotId};
 
 impl Speculation {
-    /// A hint that this transfer is about to be submitted.
+    /// A hint that these transfers are about to be submitted. Other prefetching can go on `meanwhile`.
     #[inline]
-    pub fn anticipate(&self, transfer: &Transfer) {
-        self.overlays.prefetch(transfer.id.wallet);
-        transfer.payee().inspect(|&payee| self.overlays.prefetch(payee));
+    pub fn anticipate(&self, transfers: &[&Transfer], meanwhile: impl FnOnce()) {
+        let wallets = |it: &&Transfer| [it.id.wallet, it.payee().unwrap_or(it.id.wallet)];
+        transfers.iter().for_each(|it| _ = wallets(it).map(|id| self.overlays.prefetch(id)));
+        meanwhile();
+        transfers.iter().for_each(|it| _ = wallets(it).map(|id| self.overlays.prefetch_entry(id)));
     }
 
     /// A hint that these wallets are about to be read.

@@ -22,6 +22,7 @@ mod unshown;
 
 use std::{
     collections::VecDeque,
+    iter,
     time::{Duration, Instant},
 };
 
@@ -430,7 +431,7 @@ impl Speculation {
         if acceptance.attempt().is_some() {
             self.proposed_at.push_back(now);
         }
-        self.effects.ops.push(Op::Post(transfer.clone(), acceptance));
+        self.effects.ops.extend(iter::once_with(|| Op::Post(transfer.clone(), acceptance)));
     }
 
     /// How a wallet will stand once everything proposed has committed.

@@ -100,6 +100,7 @@ pub(crate) struct WalletOverlays {
 }
 
 impl WalletOverlays {
+    #[inline]
     pub fn get(&self, id: WalletId) -> Option<&WalletOverlay> {
         self.by_wallet.get(&id)
     }
@@ -109,6 +110,7 @@ impl WalletOverlays {
         self.by_wallet.prefetch(&id);
     }
 
+    #[inline]
     pub fn prefetch_entry(&self, id: WalletId) {
         self.by_wallet.prefetch_entry(&id);
     }
