@@ -23,6 +23,8 @@ use super::message::Item;
 
 /// The pause between hellos. It grows each time that all the seats have been tried in vain.
 const HELLO_PAUSE: Duration = Duration::from_millis(40);
+/// The most items that room is made for before they come.
+const ITEMS_RESERVED_MAX: usize = 64;
 const HELLO_PAUSE_STEPS_MAX: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -119,6 +121,8 @@ pub(crate) struct Link {
     state: State,
     /// What our next frame will carry.
     items: Vec<Item>,
+    /// About how many the last frames have had.
+    usual_items: usize,
     /// Set while a frame is owed: its priority, and since when.
     owed: Option<(Priority, Instant)>,
     /// Set while the pacer's picture is out of date: the priority under which it has this link.
@@ -157,6 +161,7 @@ impl Link {
             answered: 0,
             state,
             items: Vec::new(),
+            usual_items: 0,
             owed: None,
             paced_as: None,
             incoming: None,
@@ -291,6 +296,9 @@ impl Link {
         items: impl IntoIterator<Item: Into<Item>>,
     ) {
         if self.is_open() {
+            if self.items.is_empty() {
+                self.items.reserve(self.usual_items);
+            }
             self.items.extend(items.into_iter().map(Into::into));
             self.owe_frame(now, priority);
         }
@@ -330,6 +338,7 @@ impl Link {
     pub(super) fn take_frame(&mut self, committed: u64, checkpoint: u64) -> Frame {
         let State::Open { next_frame } = &mut self.state else { unreachable!("no link is open") };
         self.owed = None;
+        self.usual_items = self.items.len().max(self.usual_items * 3 / 4).min(ITEMS_RESERVED_MAX);
         Frame {
             term: self.term,
             link: self.number,

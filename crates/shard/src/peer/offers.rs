@@ -5,7 +5,7 @@
 //! whichever sources are busy, because equal parts waste nearly all the room when traffic is uneven.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     time::{Duration, Instant},
 };
 
@@ -19,11 +19,15 @@ use super::message::{ControlItem, OfferItem};
 const OFFER_FRESH: Duration = Duration::from_millis(500);
 /// The least time between two requests for a larger allowance.
 const ASK_PAUSE: Duration = Duration::from_millis(20);
+/// Room for this many offers is never given back.
+const ROOM_KEPT: usize = 64;
 
 /// What this shard has offered to one other, and how much more it may.
 pub(crate) struct Offers {
-    /// The offers whose debits have not committed and when each was made, by attempt number.
-    live: BTreeMap<u64, (Offer, Instant)>,
+    /// The offers whose debits have not committed and when each was made, in the order of their
+    /// attempts' numbers. One that ends out of turn leaves a gap.
+    live: VecDeque<(u64, Option<(Offer, Instant)>)>,
+    gaps: usize,
     /// The offers whose receipts have not been reported: sequence number and amount.
     unreported: VecDeque<(u64, Amount)>,
     /// It is zero without a live link.
@@ -36,7 +40,8 @@ pub(crate) struct Offers {
 impl Offers {
     pub(super) fn new(now: Instant) -> Self {
         Self {
-            live: BTreeMap::new(),
+            live: VecDeque::new(),
+            gaps: 0,
             unreported: VecDeque::new(),
             allowance: Amount::ZERO,
             used: Amount::ZERO,
@@ -47,13 +52,17 @@ impl Offers {
 
     /// The offers whose debits have not committed.
     pub fn live(&self) -> impl Iterator<Item = &Offer> {
-        self.live.values().map(|(offer, _)| offer)
+        self.made().map(|(offer, _)| offer)
+    }
+
+    fn made(&self) -> impl Iterator<Item = &(Offer, Instant)> {
+        self.live.iter().filter_map(|(_, made)| made.as_ref())
     }
 
     /// What a new link must say of them: first the list, and then each offer.
     pub(super) fn opening(&self, now: Instant) -> impl Iterator<Item = OfferItem> {
         let list = OfferItem::Live(self.live().map(|offer| offer.attempt).collect());
-        let each = self.live.values().cloned().map(move |(offer, made_at)| {
+        let each = self.made().cloned().map(move |(offer, made_at)| {
             if now < made_at + OFFER_FRESH {
                 OfferItem::Fresh(offer)
             } else {
@@ -66,7 +75,7 @@ impl Offers {
     pub(super) fn add(&mut self, now: Instant, offer: Offer) {
         self.used += offer.transfer.amount;
         self.used_peak = self.used_peak.max(self.used);
-        self.live.insert(offer.attempt.number, (offer, now));
+        self.live.push_back((offer.attempt.number, Some((offer, now))));
     }
 
     /// An offer's debit has committed, as the receipt with this sequence number.
@@ -81,7 +90,21 @@ impl Offers {
     }
 
     fn remove(&mut self, attempt: Attempt) -> Amount {
-        self.live.remove(&attempt.number).expect("an offer ends once").0.transfer.amount
+        let place = match self.live.front() {
+            Some(&(first, _)) if first == attempt.number => Ok(0),
+            _ => self.live.binary_search_by_key(&attempt.number, |&(number, _)| number),
+        };
+        let (offer, _) =
+            place.ok().and_then(|it| self.live[it].1.take()).expect("an offer ends once");
+        self.gaps += 1;
+        while self.live.pop_front_if(|(_, made)| made.is_none()).is_some() {
+            self.gaps -= 1;
+        }
+        if self.gaps > self.live.len() / 2 {
+            self.live.retain(|(_, made)| made.is_some());
+            self.gaps = 0;
+        }
+        offer.transfer.amount
     }
 
     /// The peer has reported our receipts through this one, which frees their allowance.
@@ -116,6 +139,7 @@ impl Offers {
     /// Gives half of the allowance up, if it has hardly been used since the last call and is more
     /// than `floor`.
     pub(super) fn give_back(&mut self, floor: Amount) -> Option<ControlItem> {
+        self.live.shrink_to(4 * self.live.len() + ROOM_KEPT);
         let peak = std::mem::replace(&mut self.used_peak, self.used);
         if peak.0 >= self.allowance.0 / 8 || self.allowance <= floor {
             return None;
