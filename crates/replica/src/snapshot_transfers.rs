@@ -32,8 +32,10 @@ const PACED_PIECE_BYTES: usize = 32 << 10;
 /// What a paced snapshot transfer may send beyond its pace for each new event. That is more than the event and
 /// its part of the log take, so a copy of the books also outruns the log.
 const BONUS_BYTES_PER_EVENT: usize = 4 * EVENT_BYTES;
-/// The most pieces that are sent and not yet taken. About 3 MB, which a connection's queue holds.
+/// The most pieces that are sent and not yet taken, and the bytes at which no more are sent. A
+/// connection's queue holds that. Only events with long references make pieces so large.
 const WINDOW_PIECES: u32 = 8;
+const WINDOW_BYTES: usize = 4 << 20;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
 const SNAPSHOT_TRANSFER_LIFE: Duration = Duration::from_secs(5);
 /// How often a donor that waits for its disk says so. It is well within the asker's timeout.
@@ -51,6 +53,8 @@ struct SnapshotTransfer {
     /// How many pieces of this stream have been sent, and how many the asker has taken.
     sent: u32,
     taken: u32,
+    /// The size of the events in each of the last pieces, by its number.
+    event_bytes: [usize; WINDOW_PIECES as usize],
     heard_at: Instant,
     /// When the asker was last sent anything, or else when the stream was opened.
     sent_at: Instant,
@@ -136,6 +140,7 @@ impl SnapshotTransfers {
             rest: Some(ask),
             sent: 0,
             taken: 0,
+            event_bytes: [0; _],
             heard_at: now,
             sent_at: now,
             slice_time: None,
@@ -249,7 +254,12 @@ impl SnapshotTransfer {
     }
 
     fn can_advance(&self) -> bool {
-        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES && !self.is_reading()
+        let untaken =
+            (self.taken..self.sent).map(|it| self.event_bytes[(it % WINDOW_PIECES) as usize]);
+        self.rest.is_some()
+            && self.sent - self.taken < WINDOW_PIECES
+            && untaken.sum::<usize>() < WINDOW_BYTES
+            && !self.is_reading()
     }
 
     /// Makes one slice, and gives the piece if that completes it.
@@ -283,6 +293,10 @@ impl SnapshotTransfer {
             Content::Pages { .. } | Content::Nothing => self.rest = None,
             Content::Reading => unreachable!("a notice is never drafted"),
         }
+        self.event_bytes[(self.sent % WINDOW_PIECES) as usize] = match &piece.content {
+            Content::Events { slices, .. } => slices.iter().map(Bytes::len).sum(),
+            Content::Pages { .. } | Content::Nothing | Content::Reading => 0,
+        };
         self.sent += 1;
         Some(piece)
     }
@@ -495,6 +509,41 @@ mod tests {
             panic!("{sent:?}")
         };
         assert!(matches!(content, Content::Events { first: 1, .. }), "{content:?}");
+    }
+
+    /// A connection drops what a replica sends beyond 8 MiB.
+    #[test]
+    fn events_with_long_references_do_not_overfill_a_connection() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
+        for key in 0..70_000 {
+            let issue = Transfer::new(format!("1:{key}").parse().unwrap(), Kind::Issue, Amount(1));
+            let op =
+                Op::Post(issue.with_reference("x".repeat(128).parse().ok()), Acceptance::Durable);
+            books.apply(&op, 0, &mut archive).unwrap();
+        }
+        let (now, lent) =
+            (Instant::now(), Some((Position { term: 1, index: 1, nonce: 0 }, &books)));
+        let (committed, books_end, urgency) =
+            (Position::default(), Default::default(), Urgency::Needed);
+        let ask = Ask {
+            copied: None,
+            stream: 1,
+            least_index: 1,
+            committed,
+            books_end,
+            last_event: 0,
+            bound: None,
+            urgency,
+        };
+        let (mut snapshot_transfers, mut bytes) = (SnapshotTransfers::new(PIECE_BYTES), 0);
+        snapshot_transfers.lend(now, (1, ask), lent);
+        while snapshot_transfers.next_wake().is_some() {
+            snapshot_transfers.poll(now, lent, &archive, |_, piece| {
+                bytes += postcard::to_stdvec(&piece).unwrap().len();
+            });
+        }
+        assert!((WINDOW_BYTES..7 << 20).contains(&bytes), "{bytes}");
     }
 
     /// Sixteen pages of a very large shard would not fit in a frame.
