@@ -179,9 +179,11 @@ impl Oracle {
                 ensure!(recorded, "P6", "{transfer:?} was called superseded, and no event says so");
                 self.paths.hit(match fate {
                     Some(_) => Path::SupersededByRejectedResend,
-                    None if transfer.legs().is_empty() => Path::Superseded,
-                    None => Path::SplitSuperseded,
+                    None => Path::Superseded,
                 });
+                if !transfer.legs().is_empty() {
+                    self.paths.hit(Path::SplitSuperseded);
+                }
                 return Ok(());
             }
             Status::Completed => {
