@@ -73,7 +73,8 @@ impl Shard {
         for request in [
             grant("operator", &Scope::ALL),
             Request::Open([1, 2, 3].map(wallet).into()),
-            submit("funds", Kind::Issue, 100, Tier::Safe),
+            submit("funds", Kind::Issue, 101, Tier::Safe),
+            submit("cart", Kind::Hold { expires_in_ms: 3_600_000 }, 1, Tier::Safe),
             Request::Checkpoint(1),
         ] {
             it.ask(THIEF, request).unwrap();
@@ -228,7 +229,7 @@ fn requests() -> Vec<Request> {
         Request::Cancel(Transfer::new(id("funds"), Kind::Issue, Amount(1))),
         Request::Open(vec![wallet(4)]),
         Request::Close(wallet(3)),
-        Request::Void(id("funds")),
+        Request::Void(id("cart")),
         Request::Freeze(wallet(1), true),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
