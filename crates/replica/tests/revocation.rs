@@ -515,3 +515,27 @@ fn operators_who_change_settings_at_once_all_succeed() {
     }
     assert_eq!(waiting, []);
 }
+
+#[test]
+fn no_transfer_in_a_block_has_the_rights_of_an_earlier_one() {
+    let mut shard = Shard::start();
+    shard.ask(OPERATOR, grant("payer", &[Scope::Transfer])).unwrap();
+    let token = |name: &str| Call::Token(Some(name.into()));
+    let call =
+        |number: u64, kind| Call::Request(number, submit(&number.to_string(), kind, 1, Tier::Safe));
+    let pay = |number| call(number, Kind::Payment(wallet(2)));
+    let block = vec![
+        token("payer"),
+        pay(101),
+        pay(102),
+        call(103, Kind::Issue),
+        pay(104),
+        token("false"),
+        pay(105),
+    ];
+    let leader = shard.leader();
+    shard.replicas[leader].handle_calls(shard.now, THIEF, block);
+    let refusals = [101, 102, 103, 104, 105].map(|number| shard.answer(number).err());
+    let (forbidden, unknown) = (Refusal::Forbidden(Scope::Issue), Refusal::Unauthenticated);
+    assert_eq!(refusals, [None, None, Some(forbidden), None, Some(unknown)]);
+}

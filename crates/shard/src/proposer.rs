@@ -224,6 +224,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_long_backlog_turns_clients_away_only_once_its_oldest_round_is_late() {
+        let now = tollgate_wire::clock::now();
+        let mut proposer = Proposer::new(now, &Settings::default());
+        proposer.in_flight.push_back((1, now));
+        assert!(!proposer.is_full(now + STALL_MAX));
+        proposer.extend(vec![Op::Forget(1); BACKLOG_MAX]);
+        assert!(!proposer.is_full(now + STALL_MAX / 2));
+        assert!(proposer.is_full(now + STALL_MAX));
+    }
+
+    #[test]
     fn an_entry_notes_each_shards_latest_commit_once_on_either_side_of_a_cut() {
         let ops = [
             Op::Forget(1),

@@ -184,3 +184,27 @@ fn split(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, BadFrame> {
 pub fn version(bytes: &[u8]) -> Option<u32> {
     postcard::take_from_bytes(bytes.get(HEADER_BYTES..)?).ok().map(|(version, _)| version)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Request;
+
+    #[test]
+    fn a_block_is_whole_calls_on_one_stream_up_to_its_limit() {
+        let ping = |stream| ClientFrame::Call(stream, Call::Request(1, Request::Ping));
+        let mut frames = vec![ping(1); BLOCK_CALLS_MAX + 2];
+        frames.extend([ping(129), ping(257), ping(1), ClientFrame::Close(1), ping(1), ping(1)]);
+        let mut bytes = Vec::new();
+        frames.iter().for_each(|frame| encode(frame, &mut bytes));
+        let mut rest = &bytes[..bytes.len() - 1];
+        for expected in [(1, BLOCK_CALLS_MAX), (1, 2), (129, 1), (257, 1), (1, 1)] {
+            let (stream, block) = peek_block(rest).unwrap();
+            assert_eq!((stream, block.calls), expected);
+            rest = &rest[block.bytes..];
+        }
+        assert_eq!(peek_block(rest), None);
+        assert_eq!(decode_client(&mut rest), Ok(Some(ClientFrame::Close(1))));
+        assert_eq!(peek_block(rest).unwrap().1.calls, 1);
+    }
+}

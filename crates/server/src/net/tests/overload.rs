@@ -100,3 +100,13 @@ fn a_payroll_is_queued_whole() {
     assert_eq!(load.refused, []);
     load.assert_each_was_served_in_order_or_refused();
 }
+
+#[test]
+fn however_much_a_client_offers_its_refusals_do_not_crowd_out_what_is_served() {
+    let mut load = Load::new();
+    load.run(500, 3 * CLIENT_WORK_PER_TURN, &read());
+    let (served, refused) = (load.served.len(), load.refused.len());
+    load.run(50, 30 * CLIENT_WORK_PER_TURN, &read());
+    let ratio = (load.refused.len() - refused) / (load.served.len() - served);
+    assert!((1..=REFUSALS_PER_WORK).contains(&ratio), "{ratio}");
+}
