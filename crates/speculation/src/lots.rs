@@ -304,7 +304,7 @@ impl Speculation {
 
     /// The credit behind a lot has just been proposed.
     pub(crate) fn promote(&mut self, now: Instant, books: &Books, id: LotId) {
-        let Some(lot) = self.take_lot(books, id) else { return };
+        let Some(lot) = self.take_lot(books, id) else { return self.unshown.remove(id) };
         for number in lot.spenders {
             let Some(dependent) = self.dependents.get_mut(&number) else { continue };
             let part = dependent.take_draw(id);
@@ -374,9 +374,7 @@ impl Speculation {
                 Destination::Remote(peer, _) => {
                     self.effects.peer_updates.push((peer, PeerUpdate::Withdrawal(attempt)));
                 }
-                Destination::Local(_) => {
-                    self.withdraw_lot(books, LotId { source: books.shard(), attempt });
-                }
+                Destination::Local(_) => _ = self.withdraw(books, books.shard(), attempt),
                 Destination::Supply => unreachable!("only payments go instant"),
             }
         }

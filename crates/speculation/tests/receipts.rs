@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Attempt, Books, Head, Kind, MemoryArchive, Op, Receipt, ShardId, Transfer,
+    Amount, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt, ShardId, Transfer,
 };
 use tollgate_speculation::{Caps, Limits, Mode, Offer, OtherShards, Speculation};
 
@@ -105,4 +105,26 @@ fn a_lease_is_over_at_its_end() {
     let ((_, mut speculation), now) = (shard(), Instant::now());
     speculation.set_lease(Some(now));
     assert!(!speculation.has_lease(now));
+}
+
+/// Bug 324. The wallet may be opened while the split waits, and must not be declined for want of its leg.
+#[test]
+fn a_leg_to_an_unopened_wallet_is_expected_for_as_long_as_its_split_is_dependent() {
+    for is_funded in [true, false] {
+        let ((books, mut speculation), now) = (shard(), Instant::now());
+        let (attempt, funding) = (Attempt { term: 1, number: 1 }, payment("1:a", "2", 50));
+        speculation.show(now, &books, 1, Offer { attempt, transfer: funding.clone(), depth: 1 });
+        let legs = ["4", "6"].map(|to| Leg { to: to.parse().unwrap(), amount: Amount(25) });
+        let split = Transfer::split("2:b".parse().unwrap(), legs.into());
+        speculation.submit(now, &books, &Linked, &split, Mode { instant: true, ..Mode::default() });
+        assert_eq!(Vec::from_iter(speculation.unshown(legs[1].to)), [(0, Amount(25))]);
+
+        if is_funded {
+            speculation.credit(now, &books, (1, 1), first_receipt(funding, Some(attempt)));
+        } else {
+            speculation.withdraw(&books, 1, attempt);
+            speculation.unwind(now, &books);
+        }
+        assert_eq!(speculation.unshown(legs[1].to).count(), 0);
+    }
 }
