@@ -19,6 +19,7 @@ mod host;
 mod member;
 mod members;
 mod shared;
+mod slack;
 mod tick;
 
 use std::time::{Duration, Instant};
