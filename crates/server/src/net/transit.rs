@@ -1,14 +1,27 @@
 //! On a dev cluster: the frames that are crossing an imagined network.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use tollgate_wire::{Buffer, Node};
 
 #[derive(Default)]
 pub struct Transit {
     bytes: Buffer,
-    /// When each frame arrives, the replica that has sent it to a peer, and its length.
-    frames: VecDeque<(Instant, Option<Node>, usize)>,
+    frames: VecDeque<Frame>,
+    /// The arrivals of those that have no patience.
+    prompt: VecDeque<Instant>,
+}
+
+struct Frame {
+    arrival: Instant,
+    /// How much longer it may wait for another frame to ride with, as it would on a real network.
+    patience: Duration,
+    /// The replica that has sent it to a peer.
+    sender: Option<Node>,
+    length: usize,
 }
 
 impl Transit {
@@ -17,29 +30,56 @@ impl Transit {
     }
 
     pub fn next_arrival(&self) -> Option<Instant> {
-        self.frames.front().map(|(arrival, ..)| *arrival)
+        let latest = self.frames.front().map(|it| it.arrival + it.patience)?;
+        Some(self.prompt.front().map_or(latest, |&prompt| prompt.min(latest)))
     }
 
     /// All that `write` appends arrives together.
     pub fn push<T>(
         &mut self,
-        arrival: Instant,
+        (arrival, patience): (Instant, Duration),
         sender: Option<Node>,
         write: impl FnOnce(&mut Buffer) -> T,
     ) -> T {
         let before = self.bytes.len();
         let result = write(&mut self.bytes);
-        self.frames.push_back((arrival, sender, self.bytes.len() - before));
+        let length = self.bytes.len() - before;
+        self.frames.push_back(Frame { arrival, patience, sender, length });
+        if patience.is_zero() && self.prompt.back() != Some(&arrival) {
+            self.prompt.push_back(arrival);
+        }
         result
     }
 
     /// Hands over each frame that has arrived by `now`.
     pub fn release(&mut self, now: Instant, mut take: impl FnMut(Option<Node>, &[u8])) {
         let mut released = 0;
-        while let Some((_, sender, length)) = self.frames.pop_front_if(|it| it.0 <= now) {
+        while let Some(Frame { sender, length, .. }) =
+            self.frames.pop_front_if(|it| it.arrival <= now)
+        {
             take(sender, &self.bytes.bytes()[released..][..length]);
             released += length;
         }
         self.bytes.consume(released);
+        while self.prompt.pop_front_if(|arrival| *arrival <= now).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_patient_frame_rides_with_the_next_prompt_one_and_none_is_early() {
+        let (start, ms) = (tollgate_wire::clock::now(), Duration::from_millis);
+        let mut transit = Transit::default();
+        for (arrival, patience) in [(2, 25), (3, 0), (4, 25)] {
+            transit.push((start + ms(arrival), ms(patience)), None, |it| it.push_frame(&arrival));
+        }
+        let mut writes = Vec::new();
+        while let Some(due) = transit.next_arrival() {
+            transit.release(due, |_, _| writes.push(due - start));
+        }
+        assert_eq!(writes, [3, 3, 29].map(ms));
     }
 }
