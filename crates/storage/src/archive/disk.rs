@@ -135,10 +135,11 @@ impl Disk {
     /// already, if that is known.
     pub fn delete(&self, folder: &str, start: Option<u64>, end: u64) -> Result<()> {
         let folder = self.dir.join(folder);
-        let delete = |number: u64| match fs::remove_file(folder.join(number.to_string())) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Ok(()),
-        };
+        let delete =
+            |number: u64| match crate::disposal::remove_file(folder.join(number.to_string())) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+                _ => Ok(()),
+            };
         if let Some(start) = start {
             return Ok((start..end).try_for_each(delete)?);
         }

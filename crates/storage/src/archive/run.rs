@@ -15,7 +15,7 @@
 //! went astray is noticed too.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -368,7 +368,7 @@ impl Drop for Run {
     fn drop(&mut self) {
         if self.is_obsolete.load(Relaxed) {
             // If it stays, the next opening deletes it.
-            let _ = fs::remove_file(&self.path);
+            let _ = crate::disposal::remove_file(&self.path);
         }
     }
 }

@@ -10,7 +10,7 @@ mod real;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
-pub(crate) use real::RealFiles;
+pub(crate) use real::{RealFiles, is_in_memory};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;
 

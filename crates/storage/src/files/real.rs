@@ -12,7 +12,7 @@ use std::{
 };
 
 use super::{ASIDE, File, Files, Reader, Stamp};
-use crate::{Error, background::Pace, error::Result};
+use crate::{Error, background::Pace, disposal, error::Result};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
 const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
@@ -67,6 +67,11 @@ fn create_durably(dir: &Path) -> io::Result<()> {
     fs::File::open(parent.join("."))?.sync_all()
 }
 
+pub(crate) fn is_in_memory(path: &Path) -> bool {
+    const TMPFS_MAGIC: u64 = 0x0102_1994;
+    rustix::fs::statfs(path).is_ok_and(|system| u64::try_from(system.f_type) == Ok(TMPFS_MAGIC))
+}
+
 fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -114,13 +119,13 @@ impl Files for RealFiles {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        fs::rename(self.path.join(from), self.path.join(to))?;
+        disposal::rename(&self.path.join(from), &self.path.join(to))?;
         // Renaming changes the file's stamp, which has to outlast a power cut too.
         fs::File::open(self.path.join(to))?.sync_all()
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        unless_absent(fs::remove_file(self.path.join(name))).map(drop)
+        unless_absent(disposal::remove_file(self.path.join(name))).map(drop)
     }
 
     fn set_aside(&self, names: &[String]) -> io::Result<()> {

@@ -17,10 +17,9 @@ use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::MarkFile;
-use crate::identity::Identity;
+use crate::{files::is_in_memory, identity::Identity};
 
 const MEMORY: &str = "/dev/shm";
-const TMPFS_MAGIC: u64 = 0x0102_1994;
 const PREFIX: &str = "tollgate-";
 const SUFFIX: &str = ".mark";
 /// Nothing tells a server that another's folder has been deleted. So a user who has more marks than
@@ -61,11 +60,10 @@ fn title(identity: &Identity) -> String {
 /// Takes over the mark of the server that has locked `dir`. Gives none if there is no place for one.
 pub(crate) fn claim_in_memory(dir: &Path, identity: &Identity) -> io::Result<Option<MarkFile>> {
     let (path, owner) = (path_in_memory(identity), fs::metadata(dir)?.uid());
-    let claimed = match rustix::fs::statfs(MEMORY) {
-        Ok(system) if u64::try_from(system.f_type) == Ok(TMPFS_MAGIC) => {
-            claim(&path, owner, &title(identity))
-        }
-        _ => Err(io::Error::other(format!("{MEMORY} is no file system in memory"))),
+    let claimed = if is_in_memory(Path::new(MEMORY)) {
+        claim(&path, owner, &title(identity))
+    } else {
+        Err(io::Error::other(format!("{MEMORY} is no file system in memory")))
     };
     match claimed {
         Ok(place) => {

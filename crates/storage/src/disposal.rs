@@ -1,0 +1,129 @@
+//! Giving a large file's blocks back a few at a time.
+//!
+//! Where the file system discards what is freed, deleting 8 MiB holds up every log on the disk for
+//! up to 8 ms. So a large file is kept open while it loses its name, and a thread then shortens it in
+//! steps. Whenever that cannot be done safely, the file is closed, and so is freed at once.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::{
+        LazyLock,
+        mpsc::{self, SyncSender},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use crate::files::{WRITE_CHUNK_BYTES, is_in_memory};
+
+const STEP_BYTES: u64 = 2 * WRITE_CHUNK_BYTES as u64;
+/// Each step is followed by a rest that is so many times as long.
+const REST_PER_STEP: u32 = 4;
+/// A reader that has found the file by its name has this long to finish opening it.
+const GRACE: Duration = Duration::from_millis(500);
+/// A file that has waited this long gets no more rests, since its space may be needed.
+const LEISURE: Duration = Duration::from_secs(2);
+const WAITING_MAX: usize = 64;
+
+/// Deletes a file.
+pub(crate) fn remove_file(path: impl AsRef<Path>) -> io::Result<()> {
+    dispose_of(path.as_ref(), || fs::remove_file(&path))
+}
+
+/// Renames a file, in place of any other of that name.
+pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    dispose_of(to, || fs::rename(from, to))
+}
+
+fn dispose_of(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    static WAITING: LazyLock<SyncSender<Doomed>> = LazyLock::new(|| {
+        let (sender, receiver) = mpsc::sync_channel(WAITING_MAX);
+        let work = || receiver.into_iter().for_each(|it: Doomed| _ = it.shorten());
+        thread::Builder::new().name("disposal".into()).spawn(work).ok();
+        sender
+    });
+    // Memory has nothing to discard, and is better freed at once.
+    let doomed = Doomed::open(path).filter(|_| !is_in_memory(path));
+    take_name()?;
+    if let Some(doomed) = doomed {
+        WAITING.try_send(Doomed { since: Instant::now(), ..doomed }).ok();
+    }
+    Ok(())
+}
+
+struct Doomed {
+    file: File,
+    folder: PathBuf,
+    since: Instant,
+}
+
+impl Doomed {
+    fn open(path: &Path) -> Option<Self> {
+        fs::symlink_metadata(path).ok().filter(|it| it.is_file() && it.len() > STEP_BYTES)?;
+        let file = File::options().write(true).open(path).ok()?;
+        Some(Self { file, folder: path.parent()?.into(), since: Instant::now() })
+    }
+
+    fn shorten(&self) -> io::Result<()> {
+        thread::sleep(GRACE.saturating_sub(self.since.elapsed()));
+        // A power cut must not bring the name back with a shorter file.
+        File::open(&self.folder)?.sync_all()?;
+        let metadata = self.file.metadata()?;
+        if metadata.nlink() > 0 || !is_open_only_as(&self.file) {
+            return Ok(());
+        }
+        for steps_left in (0..metadata.len().div_ceil(STEP_BYTES)).rev() {
+            let began = Instant::now();
+            self.file.set_len(steps_left * STEP_BYTES)?;
+            if self.since.elapsed() < LEISURE {
+                thread::sleep((began.elapsed() * REST_PER_STEP).min(LEISURE));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Linux grants a write lease only on a file that nobody else has open, in any process.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no library takes leases")]
+fn is_open_only_as(file: &File) -> bool {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
+    // SAFETY: the descriptor is open, and the call is given no memory.
+    let set_lease =
+        |kind: libc::c_int| unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, kind) == 0 };
+    set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_open_only_as(_: &File) -> bool {
+    false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    const LENGTH: u64 = 3 * STEP_BYTES + 1;
+
+    /// What is left of a large file that has been disposed of while `keep` had its way with it.
+    fn length_left<T>(keep: impl FnOnce(&Path) -> T) -> u64 {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("large");
+        fs::write(&path, vec![1; LENGTH as usize]).unwrap();
+        let (_kept, doomed) = (keep(&path), Doomed::open(&path).unwrap());
+        fs::remove_file(&path).unwrap();
+        doomed.shorten().unwrap();
+        doomed.file.metadata().unwrap().len()
+    }
+
+    #[test]
+    fn a_file_is_shortened_only_if_nobody_can_still_read_it() {
+        assert_eq!(length_left(|_| ()), 0);
+        assert_eq!(length_left(|path| File::open(path).unwrap()), LENGTH);
+        let link = |path: &Path| fs::hard_link(path, path.with_extension("link")).unwrap();
+        assert_eq!(length_left(link), LENGTH);
+    }
+}
