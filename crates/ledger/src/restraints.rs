@@ -1,18 +1,33 @@
 //! The table of what keeps wallets from spending: their holds, and whether they are frozen.
 //!
-//! Few wallets have either, so this stands beside the wallets, each of which only [says whether it has an
-//! entry here](crate::Wallet::restrained). The maps are persistent B-trees. So a snapshot or a checkpoint
-//! freezes them by copying a pointer, and a later write copies only the few nodes above its entry.
+//! Few wallets have either, so this stands beside the wallets, each of which only [says whether it has
+//! an entry](crate::Wallet::restrained). The maps are persistent trees. So a snapshot or a checkpoint freezes
+//! them by copying pointers, and a later write copies only the few nodes above its entry.
 //!
-//! Entries are in the order of a hash that is keyed by the shard's secret. Each [page](crate::Books::page)
-//! has an equal range of hashes, and so an equal share of the holds, even if one wallet has them all.
+//! An entry's [page](crate::Books::page) follows from a hash that is keyed by the shard's secret. So each
+//! page has an equal share of the holds, even if one wallet has them all.
 
-use std::{ops::Bound, sync::Arc};
+use std::{
+    borrow::Borrow,
+    hash::{Hash, Hasher},
+    mem::take,
+    ops::Bound,
+    sync::Arc,
+    thread,
+};
 
-use imbl::OrdMap;
+use foldhash::{HashMap, quality::RandomState};
+use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Amount, Hold, TransferId, WalletId, wallets::BUCKETS, with_encoding};
+
+/// The high bits of a hash are its bucket.
+const BUCKET_SHIFT: u32 = u64::BITS - BUCKETS.ilog2();
+/// A table with more holds than this is freed on another thread.
+const FREED_IN_PLACE_MAX: usize = 4_096;
+
+type Trie<K, V> = GenericHashMap<K, V, RandomState, DefaultSharedPtr>;
 
 /// What keeps one wallet from spending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,118 +46,172 @@ impl Hold {
     }
 }
 
+/// A hold that a map finds by its ID.
+#[derive(Clone, Debug)]
+struct ById(Arc<Hold>);
+
+impl Borrow<TransferId> for ById {
+    fn borrow(&self) -> &TransferId {
+        &self.0.authorization.id
+    }
+}
+
+impl Hash for ById {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.authorization.id.hash(hasher);
+    }
+}
+
+impl PartialEq for ById {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.authorization.id == other.0.authorization.id
+    }
+}
+
+impl Eq for ById {}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Restraints {
     seed: u64,
-    /// By the hash of the ID, and then by the event, since two IDs can have one hash.
-    holds: OrdMap<(u64, u64), Arc<Hold>>,
-    /// The hash of each hold's ID.
-    expiries: OrdMap<Expiry, u64>,
-    /// By the hash of the number, and then by the number.
-    wallets: OrdMap<(u64, u64), Restraint>,
+    /// By the bucket of wallets that they share a page with. None is empty.
+    holds: HashMap<usize, Trie<ById, ()>>,
+    /// The same holds.
+    expiries: OrdMap<Expiry, Arc<Hold>>,
+    /// What each wallet's holds have left, if it has any.
+    held: Trie<WalletId, Amount>,
+    /// The number of each frozen wallet, behind its hash.
+    frozen: OrdSet<(u64, u64)>,
+}
+
+/// A frozen copy is the last owner of every node that has been written since. Freeing those one by one
+/// can take a tenth of a second, and copies are dropped on their shard's own thread.
+impl Drop for Restraints {
+    fn drop(&mut self) {
+        if self.hold_count() > FREED_IN_PLACE_MAX {
+            let trees = (take(&mut self.holds), take(&mut self.expiries), take(&mut self.held));
+            // If there is no thread to be had, this frees them here after all.
+            _ = thread::Builder::new().name("free-holds".into()).spawn(|| drop(trees));
+        }
+    }
 }
 
 impl Restraints {
-    /// The same entries, in the order that `secret` gives them.
+    /// The same entries, on the pages that `secret` picks for them.
     pub fn keyed_by(&self, secret: &[u8; 32]) -> Self {
-        let mut keyed = Self { seed: xxh3_64(secret), ..Self::default() };
-        self.holds().for_each(|hold| keyed.insert(hold.clone()));
-        self.wallets().for_each(|(id, it)| _ = keyed.set_frozen(id, it.frozen));
+        let mut keyed = Self::default();
+        keyed.seed = xxh3_64(secret);
+        self.holds_by_expiry(None).for_each(|hold| keyed.insert(hold.clone()));
+        self.frozen().for_each(|id| keyed.set_frozen(id, true));
         keyed
     }
 
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.wallets.is_empty()
+        self.expiries.is_empty() && self.frozen.is_empty()
     }
 
-    pub fn of_wallet(&self, id: WalletId) -> Restraint {
-        self.wallets.get(&self.place_of(id)).copied().unwrap_or_default()
+    pub fn held(&self, id: WalletId) -> Amount {
+        self.held.get(&id).copied().unwrap_or_default()
     }
 
-    pub fn wallets(&self) -> impl Iterator<Item = (WalletId, Restraint)> {
-        self.wallets.iter().filter_map(|(&(_, id), it)| Some((WalletId::new(id)?, *it)))
+    /// Each wallet that has holds, with what they have left.
+    pub fn all_held(&self) -> impl Iterator<Item = (WalletId, Amount)> {
+        self.held.iter().map(|(&id, &held)| (id, held))
     }
 
     pub fn hold(&self, id: &TransferId) -> Option<&Hold> {
-        let hash = self.hash(id);
-        let alike = self.holds.range((hash, 0)..=(hash, u64::MAX));
-        alike.map(|(_, hold)| &**hold).find(|hold| hold.authorization.id == *id)
-    }
-
-    pub fn holds(&self) -> impl Iterator<Item = &Hold> {
-        self.holds.values().map(|hold| &**hold)
+        self.holds.get(&self.bucket_of(id))?.get_key_value(id).map(|(it, ())| &*it.0)
     }
 
     pub fn hold_count(&self) -> usize {
-        self.holds.len()
+        self.expiries.len()
     }
 
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.expiries.range(range).map(|(&(_, event), &hash)| &*self.holds[&(hash, event)])
+        self.expiries.range(range).map(|(_, hold)| &**hold)
     }
 
-    /// The holds that share a page with this bucket of wallets.
-    pub fn holds_beside(&self, bucket: usize) -> impl Iterator<Item = &Hold> {
-        self.holds.range(share_of(bucket)).map(|(_, hold)| &**hold)
-    }
-
-    /// The frozen wallets that are listed on that page.
-    pub fn frozen_beside(&self, bucket: usize) -> impl Iterator<Item = WalletId> {
-        let frozen = self.wallets.range(share_of(bucket)).filter(|(_, it)| it.frozen);
-        frozen.filter_map(|(&(_, id), _)| WalletId::new(id))
+    /// The holds that share a page with this bucket of wallets, in the order of their hashes.
+    pub fn holds_beside(&self, bucket: usize) -> Vec<&Hold> {
+        let mut holds = Vec::from_iter(
+            self.holds.get(&bucket).into_iter().flat_map(Trie::keys).map(|it| &*it.0),
+        );
+        holds.sort_by_cached_key(|hold| (self.hash(&hold.authorization.id), hold.event));
+        holds
     }
 
     /// Adds a hold whose ID has none.
     pub fn insert(&mut self, hold: Hold) {
-        let hash = self.hash(&hold.authorization.id);
-        self.change(hold.authorization.id.wallet, |it| {
-            it.held = it.held.saturating_add(hold.remaining)
-        });
-        self.expiries.insert(hold.expiry(), hash);
-        self.holds.insert((hash, hold.event), Arc::new(hold));
+        let held = self.held.entry(hold.authorization.id.wallet).or_default();
+        *held = held.saturating_add(hold.remaining);
+        self.put(hold);
     }
 
-    /// Takes `amount` out of a hold, and removes it if that is all. Says whether its wallet still has an entry.
+    /// Takes `amount` out of a hold, and removes it if that is all. Says whether its wallet still has any.
     pub fn reduce(&mut self, hold: &Hold, amount: Amount) -> bool {
-        let place = (self.hash(&hold.authorization.id), hold.event);
+        let id = &hold.authorization.id;
+        let bucket = self.bucket_of(id);
+        let beside = self.holds.get_mut(&bucket).expect("the hold is active");
+        beside.remove(id);
+        if beside.is_empty() {
+            self.holds.remove(&bucket);
+        }
         if amount == hold.remaining {
-            self.holds.remove(&place);
             self.expiries.remove(&hold.expiry());
         } else {
-            Arc::make_mut(&mut self.holds[&place]).remaining -= amount;
+            self.put(Hold { remaining: hold.remaining - amount, ..hold.clone() });
         }
-        self.change(hold.authorization.id.wallet, |it| it.held -= amount)
-    }
-
-    /// Says whether the wallet then has an entry.
-    pub fn set_frozen(&mut self, id: WalletId, frozen: bool) -> bool {
-        self.change(id, |it| it.frozen = frozen)
-    }
-
-    fn change(&mut self, id: WalletId, change: impl FnOnce(&mut Restraint)) -> bool {
-        let place = self.place_of(id);
-        let restraint = self.wallets.entry(place).or_default();
-        change(restraint);
-        let is_restrained = *restraint != Restraint::default();
-        if !is_restrained {
-            self.wallets.remove(&place);
+        let held = self.held.get_mut(&id.wallet).expect("the hold is active");
+        *held -= amount;
+        let has_holds = !held.is_zero();
+        if !has_holds {
+            self.held.remove(&id.wallet);
         }
-        is_restrained
+        has_holds
     }
 
-    fn place_of(&self, id: WalletId) -> (u64, u64) {
-        (self.hash(&id), id.get())
+    fn put(&mut self, hold: Hold) {
+        let (bucket, hold) = (self.bucket_of(&hold.authorization.id), Arc::new(hold));
+        self.holds.entry(bucket).or_default().insert(ById(hold.clone()), ());
+        self.expiries.insert(hold.expiry(), hold);
+    }
+
+    #[inline]
+    pub fn has_frozen(&self) -> bool {
+        !self.frozen.is_empty()
+    }
+
+    #[inline]
+    pub fn is_frozen(&self, id: WalletId) -> bool {
+        self.has_frozen() && self.frozen.contains(&(self.hash(&id), id.get()))
+    }
+
+    pub fn set_frozen(&mut self, id: WalletId, frozen: bool) {
+        let entry = (self.hash(&id), id.get());
+        if frozen {
+            self.frozen.insert(entry)
+        } else {
+            self.frozen.remove(&entry)
+        };
+    }
+
+    pub fn frozen(&self) -> impl Iterator<Item = WalletId> {
+        (0..BUCKETS).flat_map(|bucket| self.frozen_beside(bucket))
+    }
+
+    /// The frozen wallets that are listed on the page of this bucket.
+    pub fn frozen_beside(&self, bucket: usize) -> impl Iterator<Item = WalletId> {
+        let first = (bucket as u64) << BUCKET_SHIFT;
+        let last = first | ((1 << BUCKET_SHIFT) - 1);
+        self.frozen.range((first, 0)..=(last, u64::MAX)).filter_map(|&(_, id)| WalletId::new(id))
+    }
+
+    fn bucket_of(&self, id: &TransferId) -> usize {
+        (self.hash(id) >> BUCKET_SHIFT) as usize
     }
 
     fn hash(&self, name: &impl serde::Serialize) -> u64 {
         with_encoding(name, |bytes| xxh3_64_with_seed(bytes, self.seed))
     }
-}
-
-/// The keys whose hashes fall to one bucket.
-fn share_of(bucket: usize) -> std::ops::RangeInclusive<(u64, u64)> {
-    let first = (bucket as u64) << (u64::BITS - BUCKETS.ilog2());
-    (first, 0)..=(first | u64::MAX >> BUCKETS.ilog2(), u64::MAX)
 }

@@ -20,7 +20,7 @@ impl Books {
 
     /// Every frozen wallet, in no order.
     pub fn frozen(&self) -> impl Iterator<Item = WalletId> {
-        self.restraints.wallets().filter_map(|(id, it)| it.frozen.then_some(id))
+        self.restraints.frozen()
     }
 
     /// How many holds are active.
@@ -50,19 +50,28 @@ impl Books {
     /// What keeps `wallet`, which has this number, from spending.
     #[inline]
     pub fn restraint(&self, id: WalletId, wallet: &Wallet) -> Restraint {
-        if wallet.restrained { self.restraints.of_wallet(id) } else { Restraint::default() }
+        Restraint {
+            held: self.held(id, wallet),
+            frozen: wallet.restrained && self.restraints.is_frozen(id),
+        }
+    }
+
+    #[inline]
+    fn held(&self, id: WalletId, wallet: &Wallet) -> Amount {
+        if wallet.restrained { self.restraints.held(id) } else { Amount::ZERO }
     }
 
     /// A wallet's balance, less its holds.
     #[inline]
     pub fn unheld(&self, id: WalletId) -> Amount {
-        self.wallet(id).map_or(Amount::ZERO, |it| it.balance - self.restraint(id, it).held)
+        self.wallet(id).map_or(Amount::ZERO, |it| it.balance - self.held(id, it))
     }
 
     #[inline]
     pub fn is_frozen(&self, id: WalletId) -> bool {
-        !self.restraints.is_empty()
-            && self.wallet(id).is_some_and(|wallet| self.restraint(id, wallet).frozen)
+        self.restraints.has_frozen()
+            && self.wallet(id).is_some_and(|wallet| wallet.restrained)
+            && self.restraints.is_frozen(id)
     }
 
     /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.
@@ -133,8 +142,10 @@ impl Books {
     }
 
     fn end_hold(&mut self, hold: &Hold, end: HoldEnd, amount: Amount, archive: &mut impl Archive) {
-        let restrained = self.restraints.reduce(hold, hold.remaining);
-        let wallet = self.open_wallet(hold.authorization.id.wallet);
+        let id = hold.authorization.id.wallet;
+        let restrained =
+            self.restraints.reduce(hold, hold.remaining) || self.restraints.is_frozen(id);
+        let wallet = self.open_wallet(id);
         wallet.expect("a wallet with a hold has money, and so is open").restrained = restrained;
         let release = Release { end, amount, expires_at_ms: hold.expires_at_ms };
         self.record(&hold.authorization, Step::Released(release.into()), None, archive);
@@ -149,8 +160,9 @@ impl Books {
     ) -> Result<(), Breach> {
         self.open_wallet(id)?;
         if self.is_frozen(id) != frozen {
-            let (restrained, number) =
-                (self.restraints.set_frozen(id, frozen), self.last_event() + 1);
+            self.restraints.set_frozen(id, frozen);
+            let restrained = frozen || !self.restraints.held(id).is_zero();
+            let number = self.last_event() + 1;
             let wallet = self.open_wallet(id)?;
             wallet.restrained = restrained;
             let earlier = std::mem::replace(&mut wallet.last_event, number);
@@ -162,8 +174,9 @@ impl Books {
     /// Marks the wallets that have restraints, in books that have just been read from their pages. Says
     /// whether each of them exists, and has the money that it holds.
     pub(crate) fn mark_restrained(&mut self) -> bool {
-        self.restraints.wallets().all(|(id, restraint)| {
-            let wallet = self.wallets.get_mut(id).filter(|it| restraint.held <= it.balance);
+        let frozen = self.restraints.frozen().map(|id| (id, Amount::ZERO));
+        self.restraints.all_held().chain(frozen).all(|(id, held)| {
+            let wallet = self.wallets.get_mut(id).filter(|it| held <= it.balance);
             wallet.map(|it| it.restrained = true).is_some()
         })
     }

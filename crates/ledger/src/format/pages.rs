@@ -225,7 +225,7 @@ impl Binder {
         let read = if self.released.is_some() { released::read_share } else { read_share };
         let Share { wallets, receipts, holds, frozen } = read(page)?;
         holds.into_iter().for_each(|hold| self.restraints.insert(hold));
-        frozen.into_iter().for_each(|id| _ = self.restraints.set_frozen(id, true));
+        frozen.into_iter().for_each(|id| self.restraints.set_frozen(id, true));
         self.wallets.add_bucket(self.pages - 1, wallets);
         for (peer, escrowed) in receipts {
             let channel = self.front.channels.get_mut(usize::from(peer));
