@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tollgate_ledger::{Amount, Books, Expiry, HoldEnd, Kind, Op, Reason, Transfer, TransferId};
+use tollgate_ledger::{Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Transfer, TransferId};
 
 use crate::Speculation;
 
@@ -53,6 +53,16 @@ impl Holds {
         let committed = || books.hold(id).map_or(Amount::ZERO, |hold| hold.remaining);
         let proposed = self.proposed.get(id).filter(|_| !planted::bug("captures-see-only-books"));
         proposed.map_or_else(committed, |it| it.remaining)
+    }
+
+    /// Makes sure that the search finds a new hold in time. One that is briefer than its own commit is
+    /// overdue already, and the search may have passed its place.
+    fn await_expiry(&mut self, hold: &Hold) {
+        self.expired_through = self.expired_through.min(Some((hold.expires_at_ms, hold.event - 1)));
+        if let Some((wall_ms, read_at)) = self.clock {
+            let wait = Duration::from_millis(hold.expires_at_ms.saturating_sub(wall_ms));
+            self.expire_at = self.expire_at.min(Some(read_at + wait.min(EXPIRY_WAIT_MAX)));
+        }
     }
 
     pub fn trim(&mut self) {
@@ -149,13 +159,10 @@ impl Speculation {
             return self.hold_op_applied(books, &id);
         }
         self.overlays.debited(transfer.id.wallet, transfer.amount);
-        if let Kind::Hold { expires_in_ms } = transfer.kind {
+        if transfer.is_hold() {
             self.holds.authorizing -= 1;
             self.hold_op_applied(books, &transfer.id);
-            if let Some((expire_at, (_, read_at))) = self.holds.expire_at.zip(self.holds.clock) {
-                let due = read_at + Duration::from_millis(expires_in_ms);
-                self.holds.expire_at = Some(expire_at.min(due));
-            }
+            self.holds.await_expiry(books.hold(&transfer.id).expect("it has just been granted"));
         }
     }
 

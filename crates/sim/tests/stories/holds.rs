@@ -152,3 +152,21 @@ stories! {
         balance bob                        => final 10, frozen
     "
 }
+
+/// Bug 325. The brief hold is overdue when it commits, and some other expiry is always uncommitted.
+#[test]
+fn a_hold_that_is_briefer_than_its_commit_expires_amid_others() {
+    let others = (0..100).map(|it| format!("begin to authorise alice 1 for {}ms", 500 + 20 * it));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 200
+        {}
+        slow disks of alice by 100ms
+        wait 600ms
+        authorise alice 60 for 1ms as brief => active, 60 left
+        wait 500ms
+        lookup alice:brief                  => expired, 60 released
+        ",
+        Vec::from_iter(others).join("; ")
+    ));
+}
