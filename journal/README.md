@@ -61,6 +61,7 @@ in the repository.
 | [roll-call-hub](roll-call-hub.md) | One leader polls all the others for every wallet that is short, so a roll call's cost is linear in the shards |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |
 | [slow-machines](slow-machines.md) | A leader that is slower than the others hands over, and priorities do not help |
+| [blocks](blocks.md) | Calls travel in blocks, and what is in flight lives in rings. Prefetching gained most, and a million a second is missed |
 | [overload](overload.md) | Servers read ahead, and refuse what would wait too long; clients no longer shed |
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |

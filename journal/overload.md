@@ -34,7 +34,7 @@ Two first drafts were wrong, and both were found by arithmetic before a run:
 
 Requests carry no deadline, and none was added. No call waits for long enough to miss one, and the calls of a closed stream are dropped unserved.
 
-A connection may queue 12 MiB. That is 200 ms of about 850,000 transfers a second, so a faster connection would be pushed back and not refused. Raise it when blocks make that rate possible.
+A connection may queue 12 MiB. That is 200 ms of at least 850,000 transfers a second, which is more than a loop carries.
 
 ## What it gained alone
 
@@ -59,10 +59,29 @@ So most of the old collapse had been cured by the event loops and the cheaper lo
 
 It has one more cost. At 600,000/s about 1% is refused, where the client's longer queues absorbed everything in two runs of three. We did not trace which queue that was.
 
+## Why one shard collapsed
+
+One shard that was offered 1,500,000/s once scored only 23,000 to 96,000/s, and we blamed the backlog of its first half second. The larger cause is that a refusal costs about 280 ns, or a seventh of a transfer.
+A turn served 256 calls and then refused all that four reads brought, which is over twenty times as many. So the leader did little but refuse.
+
+A turn now refuses at most eight calls for each that it serves, and does not decode a transfer to refuse it. The rest stays in the socket, until the client's `outstanding_max` sheds it.
+These are single runs of 4 s on one shard of five replicas. The second build also has [cheaper transfers](blocks.md), so this is not the gain of that change alone.
+
+| thousands of safe transfers a second | offered | completed |
+|---|---|---|
+| `73a0b96` | 600, 1,200, 3,000 | 430, 349, 48 |
+| `03b1a45` | 750, 1,600, 3,000 | 471, 340, 178 |
+
+We expected the decoding to be two fifths of a refusal, as a profile said. The rates show no such saving, and we have not found out why.
+
+## The bounds on work in flight
+
+The plan was to lower them. But a leader already refused at 65,536 uncommitted ops, which at its best rate is one sync of 130 ms. It now refuses only if its oldest round is also 250 ms old.
+That follows from arithmetic, and no run has shown its gain. The bound of 200,000 transfers stays, and limits memory.
+
 ## What is left
 
-- [At three times the best rate](../docs/performance.md#overload), the servers keep 80% of it in only one run of three. The two worse runs had a busy host, and the load generator takes
-  about ten of the machine's cores at 2,760,000/s. We have no profile of those runs. In one of a single shard at five times its limit, decoding and refusing took about 15% of the leader's thread.
-- All that arrives in the first half second is served, up to 32 MiB. One shard that was offered 1,500,000/s for a few seconds scored only 23,000 to 96,000/s. The likely cause is that
-  it spent the scored seconds on that backlog, but this is not shown. On a busy machine, a shard of three replicas that carried 195,000/s completed 140,000/s when offered 1,000,000, and scored 95,000.
-- Work in flight at a leader is still bounded at 200,000 transfers. A lower bound has not been tried.
+- 64 shards that were offered 3,000,000/s of the `brief` mix completed 871,000/s at `73a0b96` and 914,000/s at `03b1a45`, in one run each. Their best single run was 976,000.
+  They were on time again after 1.0 and 0.9 s. The `wallet` mix, which kept 57 to 82% at `7cf1fac`, was not run again.
+- One shard keeps about 70% of its best at three times that rate. Refusing a whole block with one frame would not spare reading and decrypting it.
+- Requests still carry no deadline. One that counts from its arrival would miss the wait in the socket, and one by the clock would need clocks that agree.
