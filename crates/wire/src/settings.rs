@@ -81,7 +81,7 @@ impl Default for Settings {
             pending_timeout_ms: 5_000,
             funds_wait_ms: 250,
             window: None,
-            wallets_max: 5_000_000,
+            wallets_max: 10_000_000,
             holds_max: 2_000_000,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
