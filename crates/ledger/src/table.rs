@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{Wallet, WalletId, copy_on_write::CopyOnWrite, prefetch};
 
 const SLOTS_MIN: usize = 4;
+/// What the reference counts and the alignment take of an allocation.
+const OVERHEAD_SLOTS: usize = 2;
 
 /// Keys the hash of wallets' numbers. Clients pick those, and must not be able to pick ones that collide.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -53,22 +55,22 @@ pub(crate) struct Table {
 
 impl Default for Table {
     fn default() -> Self {
-        Self::with_slots(SLOTS_MIN, 0)
+        Self::with_slots(SLOTS_MIN)
     }
 }
 
 impl Table {
-    /// It has `least` slots and up to `spread` more. Tables fill evenly, and must not all grow at the same moment.
-    fn with_slots(least: usize, spread: usize) -> Self {
+    /// Allocators have four sizes for each power of two, and a table uses all of the one that it gets.
+    fn with_slots(least: usize) -> Self {
+        let needed = least + OVERHEAD_SLOTS;
+        let count = needed.next_multiple_of(1 << (needed.ilog2() - 2)) - OVERHEAD_SLOTS;
         let random = RandomState::default().hash_one(least) as u32;
-        let count = least + random as usize % (spread + 1);
         Self { slots: iter::repeat_n(Slot::default(), count).collect(), len: 0, random }
     }
 
-    /// A table that takes so many wallets without growing, and is then as full as one that has grown.
+    /// A table that takes so many wallets without growing.
     pub fn with_room_for(wallets: usize) -> Self {
-        let least = SLOTS_MIN + wallets * 4 / 3;
-        Self::with_slots(least, least / 2)
+        Self::with_slots(SLOTS_MIN + wallets * 10 / 7)
     }
 
     pub fn len(&self) -> usize {
@@ -96,8 +98,9 @@ impl Table {
         let found @ (Ok(place) | Err(place)) = self.search(key);
         self.len += u32::from(found.is_err());
         self.slots.make_mut()[place] = Slot { id: Some(key.id), wallet };
-        // Beyond three quarters, searches get long quickly.
-        if self.len() * 4 >= self.slots.len() * 3 {
+        // Beyond about three quarters, searches get long quickly. Tables fill evenly, and must not
+        // all grow at the same moment.
+        if self.len() * 10 >= self.slots.len() * 7 + self.jitter(self.slots.len()) {
             self.grow(seed);
         }
     }
@@ -138,10 +141,11 @@ impl Table {
         }
     }
 
-    /// By a half on average.
+    /// By about a half.
     #[cold]
     fn grow(&mut self, seed: Seed) {
-        let mut grown = Self::with_slots(self.slots.len() * 11 / 8, self.slots.len() / 4);
+        let mut grown =
+            Self::with_slots(self.slots.len() * 5 / 4 + self.jitter(self.slots.len() / 4));
         self.iter().for_each(|(id, wallet)| grown.put(seed.hash(id), *wallet, seed));
         *self = grown;
     }
