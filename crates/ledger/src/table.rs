@@ -159,13 +159,14 @@ mod tests {
 
     #[test]
     fn tables_that_fill_alike_do_not_grow_together() {
-        let slots = |_| {
+        let grows_at = |_| {
             let mut table = Table::default();
-            (1..1_000)
-                .filter_map(WalletId::new)
-                .for_each(|id| table.put(Seed(7).hash(id), Wallet::default(), Seed(7)));
-            table.slots.len()
+            (1..).filter_map(WalletId::new).find(|&id| {
+                let slots = table.slots.len();
+                table.put(Seed(7).hash(id), Wallet::default(), Seed(7));
+                table.len() > 1_000 && table.slots.len() > slots
+            })
         };
-        assert!((0..100).map(slots).collect::<BTreeSet<_>>().len() > 20);
+        assert!((0..100).map(grows_at).collect::<BTreeSet<_>>().len() > 50);
     }
 }
