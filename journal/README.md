@@ -63,6 +63,8 @@ in the repository.
 | [slow-machines](slow-machines.md) | A leader that is slower than the others hands over, and priorities do not help |
 | [blocks](blocks.md) | Calls travel in blocks, and what is in flight lives in rings. Prefetching gained most, and a million a second is missed |
 | [overload](overload.md) | Servers read ahead, and refuse what would wait too long; clients no longer shed |
+| [apply-cost](apply-cost.md) | What every replica pays for a transfer: wallets, encoding, the archive's writes, huge pages and snapshots |
+| [history-reads](history-reads.md) | A wallet's history is read past the cache, with one opening of each table |
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | [background](background.md) | Snapshots, compaction, catching up and cascades go in slices, and the log in memory is level |

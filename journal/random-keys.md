@@ -59,6 +59,23 @@ cargo run --release -p tollgate-storage --example bench -- archive --memory-mib 
 | CPU on all threads, µs | 14.1, 13.9, 14.6 | 2.0, 2.1, 2.3 |
 | bytes written | 409, 424, 417 | 128, 130, 122 |
 
+## A larger filter, once applying was cheaper
+
+With [the rest of applying](apply-cost.md) at half a microsecond, the filter's mistakes came to dominate: one key in twelve after 100 million. So the filter may now have 256 MiB, where the archives'
+eighth of the budget has room. A replica with its own process gets that eighth divided by its machine's replicas, or the old 136 MiB if that is more. Above 128 MiB filters grow fourfold, so the largest is built at 32 million keys.
+
+```text
+cargo run --release -p tollgate-storage --example bench -- follower --keys random --transfers 100000000
+```
+
+| ns to apply a transfer, in the ten million up to | 10 | 30 | 50 | 70 | 90 | 100 million | peak memory |
+|---|---|---|---|---|---|---|---|
+| 64 MiB | 518 | 603 | 780 | 1,077 | 1,033 | 1,311 | 266 MiB |
+| 256 MiB | 519 | 505 | 488 | 600 | 606 | 617 | 498 MiB |
+
+That is one run of each, on a busy machine, with the files in memory. It moves the fall to about 400 million keys, and does not remove it. **A server of 64 replicas gains nothing**, since its budget is what limits its filters.
+Merging takes 250 ns a key on its own thread. By arithmetic, merging four runs at a time would save a quarter of that, and make each mistake half as dear again, so it was not built.
+
 ## Other options, and wrong guesses
 
 - **That sorted files were not worth a second engine.** We first weighed them at nine points of rate, behind a filter that held every key, and built tiers. Their worth is that the filter may be small.

@@ -5,7 +5,7 @@
 //! process for each replica. So each process begins without them. `journal/apply-cost.md` has the figures.
 
 const REPLICAS_MIN: usize = 8;
-/// They add up to about 250 MiB, for which a smaller budget has no room.
+/// They add 150 to 350 MiB to a server of 64 replicas, for which a smaller budget has no room.
 const MEMORY_BYTES_MIN: u64 = 2 << 30;
 
 pub fn allow_for_server(replicas: usize, memory_bytes: u64) {
