@@ -80,6 +80,7 @@ in the repository.
 | [python-client](python-client.md) | One logic serves both Python clients, on their own sockets; what threads and tasks can reach |
 | [typescript-client](typescript-client.md) | The TypeScript client's libraries, how it avoids the Python client's bugs, and what it costs |
 | [webhooks](webhooks.md) | Why webhooks are a command without a queue, what a message's ID must cover, and what they cost |
+| [legs](legs.md) | One op decides a split, and from then on each leg is an ordinary payment; and what that costs the plain transfer |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
 | [certificate-rotation](certificate-rotation.md) | Certificates bear a series, and `ca.pem` says which is the oldest that counts |

@@ -1,10 +1,9 @@
 //! Offers that are not shown as pending value, though their debits may still commit.
 //!
 //! A lot is dropped when it has waited too long, and an offer is not shown if it is stale, beyond
-//! the cap, or for a wallet that is not open.
-//! Nobody can spend that money. But its payer was told `tentative`, so a payment that it
-//! would cover must not be rejected either. An offer stays here until its source settles the matter,
-//! with a receipt or by withdrawing it.
+//! the cap, or for a wallet that is not open. Nobody can spend that money. But its payer was told
+//! `tentative`, so a payment that it would cover must not be rejected either. An offer stays here until
+//! its source settles the matter, with a receipt or by withdrawing it.
 
 use std::collections::BTreeMap;
 
