@@ -8,8 +8,12 @@ const REPLICAS_MIN: usize = 8;
 /// They add 150 to 350 MiB to a server of 64 replicas, for which a smaller budget has no room.
 const MEMORY_BYTES_MIN: u64 = 2 << 30;
 
+/// They are off unless the allocator's own switch asks for them. They raise a saturated server's rate
+/// by about a tenth. But where a hypervisor backs memory only once it is touched, each new page stops an
+/// event loop for about 8 ms (`journal/late-payments.md`). Ask for them if the memory is all there.
 pub fn allow_for_server(replicas: usize, memory_bytes: u64) {
-    allow(replicas >= REPLICAS_MIN && memory_bytes >= MEMORY_BYTES_MIN);
+    let is_asked = std::env::var_os("MIMALLOC_ALLOW_THP").is_some_and(|it| it == "1");
+    allow(is_asked && replicas >= REPLICAS_MIN && memory_bytes >= MEMORY_BYTES_MIN);
 }
 
 /// A kernel that refuses changes only speed and memory.
