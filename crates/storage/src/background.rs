@@ -16,9 +16,16 @@ const RESTS_PER_PERIOD: u32 = 64;
 const REST_MAX: Duration = Duration::from_millis(50);
 
 /// Lowers the calling thread's claim on the CPU. Only Linux has that for a single thread.
+///
+/// However nice it is, a thread that wakes may take a loop's core for milliseconds. A batch thread does not.
+#[allow(unsafe_code, reason = "no library here sets a thread's policy")]
 pub fn give_way() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::nice(NICENESS);
+    {
+        // SAFETY: zeros are a valid priority, which the kernel only reads.
+        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+        let _ = rustix::process::nice(NICENESS);
+    }
 }
 
 /// The rest between the write chunks of a chore that comes up once in a `period`.
