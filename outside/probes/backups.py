@@ -40,7 +40,8 @@ def a_backup_restores_to_another_shape(it):
     assert it.run("set", "caps.amount=7") == 0
     back_up_with_escrow(it, backup)
     issued = it.ask("POST", "/v1/checkpoints")["issued"]
-    balances, escrow, history = (list(csv.DictReader(path.open())) for path in sorted(old.folder.glob("export/*")))
+    tables = (old.folder / "export" / f"{name}.csv" for name in ("balances", "escrow", "history"))
+    balances, escrow, history = (list(csv.DictReader(path.open())) for path in tables)
     wanted = {int(row["wallet"]): int(row["final"]) for row in balances}
     assert sum(wanted.values()) + sum(int(row["amount"]) for row in escrow) == issued == SHARDS * 10**9 + 30
     assert all(sum(int(row["change"]) for row in history if int(row["wallet"]) == id) == wanted[id] for id in wanted)
