@@ -56,9 +56,7 @@ def tickets_are_not_rejected(history, check):
         # A gateway follows the ticket of an answer that never arrived, too.
         unheard = any(call["code"] is None and call["request"].get("tier") == "instant" for call in transfer.sends)
         resent = accepted and len(transfer.sends) > 1 and transfer.outcome in ("rejected", "reverted")
-        # Only a ticket that is shown within the retention can bring the event about.
-        is_too_late = {call["body"].get("code") for call in transfer.lookups if call["ticket"]} == {"expired"}
-        due = (rejected and accepted and not is_too_late) <= own <= (rejected and (accepted or unheard))
+        due = (rejected and accepted) <= own <= (rejected and (accepted or unheard))
         check(due, f"it has {own} reverts as superseded", transfer, telling=resent)
         for event in transfer.superseded:
             sound = event.body["type"] == "reverted" and not event.body["debit"] and not event.body["credit"]
