@@ -41,6 +41,8 @@ pub(crate) enum Body {
     Testimony(Box<Testimony>),
     /// Within a shard: which other shards have answered.
     Inquiry(Progress),
+    /// Within a shard, during a grace: the latest of its commits that another shard has told of.
+    Witnessed(Position),
     /// From a joiner to the seats of its shard.
     Copy(CopyReport),
     /// The leader's answer, if the copy from this position is too old.

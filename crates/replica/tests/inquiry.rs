@@ -82,6 +82,78 @@ fn and_few_more_if_the_answers_are_slow() {
     assert!(connections <= 3 * PAIRS_OF_SHARDS, "{connections}");
 }
 
+/// A cluster of which every replica's writes are kept, so that it can lose power.
+struct Durable {
+    cluster: Arc<Cluster>,
+    now: Instant,
+    replicas: BTreeMap<Node, Replica<MemoryArchive>>,
+    disks: BTreeMap<Node, Recovered>,
+}
+
+impl Durable {
+    /// Seat 4 of every shard does not return from the power cut.
+    fn after_a_power_cut() -> Self {
+        let (cluster, now) = (Arc::new(cluster(SHARDS, 5)), Instant::now());
+        let replicas = cluster.nodes().map(|it| found(&cluster, it, now)).collect();
+        let mut it = Self { cluster, now, replicas, disks: BTreeMap::new() };
+        it.run(100);
+        it.replicas.clear();
+        for (node, recovered) in it.disks.clone().into_iter().filter(|(node, _)| node.seat < 4) {
+            let (cluster, books) = (it.cluster.clone(), Books::new(node.shard, SHARDS));
+            let entropy = blake3::hash(format!("{node} again").as_bytes()).into();
+            let boot =
+                Boot { cluster, node, books, snapshot: Position::default(), recovered, entropy };
+            it.replicas.insert(node, Replica::new(boot, MemoryArchive::default(), it.now));
+        }
+        it
+    }
+
+    /// Takes steps of 10 ms, and gives the pairs of replicas of different shards that have talked.
+    fn run(&mut self, steps: u32) -> BTreeSet<(Node, Node)> {
+        let (mut pairs, mut messages) = (BTreeSet::new(), Vec::new());
+        for _ in 0..steps {
+            self.now += Duration::from_millis(10);
+            for (&from, replica) in &mut self.replicas {
+                let mut out = Output::default();
+                replica.poll(self.now, 0, &mut out);
+                let empty = || Recovered::new(Disk::Intact, Position::default());
+                let disk = self.disks.entry(from).or_insert_with(empty);
+                for write in out.writes {
+                    replica.handle_synced(write.number);
+                    write.records.into_iter().for_each(|record| disk.replay(record));
+                }
+                messages.extend(out.peers.into_iter().map(|(to, message)| (from, to, message)));
+            }
+            for (from, to, message) in messages.drain(..) {
+                pairs.extend((from.shard != to.shard).then_some((from.min(to), from.max(to))));
+                if let Some(replica) = self.replicas.get_mut(&to) {
+                    replica.handle_peer(self.now, from, message);
+                }
+            }
+        }
+        pairs
+    }
+}
+
+/// Bug 323. While a peer was late, each replica connected to every replica of every other shard.
+#[test]
+fn a_return_from_a_power_cut_takes_no_more_although_some_replicas_are_late() {
+    let connections = Durable::after_a_power_cut().run(300).len();
+    assert!(connections <= PAIRS_OF_SHARDS, "{connections}");
+}
+
+#[test]
+fn but_a_disk_is_trusted_on_an_operators_word_only_after_every_replica_has_been_asked() {
+    let (mut it, own) = (Durable::after_a_power_cut(), Node { shard: 0, seat: 0 });
+    it.run(300);
+    it.replicas.get_mut(&own).unwrap().vouch_as_operator();
+    let asked = it.run(190).into_iter().filter(|pair| pair.0 == own).count();
+    let role = |it: &Durable| it.replicas[&own].status(it.now).role;
+    assert_eq!((asked, role(&it)), (5 * usize::from(SHARDS - 1), Role::Rejoining));
+    it.run(30);
+    assert_ne!(role(&it), Role::Rejoining);
+}
+
 /// Whether shard 0 takes the word of the three first holders of shard 1, which have met and then lose touch.
 /// Only the last of them hears that the `moved` seats have other holders, which are away.
 fn believes_the_first_holders(moved: &[u8]) -> bool {

@@ -238,7 +238,7 @@ impl EventLoop {
             let replica = self.host.replica_mut(*node).expect("it is running");
             match order {
                 Order::Vouch => {
-                    replica.vouch_for_disk();
+                    replica.vouch_as_operator();
                     true
                 }
                 Order::Lost(_) => false,

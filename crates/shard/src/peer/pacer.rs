@@ -18,10 +18,11 @@ use tollgate_wire::Settings;
 
 use super::link::{Priority, ScheduleChange};
 
-/// A token bucket for a leader's hellos. At a start, hundreds of leaders each look for hundreds of others,
-/// and that must not hold up the heartbeats of their servers.
-const HELLO_GAP: Duration = Duration::from_millis(5);
-const HELLOS_IN_A_BURST: u32 = 150;
+/// When many leaders do not answer, the cluster is starting or overloaded, and more hellos only add
+/// messages and connections. So each beyond the first few puts the next hellos off, up to a limit.
+const SOUGHT_FREELY: u32 = 16;
+const HELLO_DELAY: Duration = Duration::from_millis(30);
+const HELLO_DELAY_MAX: Duration = Duration::from_millis(1_500);
 /// How many frames of unused budget can be saved up.
 const BURST_FRAMES: u32 = 16;
 /// How many times `ride_along_ms` anything may wait, whatever the budget.
@@ -71,8 +72,7 @@ pub(super) struct Pacer {
     is_in_batch: bool,
     patience: Duration,
     hello_at: Option<Instant>,
-    /// When the hellos so far would have been sent, at one in each [`HELLO_GAP`].
-    hellos_paid_at: Instant,
+    hellos_sent_at: Option<Instant>,
 }
 
 impl Pacer {
@@ -87,7 +87,7 @@ impl Pacer {
             is_in_batch: false,
             patience: ride_along * PATIENCE_RIDES,
             hello_at: Some(now),
-            hellos_paid_at: now,
+            hellos_sent_at: None,
         }
     }
 
@@ -148,11 +148,20 @@ impl Pacer {
         self.hello_at.is_some_and(|due| due <= now)
     }
 
-    /// It has just `sent` so many hellos, and a link wants the next `at` that time.
-    pub fn set_next_hello(&mut self, now: Instant, sent: u32, at: Option<Instant>) {
-        self.hellos_paid_at = self.hellos_paid_at.max(now) + HELLO_GAP * sent;
-        let wait = (self.hellos_paid_at - now).saturating_sub(HELLO_GAP * HELLOS_IN_A_BURST);
-        self.hello_at = at.map(|at| at.max(now + wait));
+    /// Whether the hellos that are due may leave, while so many leaders are `sought`.
+    pub fn admit_hellos(&mut self, now: Instant, sought: u32) -> bool {
+        let delay = HELLO_DELAY_MAX.min(HELLO_DELAY * sought.saturating_sub(SOUGHT_FREELY));
+        let is_admitted = self.hellos_sent_at.is_none_or(|at| now >= at + delay);
+        if is_admitted {
+            self.hellos_sent_at = Some(now);
+        } else {
+            self.hello_at = Some(now + HELLO_DELAY);
+        }
+        is_admitted
+    }
+
+    pub fn set_next_hello(&mut self, at: Option<Instant>) {
+        self.hello_at = at;
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

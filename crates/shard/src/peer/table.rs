@@ -240,16 +240,20 @@ impl Peers {
 
     /// Sends the hellos and frames that are due. The log has `committed` through that index.
     pub(crate) fn flush(&mut self, cx: &mut Context, committed: u64, strain: Option<Duration>) {
-        if self.pacer.is_hello_due(cx.now) {
-            let mut sent = 0;
+        let sought = || {
+            self.all
+                .iter()
+                .filter(|it| it.shard != self.own && it.link.hello_at().is_some())
+                .count() as u32
+        };
+        if self.pacer.is_hello_due(cx.now) && self.pacer.admit_hellos(cx.now, sought()) {
             for peer in self.all.iter_mut().filter(|peer| peer.shard != self.own) {
                 if let Some(hello) = peer.link.poll_hello(cx.now) {
                     cx.network.send(peer.node(), hello);
-                    sent += 1;
                 }
             }
             let next = self.iter().filter_map(|peer| peer.link.hello_at()).min();
-            self.pacer.set_next_hello(cx.now, sent, next);
+            self.pacer.set_next_hello(next);
         }
         while let Some(shard) = self.pacer.next_frame(cx.now) {
             self.send_frame(cx, shard, committed, strain);
