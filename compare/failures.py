@@ -101,7 +101,7 @@ def leaders(status: Result) -> list[str]:
 
 def cascade(args: argparse.Namespace, shape: list[object]) -> Result:
     with Stage(args.dir) as stage:
-        flags = ["--json", "-q", "--rate", args.rate, "--dir", stage.dir / "data"]
+        flags = ["--json", "-q", "--no-kill", "--rate", args.rate, "--dir", stage.dir / "data"]
         figures = json.loads(run(args.tollgate, "drill", "cascade", *shape, *flags))
     return {key: value for key, value in figures.items() if "unwind" in key or "usual" in key}
 

@@ -438,6 +438,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [318](bugs/bug-318-first-address-drops-packets.md) | A name's first address hid the others if it dropped packets |
 | [321](bugs/bug-321-two-moves-call-each-other-off.md) | Two moves of one shard that were retried at once called each other off for a minute |
 | [322](bugs/bug-322-term-ended-unseen.md) | Books did not show where a term had ended, and money was spent twice after two rollbacks |
+| [323](bugs/bug-323-connections-at-a-start.md) | 320 processes on four cores took more than 10 s to return from a power cut |
 | [319](bugs/bug-319-python-outlives-its-deadline.md) | A Python call outlived its deadline, and a redirect raised `JSONDecodeError` |
 | [324](bugs/bug-324-leg-to-a-wallet-opened-meanwhile.md) | A wallet that was opened while a split waited was declined for want of its leg |
 | [325](bugs/bug-325-hold-behind-the-expiry-cursor.md) | A hold that was briefer than its commit did not expire while others kept doing so |

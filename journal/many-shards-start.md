@@ -20,4 +20,6 @@ The changes of the second row were not measured apart.
 **A wrong guess.** The window alone seemed to gain nothing. It did cut the questions of the inquiry from 34,000 to 14,000 on each server, where 13,000 are needed. But the shards then began to serve together, and each leader said hello to 255 others every 40 ms.
 A follower answers a hello with two messages. That was 240,000 messages a second on each server, and a third of the shards lost their leaders again. With the budget for hellos, every shard kept its first leader.
 
+The budget has since become [a delay that grows with the number of leaders that are sought](bugs/bug-323-connections-at-a-start.md), which also saves connections.
+
 **Not built.** The replica that is asked could send its peers' answers in one message, which would save four of the 14. It would need a timer for peers that stay silent.

@@ -91,12 +91,17 @@ struct Durable {
 }
 
 impl Durable {
-    /// Seat 4 of every shard does not return from the power cut.
-    fn after_a_power_cut() -> Self {
+    fn new() -> Self {
         let (cluster, now) = (Arc::new(cluster(SHARDS, 5)), Instant::now());
         let replicas = cluster.nodes().map(|it| found(&cluster, it, now)).collect();
         let mut it = Self { cluster, now, replicas, disks: BTreeMap::new() };
         it.run(100);
+        it
+    }
+
+    /// Seat 4 of every shard does not return from the power cut.
+    fn after_a_power_cut() -> Self {
+        let mut it = Self::new();
         it.replicas.clear();
         for (node, recovered) in it.disks.clone().into_iter().filter(|(node, _)| node.seat < 4) {
             let (cluster, books) = (it.cluster.clone(), Books::new(node.shard, SHARDS));
@@ -133,6 +138,15 @@ impl Durable {
         }
         pairs
     }
+}
+
+#[test]
+fn a_leader_that_no_other_answers_at_once_does_not_try_all_their_seats() {
+    let mut it = Durable::new();
+    it.replicas.retain(|node, _| node.shard == 0 && node.seat > 0);
+    let connections = it.run(100).len();
+    assert!(it.replicas.values().any(Replica::is_leader));
+    assert!(connections <= 2 * usize::from(SHARDS), "{connections}");
 }
 
 /// Bug 323. While a peer was late, each replica connected to every replica of every other shard.

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 use tollgate_ledger::{Amount, ShardId, Tier, WalletId};
 use tollgate_local::Action;
-use tollgate_wire::{Balance, Counters, ReplicaStatus, Settings};
+use tollgate_wire::{Balance, Counters, Fault, ReplicaStatus, Request, Settings};
 
 use super::{
     DrillReport, Needs, TestCluster, sized,
@@ -74,7 +74,13 @@ pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Re
         waves.push(spread(&trial, trial.play(act).await?, &payees).await?);
     }
     let built = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
-    trial.fault(Action::KillLeader, VICTIM).await?;
+    if test_cluster.args.no_kill {
+        for node in test_cluster.cluster.cluster().nodes().filter(|it| it.shard == VICTIM) {
+            trial.context.client.ask_node(node, Request::Fault(Fault::HoldElections(0))).await?;
+        }
+    } else {
+        trial.fault(Action::KillLeader, VICTIM).await?;
+    }
 
     let (mut tallies, mut told_us) = (Vec::new(), 0);
     for wave in waves {

@@ -51,6 +51,9 @@ pub struct Args {
     /// How many unrelated transfers a second run beside `cascade` [default: 5000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    /// Have `cascade` replace the cut-off leader without killing it, so that a shared server keeps its other leaders.
+    #[arg(long)]
+    no_kill: bool,
     /// What the traffic and the faults are drawn from [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
