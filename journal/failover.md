@@ -48,3 +48,32 @@ first knock pass. The same 160 then stalled for 329, 344 and 436 ms, and the bac
 Across zones a failover takes 420 to 500 ms, of which 120 are round trips, so loss takes it over the limit. About one in a thousand
 still needs a second timeout under heavy jitter. A new leader dials every other shard at once, and what those handshakes cost
 on forty machines was not measured.
+
+## At the peak
+
+`compare/failures.py` ran the `wallet` mix at 50,000 a second on 64 shards of five. There were five servers with TLS, an imitated round trip of 2 ms and a million wallets, on 32 cores that ran nothing else.
+Each run was scored for 4 to 8 s, with the fault after 2 s. A cell has three runs. `d3b4137` stalled for 390 to 470 ms, and was not run again.
+
+| fault | longest stall, ms | the other shards on time, in their worst tier | seconds under 99% on time |
+|---|---|---|---|
+| none | 28, 47, 15 | 99.1, 98.9, 99.9% | 1, 1, 0 |
+| killed | 308, 292, 290 | **94.5, 97.7, 95.2%** | 1, 1, 2 |
+| paused | 338, 337, 333 | 99.3, 99.5, 99.9% | 1, 2, 1 |
+| killed, with a timeout of 150 ms | 159, 163, 160 | 99.0, 99.1, **94.0%** | 1, 1, 2 |
+| paused, with that timeout | 182, 184, 183 | 99.0, 99.2, 99.7% | 2, 2, 1 |
+| syncs 50 ms slower | 90, 82, 88 | 99.4, 99.5, 99.8% | 2, 1, 1 |
+| stopped for 10 ms of every 20 | 32, 50, 35 | 99.0, 99.4, **95.0%** | **6, 4, 7** |
+
+No rule of the election changed. With the simulator's exact clock a failover already took 323 to 336 ms, and the real one now equals that, so the earlier excess was the servers' own queues at this load.
+The rest is the timeout. 200 ms takes a timeout of 150, which stays a setting, because turns of over 100 ms are common on a busy machine. A loss of power was not staged apart from the pause.
+
+A kill costs the other shards more than a pause does. In the 400 ms after one, about 1,250 dials were made, against a dozen after a pause. The dead process is also torn down on the same host. Neither was shown to be the cause.
+
+**A slow disk** used to keep its leaders for good. Strain is the spread of a leader's rounds, and a disk that is always 50 ms slow adds none. In one run at 5,000 a second, the p99 stayed at 100 ms until the end.
+A leader now compares its sync with its followers' answers, and leaves within a second. The first version went by their smoothed times alone, which lag when all disks slow down together, and a story caught the needless handover.
+
+**A starved server** could lose only about five of its thirteen leaders, since no refuge may take more than one beyond its share. If most leaders of a machine are under gross strain, all now leave at once, in turn to each other machine.
+That is still a miss. Strain is the middle of three seconds, so they leave after about 3 s at the soonest, and the late seconds above are no fewer than the 5 s of before.
+
+**The cascade** of 3,000 debits and 24,000 dependents unwound in 917, 896 and 929 ms beside that load. Unrelated traffic was 90, 83 and 90% on time meanwhile, which is a miss.
+But that drill kills the leader's whole server under an election timeout of a second, so both figures include the elections of twelve other shards. The script now passes `--no-kill`.

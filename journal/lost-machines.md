@@ -58,3 +58,11 @@ These are seconds from the command until the last shard completed a safe payment
 With `lost_after_ms = 3000`, the last build served 3.9 s after the start with 16 shards, and 7.5 s with 64. Each ran once.
 
 As 320 processes on those four cores, the second build missed the aim of 5 s. By its logs, the shards got their leaders over about 8 s. That run was cut short, and later builds were not timed so.
+
+## Reboots in quick succession beside a dead machine
+
+Ten shards of 16 once waited after that. It is the same wait: two disks without marks may both have gone back past a commit that they made with the dead machine, and the two that run cannot rule that out.
+Only a new rule could end it with no operator, such as the leader that vacates a long-silent seat, which lost above. Stories now show that the wait is no wider than it must be.
+The next machine may reboot as soon as the last one's replica votes, `tollgate lost` ends the wait within a second, and with `lost_after_ms` none of 40 paces needs an operator.
+
+[Bug 323](bugs/bug-323-connections-at-a-start.md) has later figures for 320 processes.

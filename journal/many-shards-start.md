@@ -23,3 +23,8 @@ A follower answers a hello with two messages. That was 240,000 messages a second
 The budget has since become [a delay that grows with the number of leaders that are sought](bugs/bug-323-connections-at-a-start.md), which also saves connections.
 
 **Not built.** The replica that is asked could send its peers' answers in one message, which would save four of the 14. It would need a timer for peers that stay silent.
+
+## On 32 cores
+
+`compare/failures.py --scenes start` took 3.2, 3.3 and **10.6 s**, with TLS, an imitated round trip of 2 ms and a real disk. The slow run left no logs, and is not explained.
+A lost question was then repeated only after 2.66 s, and three such waits would account for it. That pause is now a second at most.

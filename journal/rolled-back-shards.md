@@ -36,4 +36,4 @@ Elections, stopped wall clocks, cuts, reboots of bystanders and disks that are l
 | `no-doubts-about-third-shards` | 1 |
 | `source-without-its-leader`, `any-majority-is-witness` | 0. Ordinary seeds and a story catch those |
 
-With no bug planted, six of the first 800 failed. That was [bug 322](bugs/bug-322-term-ended-unseen.md), which no reading had found.
+With no bug planted, six of the first 800 failed. That was [bug 322](bugs/bug-322-term-ended-unseen.md), which no reading had found. With its fix, those and 6,400 more passed.

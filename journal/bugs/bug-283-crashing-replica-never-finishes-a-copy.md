@@ -22,3 +22,4 @@ The next request carries the note. A donor whose own history has that event from
 **Cost.** The head of an archive that has been copied to is about 15 bytes longer, within folder format 14. The pages of the books must still arrive in one life, but their size does not grow with the history.
 
 **Tests.** `the_copy_of_the_events_ends_although_the_asker_keeps_crashing` was expected to fail, and passes unchanged. `the_note_of_a_copy_lasts_for_as_long_as_its_event` covers the disk.
+All four kinds of random copies passed 1,000 seeds each. With the donor's check of the note taken out, 2 of 400 with histories that look alike fail.

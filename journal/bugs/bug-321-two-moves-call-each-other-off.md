@@ -21,4 +21,4 @@ The leader's status used to show a joiner's last report for good, even one of an
 Two commands that begin in the same moment can both find no joiner. The first is then called off once, and waits when it is run again.
 Two operators who send the *same* seat to different machines still call each other off, and are told so. That is also how one operator changes a destination.
 
-`a_move_waits_for_a_long_copy_of_its_shard_but_not_for_a_dead_joiner` runs real processes with a copy of about 9 s.
+`a_move_waits_for_a_long_copy_of_its_shard_but_not_for_a_dead_joiner` runs real processes with a copy of about 9 s, and fails with the first fix alone.
