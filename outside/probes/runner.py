@@ -11,8 +11,8 @@ from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
 from . import (  # noqa: F401
-    access, backups, boots, client, disks, histories, holds, inputs, limits, losses, machines, overload, payments,
-    readme, releases, retention, strays,
+    access, backups, boots, certificates, client, disks, histories, holds, inputs, limits, losses, machines, overload,
+    payments, readme, releases, restraints, retention, strays, webhooks,
 )  # fmt: skip
 from .caller import LONE_PROBES, Caller
 

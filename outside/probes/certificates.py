@@ -1,0 +1,67 @@
+"""Rotations of certificates under load, which are interrupted at random moments."""
+
+import random
+import shutil
+import subprocess
+import time
+
+from .caller import STEADY, alone, expect, until
+from .traffic import Traffic
+
+INTERRUPTIONS = 5
+
+
+def interrupt(it, *words):
+    for _ in range(INTERRUPTIONS):
+        command = subprocess.Popen([it.cluster.binary, *words], env=it.cluster.environment(), stdout=subprocess.DEVNULL)
+        time.sleep(random.choice([random.uniform(0, 0.03), random.uniform(0, 2)]))
+        command.kill()
+        if command.wait() == 0:
+            return True
+    return False
+
+
+def finish(it, *words):
+    assert not (result := it.cluster.operate(*words)).returncode, result
+
+
+def secrets(it):
+    return f"--secrets={it.cluster.folder}/secrets"
+
+
+@alone("D101", settings=STEADY)
+def an_interrupted_rotation_fails_no_payment(it):
+    it.wait_for_first_seats()
+    with Traffic(it, via=range(len(it.cluster.gateways))) as traffic:
+        interrupt(it, "cert", "rotate", secrets(it))
+        finish(it, "cert", "rotate", secrets(it))
+        finish(it, "cert", "add-authority", secrets(it))
+        if not interrupt(it, *(words := ["cert", "rotate", "--new-authority", secrets(it)])):
+            finish(it, *words)
+        # The connections that were opened with old keys close meanwhile.
+        time.sleep(3)
+        traffic.wait_for_more()
+    assert traffic.check() == {}
+    it.cluster.stop()
+    it.heal()
+
+
+@alone("D102", settings=STEADY)
+def a_machine_that_missed_a_rotation_makes_no_majority_until_it_is_admitted(it):
+    wallet, (_, other, left_out), folder = it.wallet(0, 5), it.cluster.shards[0], it.cluster.folder
+    own = shutil.copytree(folder / "secrets", folder / "own-secrets")
+    for process in (each for each in it.cluster.processes if each.machine == left_out.machine):
+        process.kill()
+        process.command[process.command.index(secrets(it))] = f"--secrets={own}"
+    it.heal()
+    # It goes on running, with its connections open.
+    finish(it, "cert", "rotate", secrets(it), f"--without={left_out.machine}")
+    time.sleep(3)
+    other.kill()
+    request = {"key": "late", "to": wallet, "amount": 1}
+    for _ in range(2):
+        expect(it.ask("POST", "/v1/issues", request), code="unavailable")
+    finish(it, "cert", "admit", left_out.machine, secrets(it))
+    shutil.copytree(folder / "secrets", own, dirs_exist_ok=True)
+    until(lambda: it.ask("POST", "/v1/issues", request).get("status") == "completed", "it counted again")
+    expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=6)
