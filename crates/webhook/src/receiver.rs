@@ -30,6 +30,8 @@ impl Receiver {
             .user_agent(concat!("tollgate/", env!("CARGO_PKG_VERSION")))
             // A redirect can turn a POST into a GET, whose 200 would pass for a delivery.
             .redirect(redirect::Policy::none())
+            // A name's addresses share this time, so one that drops packets does not hide the next.
+            .connect_timeout(timeout / 2)
             .timeout(timeout)
             .build()?;
         Ok(Self { http, url, secrets })
