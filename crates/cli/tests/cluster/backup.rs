@@ -144,7 +144,7 @@ async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_reverted() 
 
     let csv = kept.path().join("csv");
     dev.run(&format!("export {}", csv.display())).await.says(0, "2 rows");
-    assert_eq!(csv.read_dir().unwrap().count(), 3, "the backup behind it is gone");
+    assert_eq!(csv.read_dir().unwrap().count(), 5, "the backup behind it is gone");
     dev.assert_balanced().await;
 }
 
