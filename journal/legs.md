@@ -67,4 +67,4 @@ Each leg repeats the reference in its receipt and its events. That is the price 
 The simulator's oracle caught the five planted bugs at seeds 0, 0, 8, 57 and 254. The history checker and the check from outside both take a split apart, so every older rule applies to each leg.
 
 One run from outside, with a retention of 20 s, breached `tickets_are_not_rejected` for a plain payment. Its gateway had been killed, and its ticket was first shown after 25 s and was answered `expired`.
-The rule wanted a `superseded` event all the same. It no longer does if every showing of the ticket was told so.
+That is [bug 103](bugs/bug-103-ticket-outlives-the-retention.md). It was first taken for a flaw in the rule, which was relaxed. A second reader found the new rule less strict, and the old one is back.
