@@ -73,8 +73,11 @@ cargo run --release -p tollgate-storage --example bench -- follower --keys rando
 | 64 MiB | 518 | 603 | 780 | 1,077 | 1,033 | 1,311 | 266 MiB |
 | 256 MiB | 519 | 505 | 488 | 600 | 606 | 617 | 498 MiB |
 
-That is one run of each, on a busy machine, with the files in memory. It moves the fall to about 400 million keys, and does not remove it. **A server of 64 replicas gains nothing**, since its budget is what limits its filters.
+That is one run of each, on a busy machine, with the files in memory. By arithmetic it moves the fall to about 400 million keys, and does not remove it. **A server of 64 replicas gains nothing**, since its budget is what limits its filters.
 Merging takes 250 ns a key on its own thread. By arithmetic, merging four runs at a time would save a quarter of that, and make each mistake half as dear again, so it was not built.
+
+A whole shard of one replica was then filled with 93 million random keys, and took turns with a young one, three times for 5 s. Both were offered 600,000 random keys a second, and shared three cores with the generator.
+The old one completed 294,000, 295,000 and 321,000 a second, and the young one 445,000, 323,000 and 330,000.
 
 ## Other options, and wrong guesses
 
