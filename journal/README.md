@@ -57,6 +57,7 @@ in the repository.
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |
 | [echo](echo.md) | One ping and echo between event loops halves a decline's wait |
+| [echo-everywhere](echo-everywhere.md) | A hub polls by the echo on forty machines, every read uses it, and a lone reader does not wait |
 | [declines-on-a-tick](declines-on-a-tick.md) | On a few shared servers the roll was called on a tick of 5 ms, until a hub replaced that |
 | [roll-call-hub](roll-call-hub.md) | One leader polls all the others for every wallet that is short, so a roll call's cost is linear in the shards |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |

@@ -1,5 +1,7 @@
 # One echo for a host's reads and declines
 
+This entry has the protocol and its argument, as they first landed. [The next](echo-everywhere.md) took it to many hosts and to every read, and has the figures from a quiet machine.
+
 ## The problem
 
 Declines and reads are the latest classes on 64 shards and five servers. At `d3b4137` and 25,000/s, 39-49% of declines and 94-96% of reads were on time, and at 50,000/s no decline was.
@@ -102,7 +104,7 @@ This is arithmetic for 2,500 declines a second and g = 2 ms, and no measurement.
 | today's hub, at 200-310 polls a second | | | 30,000-45,000 frames, and up to 51,000-80,000 messages for its read indexes | 128,000 |
 
 So **calls use the echo only up to 20 hosts**, and a process with one replica begins no round at all. It only answers. With 320 processes nothing is sent that is not sent today.
-The last column also shows that reads by the echo save messages only if a host leads more than two shards. The patch does not test for that yet.
+The last column also shows that reads by the echo save messages only if a host leads more than two shards.
 
 ### What it deletes
 
@@ -125,16 +127,6 @@ The plan was that an echo gives each replica's term, and for each link how many 
 8. **A leader that has been elected and does not serve yet** has nothing queued, and would pass for one that owes nothing. It must have no view.
 
 Counts were argued against, and not built. Their one advantage is that their cost does not grow with the number of short wallets. A leader with more than 64 of those leaves the echo out.
-
-## Where the code is
-
-| file in `crates/` | its job |
-|---|---|
-| `consensus/src/consensus/view.rs` | `View` and `supports`. `leadership.rs` lets a read index wait for the echo, and be confirmed by it |
-| `replica/src/echo.rs` | The messages, and what a host asks of a replica |
-| `host/src/echo/` | `mod.rs` begins rounds and sets the patience, `round.rs` judges echoes, and `directory.rs` knows whom to ping |
-| `host/src/host/echoing.rs` | Answers pings. `members.rs` keeps the views and their version |
-| `shard/src/roll/echo.rs` | Which calls are left to the echo, and until when. `caller.rs` takes results, and `peer/attendance.rs` joins a flush with its proof |
 
 ## Measurements
 
@@ -178,7 +170,7 @@ A cell has its three runs in order. CPU is the servers', and it and the packets 
 |---|---|---|
 | 5,500 seeds: 2,000 plain, 1,000 in groups, 700 overlapping, 500 crowded, 500 mixed with cancels and streams, 500 fuzzed, 300 with lost machines | `4fcda761` | pass |
 | 800 more, and 300 in groups with `--rollbacks` | `7cf1face` | pass |
-| Clippy, and the tests of `consensus`, `shard`, `replica`, `host` and `sim`, with 366 stories | `bc5f8b0f` | **one fails**: see step 1 below |
+| Clippy, and the tests of `consensus`, `shard`, `replica`, `host` and `sim`, with 366 stories | `bc5f8b0f` | one failed, since it pinned bug 308 to a seed whose course had changed. That bug has been fixed since |
 | `outside/run --shared --shards 6`: 90 s of the usual faults with two loops, and 60 s of `rollbacks fundings tokens` | `4fcda761` | no breach. The second made about 950 calls by the echo |
 
 | fault point | caught by |
@@ -194,25 +186,11 @@ Six older points of the roll call and the read index were tried, and are still c
 The story's first two versions caught nothing. They let the new leader reach the caller before the payment, and a caller that knows the later term ignores the old leader's word anyway.
 
 `check_views` runs after every step of every test of a consensus shard. Its first version failed four tests with no bug planted. In three it took a stale replica's replay of an abandoned history for commits, so it now counts only what a leader has committed.
-The fourth clones a majority, which no design survives, and `clone_a_majority` now turns the check off. Nobody else has read those two changes.
+The fourth clones a majority, which no design survives, and `clone_a_majority` now turns the check off. A second reader found both sound: reads see only what a leader has committed, and two cloned majorities would pass heartbeats too.
 
-## What is left
+## What the second reading found
 
-To land it:
+**An echo was heard from a process that had not been dialled back.** A server dials back only callers with which it shares a shard, and a roll call hears echoes from all. So an old copy of a server could have supported a replaced leader.
+`an_echo_from_another_shard_is_heard_only_once_its_sender_has_been_dialled_back` showed that on real sockets. The network now drops such an echo, and dials. The simulator does not model that check.
 
-1. **`a_shard_survives_a_restart_just_after_two_of_its_seats_have_moved` fails, because it no longer panics.** It pins open bug 308 to one seed, and the patch changes what a seed does. Nothing here fixes that bug.
-   It needs a story that does not depend on a seed. The three other pinned seeds in `sim/tests/seeds.rs` pass, and may no longer reach their bugs either.
-2. `hunt` would report `view-is-only-a-term` as escaped. Write a story with a twin on shared servers, or let `hunt` run consensus's tests.
-3. Raise `frame::VERSION` if 17 has been released. Describe the echo in `docs/architecture.md`, at `read_wait_us` and in the changelog, and add this entry to the journal's list.
-4. Have somebody else read the argument, and this doubt first. A server hears a peer of its own shard only once it has dialled it back, but hears an echo between two shards without that.
-   With `strict = false` a clone makes no claim, and only that dialling stands in its way. The original could then support an old leader that has not met the clone. Hearing echoes only from confirmed servers would close that.
-5. Run the tests of `server`, `cli` and the real clusters. None was run, and nor were 320 processes, four loops, real disks, packet loss, a round trip of 30 ms, the `national` mix or `--paths`.
-6. Add counters for rounds and for calls that fall back, a rare path in the simulator, and a test that fails if the echo never succeeds. Today only the fault points would notice. `Rounds` and `Directory` have no tests of their own.
-
-To make it quicker, on a quiet machine:
-
-7. Choose the gap. It is `read_wait_us` for now, and an idle loop rounds its timer up to a millisecond. Shared servers want about 0.5 ms, and lone processes 2 ms. The floors are 4 ms for a read and 6 for a decline.
-8. For reads alone, ping only enough hosts for a majority, and none while a host leads fewer than three shards. That should win back the packets at low rates, and matters on forty machines.
-9. With four loops, a call pings 16 remote hosts. It could instead go to the server's other loops as a note, and ride on the rounds that each makes for its reads. That sends no more packets, and waits for one more gap.
-10. Between 20 hosts and a process for each replica, the hub's host could make its poll by an echo. On forty machines that is 16,000 messages a second and four round trips, against five now.
-11. A round gives its callers nothing unless it proves every shard. While a shard is down, both the echo and the hub run, and up to 256 rounds stay open, which each poll may look through.
+We found no flaw in the two arguments. `hunt` can now run consensus's own tests, and so catches `view-is-only-a-term`.
