@@ -19,6 +19,7 @@ in the repository.
 | [backing](backing.md) | Each lot is held against its own debit, at the checkpoint itself |
 | [funds-pending](funds-pending.md) | A wait for money ends in a refusal that can be retried, a payment may name its funding, and a wallet's payments wait in order for its final funds |
 | [postings](postings.md) | A transfer yields an array of postings, so that the compiler finds all code that can take only one |
+| [holds](holds.md) | An authorisation is a transfer, holds stand in persistent trees beside the wallets, and the log settles every race |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |
