@@ -21,9 +21,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tollgate_wire::Node;
 
-use super::{
-    Id, Incoming, Message, Network, connection::Party, directory::PeerId, peers::PeerFrame,
-};
+use super::{Id, Message, Network, connection::Party, directory::PeerId, peers::PeerFrame};
 
 /// How many turns' parcels may wait for a loop that is held up. Any more are lost.
 const BUNDLES_MAX: usize = 4_096;
@@ -106,7 +104,7 @@ impl<M: Message> Network<M> {
     }
 
     /// Takes a parcel that has come by the connection `carrier`, if its sender is to be heard.
-    pub(super) fn unpack(&mut self, carrier: Id, parcel: Parcel<Box<M>>) {
+    pub(super) fn unpack(&mut self, now: Instant, carrier: Id, parcel: Parcel<Box<M>>) {
         let Parcel { from, start, to, message } = parcel;
         let remote = |id: Id| {
             let connection = &self.connections[&id];
@@ -116,14 +114,14 @@ impl<M: Message> Network<M> {
         else {
             return;
         };
-        let own_loop = carrier.for_shard(from.shard, self.cluster.shard_count());
-        let Some(route) = self.routes.get(&PeerId::Machine(machine, own_loop)) else { return };
+        let peer =
+            PeerId::Machine(machine, carrier.for_shard(from.shard, self.cluster.shard_count()));
+        let Some(route) = self.routes.get(&peer) else { return };
         let ways = [route.dialled, route.accepted, route.retired].into_iter().flatten();
-        let sender = ways.filter_map(remote).find(|it| it.info.start_of(from) == start);
-        // No loop carries a shard's own messages, which only a confirmed process may send.
-        if let Some(from) = sender.and_then(|it| it.sender(from)).filter(|it| it.shard != to.shard)
+        if let Some(sender) = ways.filter_map(remote).find(|it| it.info.start_of(from) == start)
+            && let Some(from) = sender.sender(from)
         {
-            self.incoming.push(Incoming::Peer { from, to, message });
+            self.hear(now, (peer, sender.is_confirmed), from, to, message);
         }
     }
 }

@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 impl Message for String {
     fn speaks_for_shard(&self) -> bool {
-        false
+        self == "echo"
     }
 }
 

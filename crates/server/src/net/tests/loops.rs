@@ -162,3 +162,19 @@ fn a_parcel_is_not_heard_for_a_seat_that_its_loop_does_not_hold() {
     all.run_until(|all| all.received[3].contains(&message(SENDER, RECEIVER, "true")));
     assert!(!all.received[3].contains(&message(stranger, RECEIVER, "forged")));
 }
+
+#[test]
+fn a_parcel_speaks_for_its_shard_only_if_its_sender_has_answered_at_its_address() {
+    for (is_confirmed, heard) in [(true, &["echo", "frame"][..]), (false, &["frame"])] {
+        let mut all = with_siblings(&[(0, 3), (1, 3)]);
+        let sender = all.networks[0].own.process;
+        let remotes = all.networks[3].connections.values_mut().filter_map(|it| it.remote.as_mut());
+        remotes
+            .filter(|it| it.info.process == sender)
+            .for_each(|it| it.is_confirmed = is_confirmed);
+        ["echo", "frame"].into_iter().for_each(|text| all.post(text));
+        all.exchange_parcels(1);
+        all.run_until(|all| all.received[3].contains(&message(SENDER, RECEIVER, "frame")));
+        assert_eq!(all.heard_from_sender(), heard);
+    }
+}
