@@ -77,3 +77,6 @@ That is still a miss. Strain is the middle of three seconds, so they leave after
 
 **The cascade** of 3,000 debits and 24,000 dependents unwound in 917, 896 and 929 ms beside that load. Unrelated traffic was 90, 83 and 90% on time meanwhile, which is a miss.
 But that drill kills the leader's whole server under an election timeout of a second, so both figures include the elections of twelve other shards. The script now passes `--no-kill`.
+
+With that flag it unwound in 146, 162 and 114 ms. Those runs were on a crowded host, whose cores waited for 41 to 84 s in each, so they say little about punctuality.
+Unrelated traffic was 68, 37 and 98% on time before the cascade, and 27, 53 and 61% during it. The 99% is not shown. A kill stalled its shards for 308 to 318 ms there.

@@ -28,3 +28,5 @@ The budget has since become [a delay that grows with the number of leaders that 
 
 `compare/failures.py --scenes start` took 3.2, 3.3 and **10.6 s**, with TLS, an imitated round trip of 2 ms and a real disk. The slow run left no logs, and is not explained.
 A lost question was then repeated only after 2.66 s, and three such waits would account for it. That pause is now a second at most.
+
+Six later starts took 4.2, 4.5, 4.8, 5.0, 6.6 and 7.0 s, on a crowded host. So the 5 s hold in six runs of nine, and not reliably.
