@@ -447,3 +447,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [325](bugs/bug-325-hold-behind-the-expiry-cursor.md) | A hold that was briefer than its commit did not expire while others kept doing so |
 | [326](bugs/bug-326-webhook-waited-on-the-first-address.md) | A webhook never tried the second address of its receiver's name |
 | [327](bugs/bug-327-carried-echo-of-a-clone.md) | An echo that a sibling loop carried was heard from a process that had not been dialled back |
+| [328](bugs/bug-328-overtaken-during-a-roll-call.md) | A funded spend was declined for what a later one took during its roll call |

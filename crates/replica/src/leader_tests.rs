@@ -478,3 +478,51 @@ fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
     replica.leader.as_mut().unwrap().reconfigure(&mut replica.state.at(now), settings);
     assert_eq!(replica.lots().len(), 0);
 }
+
+/// Each of three spends follows the acknowledgment of its own funding, so no order declines any.
+#[test]
+fn a_spend_is_not_declined_for_what_a_later_one_took_during_its_roll_call() {
+    let mut cluster = TestCluster::start(2, 1, STEP);
+    let [wallet, source] = [0, 1].map(|shard| cluster.open(shard, 1)[0]);
+    cluster.wait(Duration::from_secs(1));
+    // Sends a transfer, lets time pass, and gives all that shard 1 has sent meanwhile, undelivered.
+    let send = |cluster: &mut TestCluster, wallet: WalletId, kind, amount| {
+        cluster.requests += 1;
+        let id = TransferId { wallet, key: cluster.requests.to_string().parse().unwrap() };
+        let (transfer, now) = (Transfer::new(id, kind, Amount(amount)), cluster.now);
+        let request =
+            Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: Vec::new() };
+        cluster.leader(wallet.shard(2)).handle_call(now, 0, Call::Request(0, request));
+        let mut held = VecDeque::new();
+        for _ in 0..20 {
+            cluster.step();
+            let (late, others): (VecDeque<_>, _) =
+                cluster.messages.drain(..).partition(|it| it.1.shard == 1);
+            held.extend(late);
+            cluster.messages = others;
+        }
+        held
+    };
+    let pay = Kind::Payment(wallet);
+    let first = [
+        (source, Kind::Issue, 90),
+        (wallet, Kind::Issue, 100),
+        (source, pay, 40),
+        (wallet, Kind::Redemption, 40),
+        (wallet, Kind::Redemption, 100),
+    ];
+    let mut up_to_the_roll_call = VecDeque::new();
+    for (payer, kind, amount) in first {
+        up_to_the_roll_call.extend(send(&mut cluster, payer, kind, amount));
+    }
+    let mut after_it = send(&mut cluster, source, pay, 50);
+    after_it.extend(send(&mut cluster, wallet, Kind::Redemption, 50));
+    assert_eq!(cluster.answers.iter().flatten().count(), 6, "only the spend of 100 waits");
+
+    cluster.messages.extend(up_to_the_roll_call);
+    after_it.extend(send(&mut cluster, source, Kind::Issue, 1));
+    cluster.messages.extend(after_it);
+    cluster.wait(50 * STEP);
+    assert!(!cluster.answers.contains(&DECLINED.map(|status| Reply::Answer(status.into()))));
+    assert_eq!(cluster.leader(0).books().wallet(wallet).unwrap().balance, Amount::ZERO);
+}

@@ -5,6 +5,9 @@
 //! out of final funds, because pending value may be withdrawn. A later transfer waits until final
 //! funds cover every reservation, and may then take only what is left.
 //!
+//! So a later transfer can overtake one that reserves nothing. Its sender may count on money that
+//! the earlier one's roll call has missed, so that one is not rejected for want of what it took.
+//!
 //! A review visits every waiter once. On a long line it takes several steps, in different turns of
 //! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
 
@@ -31,6 +34,12 @@ pub(super) struct Line {
     is_in_step: bool,
     /// The reservations of the first so many waiters.
     reservations: Reservations,
+    /// What the wallet's transfers have taken since the line formed, and the part of it that waiters
+    /// have taken in this review. Those were ahead of all that it has yet to visit.
+    taken: u128,
+    taken_in_review: u128,
+    /// The [`Waiter::taken_before`] of the one that is being visited.
+    taken_before_visit: u128,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
     pub has_news: bool,
@@ -77,11 +86,35 @@ impl Line {
             unvisited: 0,
             is_in_step: false,
             reservations: Reservations::NONE,
+            taken: 0,
+            taken_in_review: 0,
+            taken_before_visit: 0,
             fundings: Fundings::default(),
             has_news: false,
             due: None,
             paused_until: now,
         }
+    }
+
+    pub fn join(&mut self, mut waiter: Waiter) {
+        waiter.taken_before = self.taken;
+        self.push(waiter);
+    }
+
+    /// A transfer from this wallet has been accepted.
+    pub fn note_taken(&mut self, amount: Amount) {
+        self.taken += u128::from(amount.0);
+    }
+
+    /// That transfer was the waiter that is being visited.
+    pub fn note_taken_in_turn(&mut self, amount: Amount) {
+        self.taken_in_review += u128::from(amount.0);
+    }
+
+    /// What later transfers have taken while the one that is being visited has waited.
+    pub fn overtaken_by(&self) -> Amount {
+        let taken = if self.is_in_step { self.taken - self.taken_before_visit } else { 0 };
+        Amount(u64::try_from(taken).unwrap_or(u64::MAX))
     }
 
     pub fn push(&mut self, waiter: Waiter) {
@@ -119,6 +152,7 @@ impl Line {
     pub fn begin_step(&mut self, now: Instant) {
         if self.unvisited == 0 && self.visited.is_empty() {
             self.unvisited = self.rest.len();
+            self.taken_in_review = 0;
             if std::mem::take(&mut self.has_news) {
                 self.rest.iter_mut().for_each(|waiter| waiter.retry_at = now);
             }
@@ -129,7 +163,10 @@ impl Line {
 
     pub fn visit(&mut self) -> Option<Waiter> {
         self.unvisited = self.unvisited.checked_sub(1)?;
-        self.rest.pop_front()
+        let mut waiter = self.rest.pop_front()?;
+        waiter.taken_before += self.taken_in_review;
+        self.taken_before_visit = waiter.taken_before;
+        Some(waiter)
     }
 
     /// Says when the next step is wanted, unless nobody waits any more.

@@ -120,6 +120,9 @@ impl Admission {
             cx.counters.downgraded[cap as usize] += 1;
         };
         if let Verdict::Tentative(_) | Verdict::Posted = verdict {
+            if let Some(line) = self.lines.get_mut(&transfer.id.wallet) {
+                line.note_taken(transfer.amount);
+            }
             for posting in transfer.postings() {
                 self.note_payment(cx.now, &transfer.id, posting);
             }
@@ -168,6 +171,7 @@ impl Admission {
                 expected = expected.saturating_add(amount);
             }
         }
+        let coming = coming.saturating_add(line.overtaken_by());
         Mode { coming, reserved_by_line: line.reserved(expected), ..Mode::default() }
     }
 
@@ -195,7 +199,7 @@ impl Admission {
         let wallet = submission.transfer.id.wallet;
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(&submission.after);
-        line.push(Waiter::new(now, submission, permit));
+        line.join(Waiter::new(now, submission, permit));
         self.schedule(wallet, now);
     }
 
@@ -276,6 +280,10 @@ impl Admission {
     ) -> Option<(Submission, Decision)> {
         let wallet = waiter.submission.transfer.id.wallet;
         let decision = match tried {
+            Ok(decision @ (Decision::Tentative(_) | Decision::Posted)) => {
+                self.line(wallet).note_taken_in_turn(waiter.submission.transfer.amount);
+                decision
+            }
             Ok(decision) => decision,
             Err(delay) => {
                 let prospect = self.prospect(now, &waiter.submission, peers);

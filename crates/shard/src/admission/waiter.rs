@@ -3,7 +3,8 @@
 //! A rejection is recorded for good, so it takes evidence and never a timeout. A transfer is
 //! rejected for lack of funds only if all of these hold:
 //!
-//! - Its wallet's final, pending and expected money together do not cover it.
+//! - Its wallet's final, pending and expected money together do not cover it, even with what later
+//!   transfers have taken while it waited.
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
 //!
@@ -66,6 +67,8 @@ pub(crate) struct Waiter {
     pub(super) retry_at: Instant,
     /// Whether it names a funding whose shard has not answered yet, which may bring any amount.
     pub(super) unanswered: bool,
+    /// How much of all that its line has seen taken was taken by earlier transfers.
+    pub(super) taken_before: u128,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
 }
@@ -82,7 +85,14 @@ pub(super) enum Course {
 impl Waiter {
     pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
         let unanswered = !submission.after.is_empty();
-        Self { submission, _permit: permit, retry_at: now, unanswered, roll_call: None }
+        Self {
+            submission,
+            _permit: permit,
+            retry_at: now,
+            unanswered,
+            taken_before: 0,
+            roll_call: None,
+        }
     }
 
     pub(super) fn needs_roll_call(&self) -> bool {
