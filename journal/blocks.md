@@ -53,7 +53,16 @@ The driver has no tokens and no connections, which is where the second row shoul
 
 ## On real servers
 
-These had TLS, real syncs and a million wallets, on 32 cores that ran nothing else. Runs lasted 4 s, so a queue of 200 ms takes 5% off what counts as completed.
+These had TLS, real syncs and a million wallets, on 32 cores that ran nothing else. Runs lasted 3 or 4 s, so a queue of 200 ms takes 5 to 7% off what counts as completed.
+On one shard of five replicas, the builds before and after took turns. The later one also has the cheaper books and archive of [apply-cost](apply-cost.md).
+
+| | `b2c68e3` | `3c0a51c` |
+|---|---|---|
+| thousands of safe transfers completed a second, of 650 offered | 327, 270, 337 | 488, 456, 500 |
+| instant ones, of 600 offered | 275, 244, 243 | 428, 394, 395 |
+| the median wait of a safe transfer at 1,000/s, ms | 1.1, 1.0, 0.9 | 1.0, 1.1, 0.9 |
+
+The other runs had no earlier build beside them.
 
 | | build | offered | completed a second | p99, ms |
 |---|---|---|---|---|

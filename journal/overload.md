@@ -82,6 +82,10 @@ That follows from arithmetic, and no run has shown its gain. The bound of 200,00
 ## What is left
 
 - 64 shards that were offered 3,000,000/s of the `brief` mix completed 871,000/s at `73a0b96` and 914,000/s at `03b1a45`, in one run each. Their best single run was 976,000.
-  They were on time again after 1.0 and 0.9 s. The `wallet` mix, which kept 57 to 82% at `7cf1fac`, was not run again.
+  They were on time again after 1.0 and 0.9 s.
+- **The `wallet` mix misses both aims.** Offered 1,920,000/s at `3c0a51c`, it completed 299,000 and 319,000/s in two runs, where one run at 800,000/s completed 597,000. Its p99 was over 5 s,
+  a refusal's median wait was 299 and 188 ms, and it was not on time again within the 2.5 s that followed. At `7cf1fac` it kept 310,000 to 446,000 of 1,680,000/s, and refused sooner.
+  We have no profile, and have not ruled out that the bound on refusals made it worse.
+- Where the loops must wait for a core, that mix fares far worse. With 14 cores for five servers, `bench` and other work, overloaded runs completed 19,000 to 145,000/s.
 - One shard keeps about 70% of its best at three times that rate. Refusing a whole block with one frame would not spare reading and decrypting it.
 - Requests still carry no deadline. One that counts from its arrival would miss the wait in the socket, and one by the clock would need clocks that agree.
