@@ -160,7 +160,7 @@ fn a_return_from_a_power_cut_takes_no_more_although_some_replicas_are_late() {
 fn but_a_disk_is_trusted_on_an_operators_word_only_after_every_replica_has_been_asked() {
     let (mut it, own) = (Durable::after_a_power_cut(), Node { shard: 0, seat: 0 });
     it.run(300);
-    it.replicas.get_mut(&own).unwrap().vouch_as_operator();
+    it.replicas.get_mut(&own).unwrap().vouch_for_disk();
     let asked = it.run(190).into_iter().filter(|pair| pair.0 == own).count();
     let role = |it: &Durable| it.replicas[&own].status(it.now).role;
     assert_eq!((asked, role(&it)), (5 * usize::from(SHARDS - 1), Role::Rejoining));
