@@ -8,7 +8,7 @@
 2. A new leader said hello to the next seat of a shard whenever 40 ms had passed without an answer, and so to all 315 other replicas. Its turns then took up to 430 ms. It was replaced, and its successor did the same.
 
 **Fix.** In a cluster of more than eight shards, a replica asks only its share during the grace, on the paths that the inquiry will use, and tells its peers what it has heard.
-It still asks everybody where only the witnesses can expose an old disk: with `strict = false`, and after `vouch` or the override, which begin the grace again.
+It still asks everybody where only the witnesses can expose an old disk: with `strict = false`, and after `vouch` or the override, which begin the grace again. Since [bug 329](bug-329-vouched-disk-asked-only-its-share.md), so it does with a mark.
 A leader that seeks more than 16 others waits up to 1.5 s between its hellos. A shard that begins to serve says hello by itself, so little is lost.
 
 These are seconds until every shard had completed a safe payment. Ten `up` ran 320 processes without TLS under a light load, on four cores of a busy machine, with the default timeouts and their data in memory. The builds took turns.

@@ -77,3 +77,28 @@ def health_covers_the_gateways_and_readiness_the_leaders(it):
         server.pause()
     until(lambda: it.send("GET", "/readyz", token="").status == 503, "the gateway was not ready", 4)
     assert it.is_listening(0)
+
+
+@alone("P12", shards=9, settings=STEADY, is_shared=False)
+def a_restart_just_after_vouch_still_asks_every_shard(it):
+    # Bug 329. If the replicas share out the asking, the payee's shard falls to the seat that stays away.
+    returning, payer, payee = it.cluster.shards[0][:2], 90, 92
+    it.insist("POST", "/v1/wallets", {"ids": [payer, payee]})
+    expect(it.issue(payer, 5), status="completed")
+    for server in returning:
+        server.kill()
+        disks.keep_volume(server)
+    it.heal()
+    expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 5)), status="completed")
+    for server in set(it.cluster.servers) - set(it.cluster.shards[2]):
+        server.kill()
+    for server in returning:
+        disks.revert_volume(server)
+        disks.reboot(server)
+        server.start()
+    for server in returning:
+        until(lambda server=server: it.run("vouch", f"--dir={server.folder}") == 0, "it was vouched for")
+        server.kill()
+        server.start()
+    for _ in range(3):
+        expect_waiting(it, payer)

@@ -238,7 +238,7 @@ impl EventLoop {
             let replica = self.host.replica_mut(*node).expect("it is running");
             match order {
                 Order::Vouch => {
-                    replica.vouch_as_operator();
+                    replica.vouch_for_disk();
                     true
                 }
                 Order::Lost(_) => false,
