@@ -103,16 +103,18 @@ async fn a_machine_that_returns_saves_the_end_of_its_log() {
     let leader = dev.leader(0).await.unwrap();
     let others = Vec::from_iter(dev.cluster().nodes().filter(|&node| node != leader));
     dev.strand_leader(0).await;
-    let (mut transfer, key) = (payment(alice, bob, 70), "only-on-one-disk");
+    // The log begins each sector with a header, which may fall within one half of the key.
+    let half = "only-on-one-disk";
+    let (mut transfer, key) = (payment(alice, bob, 70), half.repeat(2));
     transfer.id.key = key.parse().unwrap();
     dev.client.submit(transfer, Tier::Instant, false).acknowledged().await.unwrap();
-    let holds_it = |dir: &Path, prefix: &str| {
+    let holds_it = |dir: &Path, prefix: &str, text: &str| {
         files_in(dir).iter().any(|file| {
             file.file_name().unwrap().to_string_lossy().starts_with(prefix)
-                && String::from_utf8_lossy(&fs::read(file).unwrap()).contains(key)
+                && String::from_utf8_lossy(&fs::read(file).unwrap()).contains(text)
         })
     };
-    until(async || holds_it(&dev.server_dir_of(leader), "log-"), |&it| it).await;
+    until(async || holds_it(&dev.server_dir_of(leader), "log-", half), |&it| it).await;
     for node in dev.cluster().nodes() {
         dev.kill(node).await;
         dev.forget_mark(node);
@@ -126,6 +128,6 @@ async fn a_machine_that_returns_saves_the_end_of_its_log() {
     dev.run(&lost).await.says(0, "Fenced");
     dev.resume(leader).await;
     dev.caught_up(leader).await;
-    assert!(holds_it(&dev.dir_of(leader), "lost-tail-"));
+    assert!(holds_it(&dev.dir_of(leader), "lost-tail-", &key));
     assert_eq!(dev.finals([alice, bob]).await, [100, 0]);
 }
