@@ -296,3 +296,47 @@ Shares on time in each of three runs.
 | | `1a996e7` | 99.69, 99.47, 99.74 | 99.68, 99.79, 99.82 | 100, 99.95, 100 | 99.7, 100, 99.9 |
 
 That took 16% more CPU, for more rounds and for offers that do not wait.
+
+## Five servers on one machine
+
+These are 64 shards of 5 on five servers with three event loops each, on one quiet machine of 32 cores and one disk. They have TLS, an imitated round trip of 2 ms,
+4 million wallets, and the merchant at 8,000 a second. Each commit ran three times for 4 s, in turns, with its own `bench` and its own defaults for `dev`.
+A cell has the lowest and highest percentage on time. [`compare/climb.py`](../docs/bench.md) makes such runs.
+
+| `wallet` mix | commit | instant | fast | safe | reads | declines | servers' CPU for a transfer | TCP segments for a transfer |
+|---|---|---|---|---|---|---|---|---|
+| 10,000/s | `d3b4137` | 99.9 | 99.9-100 | 100 | 99.9-100 | 92-96 | 610 µs | 9.5 |
+| | `17adac3` | 96.4-100 | 98.5-99.9 | 99.9-100 | 98.7-100 | 95-98.7 | 1,140 µs | 20.6 |
+| 25,000/s | `d3b4137` | 97.5-99.1 | 80-92 | 45-84 | 87-95 | 22-45 | 300 µs | 3.9 |
+| | `17adac3` | 99.5-99.9 | 99.5-99.9 | 99.9-100 | 99.5-100 | 92-98.7 | 520 µs | 10.6 |
+| 50,000/s | `d3b4137` | 42-82 | 0-14 | 16-21 | 3-32 | 0 | 190 µs | 1.8 |
+| | `17adac3` | 99.6-99.9 | 99.5-99.8 | 99.6-100 | 99.6-99.9 | 87-93 | 290 µs | 6.2 |
+| 100,000/s | `d3b4137` | 2-16 | 0 | 0-9 | 0 | 0 | 100 µs | 1.5 |
+| | `17adac3` | 98.4-99.8 | 94.0-99.1 | 84.6-99.1 | 98.0-99.7 | 43-55 | 165 µs | 4.0 |
+
+**No rate is held, because declines are late.** Offered 400,000 a second of this mix, the servers complete 360,000 to 375,000. `d3b4137` completes 111,000 to 180,000 of 200,000.
+Offered 700,000 of the `brief` mix, they complete 683,000 to 694,000, with a p99 of at most 216 ms. `d3b4137` completes 335,000 to 345,000 of 350,000, with a p99 of up to 557 ms.
+The aim of 1,000,000 is missed. [The journal](event-loops.md#the-roofline-and-what-is-left) has the profile.
+
+The `national` mix was run in the same way, for 8 s. The lowest figures of `7cf1fac` are mostly from one run on a busy host.
+
+| `national` mix | commit | instant | fast | safe | reads | declines | servers' CPU for a transfer | TCP segments for a transfer |
+|---|---|---|---|---|---|---|---|---|
+| 10,000/s | `d3b4137` | 99.5-99.8 | 97.1-99.6 | 93.8-99.7 | 97.7-99.7 | 44-84 | 630 µs | 12.3 |
+| | `7cf1fac` | 98.0-99.8 | 98.7-99.8 | 99.7-99.9 | 99.1-99.8 | 86-96 | 1,230 µs | 23.7 |
+| 50,000/s | `d3b4137` | 2-4 | 0 | 0 | 0 | 0 | 190 µs | 4.1 |
+| | `7cf1fac` | 92.5-97.1 | 75-99.2 | 61-98.7 | 93.8-99.5 | 13-63 | 320 µs | 8.8 |
+
+### Overload
+
+The same cluster, at `7cf1fac` and with a million wallets, was offered three times its best rate for 4 s. That best is the median of three [smaller overloads](overload.md#what-it-gained-alone).
+No request timed out. The aims are 80% of the best rate, and every class on time within a second. **Both are missed in at least two runs of three.**
+
+| mix | best | offered | completed in each run | a refusal's median wait | on time again after |
+|---|---|---|---|---|---|
+| `brief` | 857,000/s | 2,760,000/s | 70%, 89%, 71% of the best | 41-53 ms | 1.2 s, 0.8 s, over 2 s |
+| `wallet` | 544,000/s | 1,680,000/s | 61%, 82%, 57% | 74-112 ms | over 2 s, 1.6 s, over 2 s |
+
+```sh
+compare/overload.py --base 12000 --rates 2760000 -- --mix brief
+```

@@ -8,7 +8,7 @@ its replicas five times. A safe payment waits for eight such passes.
 
 Unless it says otherwise, each figure here is **one run of 4 s** of the `wallet` mix on such a machine: 64 shards of 5 on five servers, TLS, one disk for all, `--rtt 2ms`,
 4 million wallets and the merchant at 8,000 a second. A cell is the percentage on time. Figures in one table are from one machine, and machines differed, so compare only within a table.
-[performance.md](../docs/performance.md#five-servers-on-one-machine) has the result, in three runs.
+[The earlier figures](earlier-figures.md#five-servers-on-one-machine) have the result, in three runs.
 
 ## The options
 

@@ -108,9 +108,13 @@ Forty processes at 3,000/s sent 15.0 segments for a transfer and took 4.6 cores,
 
 ## What is left
 
-- **Packets.** There are 4.8 segments for a transfer at 50,000/s, where `d3b4137` had 1.8 and was late. Every further saving that we found is paid for in time.
+[The final runs](../docs/performance.md#five-servers-on-one-machine) were worse than the best single runs above.
+
+- **100,000/s missed in all three**, with 98.0 to 98.8% of fast payments on time and 97.0 to 98.3% of safe ones. The hypervisor took only 0.2 to 0.8 s. A safe payment's median was 15.2 ms, and not 14.0.
+- **256 shards missed in all three**, with 77 to 94% of safe payments on time, where two runs of `bbfdc7d4` had held. That was another machine and an earlier build, and we have not ruled out that a later change is the cause.
+- **Packets.** There are about 5 segments for a transfer at 50,000/s, where `d3b4137` had 1.8 and was late. Every further saving that we found is paid for in time.
 - **The disk still stalls for 4 to 6 ms** up to four times a second at 100,000/s. We suspect the discards of the archives' small files, such as each replaced head.
 - **The threefold burst misses**, as does 200,000/s. The employer's leader then takes 60,000 salaries a second or more, on a loop that has its usual work too.
 - **A leader sometimes waits 30 to 60 ms for its turn**, or the load generator is held up for 10 to 20. Two busy threads on one core would explain both, and pinning them cut the preempted passes from about 50 to 2. We do not pin, since a server does not know what else its machine runs.
 - With 40 million wallets, 100 s at 50,000/s had 99.1, 96.8 and 96.9. Nearly all that was late fell into 16 s, and the hypervisor took 22 s of CPU time in that run. We did not record when.
-- With the merchant at 25,000/s, one disturbed run had 99.5, 98.6 and 98.7. Both of these runs still had huge pages.
+- With the merchant at 25,000/s, one disturbed run had 99.5, 98.6 and 98.7. Both of these runs still had huge pages. Without them, 120 s with 40 million wallets held.
