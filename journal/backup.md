@@ -51,3 +51,16 @@ them, and during the export, which asks the cluster nothing, 406 ms. That pointe
 sync at the end of each file, on the disk that the replicas share. Files are now synced as they grow.
 Whether that cured it is not known: when the run was repeated the machine was so busy that the quiet
 periods had stalls of 31 to 142 ms of their own.
+
+## Adding to an earlier backup
+
+A day of 100,000 transfers a second, nearly all across shards, is about a terabyte of events, and 500 million wallets are under 10 GB of books. So only the events are worth leaving out.
+
+| option | verdict |
+|---|---|
+| Link or copy the base's files into the new folder | Every folder would stand alone. But links do not cross volumes or survive an upload, and copies cost the whole history again. Not built |
+| Append to the base's own files | A failure or a lost commit would harm the only backup. Not built |
+| **Name the base in the manifest, and inherit its last events** | Chosen. The ID hashes the base's ID, so it still names every byte |
+
+Reading the whole chain back at each backup would have made the cost follow the whole history after all. The base's books stand in for its events: their balances and the new events must lead to the new balances.
+That cannot tell two histories apart that differ only in their keys, so the base's last event must also have the same leader in the shard's feed. A test loses three payments and makes three equal ones.

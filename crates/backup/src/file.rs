@@ -155,6 +155,6 @@ pub(crate) fn unwritable(path: &Path) -> String {
     format!("cannot write {}", path.display())
 }
 
-fn unreadable(path: &Path) -> String {
+pub(crate) fn unreadable(path: &Path) -> String {
     format!("cannot read {}", path.display())
 }

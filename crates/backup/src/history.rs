@@ -6,42 +6,61 @@
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Result, ensure};
-use tollgate_ledger::{Books, Change, Fact, ShardId, WalletId};
+use tollgate_ledger::{Books, Change, Event, Fact, ShardId, WalletId};
 
 use crate::Backup;
 
 impl Backup {
     /// Fails unless one shard's events lead to its books.
     pub fn check_history(&self, shard: ShardId) -> Result<()> {
-        ensure!(self.events_lead_to(&self.books(shard)?)?, refusal(shard));
+        ensure!(self.events_lead_to(&self.books(shard)?, None)?, refusal(shard));
         Ok(())
     }
 
-    /// Reads all events of the shard that has these `books`.
-    pub(crate) fn events_lead_to(&self, books: &Books) -> Result<bool> {
-        let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
-        // A sum with a random weight for each wallet stands for all balances, and takes no memory.
-        let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
-        let mut are_known = true;
-        let (mut number, mut term, mut sum) = (cut.forgotten, cut.term, 0_i128);
-        for event in self.events(shard)? {
-            number += 1;
-            match event?.fact {
-                Fact::Term(begun, ..) => term = begun,
-                Fact::Freeze(..) => {}
-                Fact::Transfer { transfer, step, .. } => {
-                    for (id, change) in step.changes(&transfer).flat_map(Change::signed) {
-                        are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);
-                        sum = sum.wrapping_add(weigh(id, change));
-                    }
+    /// Reads all events of the shard that has these `books`, or those that follow the books of its `base`.
+    pub(crate) fn events_lead_to(&self, books: &Books, base: Option<&Self>) -> Result<bool> {
+        let shard = books.shard();
+        match base.filter(|_| self.manifest.inherited(shard.into()) > 0) {
+            Some(base) => lead(Some(&base.books(shard)?), self.own_events(shard)?, books),
+            None => lead(None, self.events(shard)?, books),
+        }
+    }
+}
+
+/// Whether `events` lead to `books`, from `earlier` ones or else from the horizon.
+fn lead(
+    earlier: Option<&Books>,
+    events: impl Iterator<Item = Result<Event>>,
+    books: &Books,
+) -> Result<bool> {
+    let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
+    // A sum with a random weight for each wallet stands for all balances, and takes no memory.
+    let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
+    let mut are_known = true;
+    let weigh_all = |books: &Books| {
+        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
+        balances.fold(0, i128::wrapping_add)
+    };
+    let (mut number, mut term, mut sum) = match earlier {
+        Some(earlier) => (earlier.last_event(), earlier.cut().term, weigh_all(earlier)),
+        None => (cut.forgotten, cut.term, 0),
+    };
+    for event in events {
+        number += 1;
+        match event?.fact {
+            Fact::Term(begun, ..) => term = begun,
+            Fact::Freeze(..) => {}
+            Fact::Transfer { transfer, step, .. } => {
+                for (id, change) in step.changes(&transfer).flat_map(Change::signed) {
+                    are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);
+                    sum = sum.wrapping_add(weigh(id, change));
                 }
             }
         }
-        ensure!(number == cut.last_event, "shard {shard}'s events do not end at its cut");
-        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
-        let adds_up = cut.forgotten > 0 || sum == balances.fold(0, i128::wrapping_add);
-        Ok(term == cut.term && are_known && adds_up)
     }
+    ensure!(number == cut.last_event, "shard {shard}'s events do not end at its cut");
+    let adds_up = (earlier.is_none() && cut.forgotten > 0) || sum == weigh_all(books);
+    Ok(term == cut.term && are_known && adds_up)
 }
 
 /// The flaw of a shard whose events do not lead to its books.

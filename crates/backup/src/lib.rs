@@ -6,6 +6,8 @@
 //! shard-0.events   every event kept, up to the cut: the history, and the memory of every ID
 //! ```
 //!
+//! An [incremental](chain) backup leaves out the events that an earlier one has.
+//!
 //! A checkpoint is a consistent cut: no shard has applied a receipt that its source has not yet
 //! written. So books restored from it are a state that the cluster could have been in, had every
 //! replica stopped at once, and the escrow in flight resolves as it does after any restart.
@@ -13,6 +15,7 @@
 // A new kind of transfer, step or op must be considered wherever money is.
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
+mod chain;
 mod export;
 mod file;
 mod history;
@@ -25,11 +28,12 @@ mod tests;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+pub use chain::Base;
 pub use export::Exported;
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{BadPage, Binder, Books, Cut, Event, ShardId, Totals};
+use tollgate_ledger::{BadPage, Binder, Books, Cut, ShardId, Totals};
 use tollgate_wire::Cursor;
 
 use crate::file::{Part, Reader};
@@ -39,12 +43,18 @@ use crate::file::{Part, Reader};
 pub struct Backup {
     dir: PathBuf,
     manifest: Manifest,
+    chain: Vec<chain::Link>,
 }
 
 impl Backup {
-    /// Reads a backup's manifest. Only the files of the shards that are used need be there.
+    /// Reads a backup's manifest, and those of the backups that it adds to. Only the files of the shards
+    /// that are used need be there.
     pub fn open(dir: &Path) -> Result<Self> {
-        Ok(Self { dir: dir.into(), manifest: Manifest::read(dir)? })
+        Self::new(dir, Manifest::read(dir)?)
+    }
+
+    fn new(dir: &Path, manifest: Manifest) -> Result<Self> {
+        Ok(Self { dir: dir.into(), chain: chain::find(dir, &manifest)?, manifest })
     }
 
     /// What it holds.
@@ -60,21 +70,28 @@ impl Backup {
     /// Reads all of it, and gives the checkpoint as added up anew from its books. Events that do
     /// not lead to their books are an error, unless the manifest already names a flaw.
     pub fn verify(&self) -> Result<Checkpoint> {
-        match self.read_back(&[])? {
+        match self.read_back(&[], None)? {
             (_, Some(shard)) if self.manifest.flaw.is_none() => bail!(history::refusal(shard)),
             (checkpoint, _) => Ok(checkpoint),
         }
     }
 
     /// Gives the checkpoint, and the first shard whose events do not lead to its books. If their
-    /// `ends` are known, each must name the leader of its books' last event.
-    fn read_back(&self, ends: &[Cursor]) -> Result<(Checkpoint, Option<ShardId>)> {
+    /// `ends` are known, each must name the leader of its books' last event. With its `base`, the books
+    /// of that stand for the inherited events.
+    fn read_back(
+        &self,
+        ends: &[Cursor],
+        base: Option<&Self>,
+    ) -> Result<(Checkpoint, Option<ShardId>)> {
         let (mut cuts, mut misfit) = (Vec::new(), None);
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
             let (books, digest) = self.bind(shard, Binder::finish_with_digest)?;
             ensure!(digest.hash == listed.digest, "shard {shard}'s books are not those it cut");
             let differs = |end: &Cursor| (end.term, end.nonce) != books.last_leader();
-            if !self.events_lead_to(&books)? || ends.get(usize::from(shard)).is_some_and(differs) {
+            if !self.events_lead_to(&books, base)?
+                || ends.get(usize::from(shard)).is_some_and(differs)
+            {
                 misfit.get_or_insert(shard);
             }
             cuts.push(books.cut());
@@ -94,11 +111,6 @@ impl Backup {
             binder.add(&page?).with_context(unreadable)?;
         }
         finish(binder).with_context(unreadable)
-    }
-
-    fn events(&self, shard: ShardId) -> Result<Reader<Event>> {
-        let hash = &self.manifest.shards[usize::from(shard)].events_hash;
-        Reader::open(Part::Events.path(&self.dir, shard), hash)
     }
 }
 

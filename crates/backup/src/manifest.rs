@@ -11,7 +11,10 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::Term;
 
-use crate::file::{PRIVATE, unwritable};
+use crate::{
+    Base,
+    file::{PRIVATE, unwritable},
+};
 
 const NAME: &str = "manifest.json";
 
@@ -34,6 +37,8 @@ pub struct Manifest {
     /// Why its books do not add up or do not fit its events, for a machine that has only some of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flaw: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub base: Option<Base>,
 }
 
 /// One shard's part of a backup.
@@ -41,7 +46,7 @@ pub struct Manifest {
 pub struct ShardManifest {
     /// The digest that the shard itself gave for its cut, in the version of its pages.
     pub digest: u64,
-    /// How many events it has.
+    /// How many events it has, with those that it inherits.
     pub events: u64,
     /// The last term that began before the cut.
     pub term: Term,

@@ -19,7 +19,8 @@ use tollgate_ledger::{Cut, Event, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
-    Backup, Manifest, ShardManifest,
+    Backup, Base, Manifest, ShardManifest,
+    chain::WITHOUT_BASE,
     file::{Part, Writer, claim, create_empty},
     flaw, history,
 };
@@ -37,19 +38,44 @@ impl Backup {
     /// Cuts a checkpoint and writes it to `dir`, which must be new or empty. It holds everything
     /// that was committed before the call, and has been read back when this returns.
     pub async fn take(client: &Client, dir: &Path) -> Result<(Self, Checkpoint)> {
+        Self::take_after(client, dir, None).await
+    }
+
+    /// The same without the events that `base` has. Those are not read, so only a later
+    /// [`verify`](Self::verify) finds damage to them.
+    pub async fn take_after(
+        client: &Client,
+        dir: &Path,
+        base: Option<Self>,
+    ) -> Result<(Self, Checkpoint)> {
+        let (earlier, cluster) = (base.clone(), client.cluster().clone());
+        let starts = tokio::task::spawn_blocking(move || match earlier {
+            Some(base) => base.ends_as_base(&cluster),
+            None => Ok(vec![after(0); cluster.shard_count().into()]),
+        });
+        let starts = starts.await??;
         create_empty(dir)?;
-        let (checkpoint, shards, ends) = fetch(client, dir).await?;
+        let (checkpoint, shards, ends) = fetch(client, dir, &starts).await?;
+        let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
+        let describe = |base: &Self| {
+            anyhow::Ok(Base {
+                id: base.manifest.id(),
+                path: base.dir.canonicalize()?.to_string_lossy().into(),
+                inherited: starts.iter().zip(&checkpoint.cuts).map(inherited).collect(),
+            })
+        };
         let manifest = Manifest {
             cluster: client.cluster().id.clone(),
             checkpoint: checkpoint.number,
             at_ms: checkpoint.at_ms(),
             shards,
             flaw: None,
+            base: base.as_ref().map(describe).transpose()?,
         };
-        let mut backup = Self { dir: dir.into(), manifest };
+        let mut backup = Self::new(dir, manifest)?;
         let finish = move || {
             // A cluster keeps such a history for good, and a flawed backup is better than none.
-            let (checkpoint, misfit) = backup.read_back(&ends)?;
+            let (checkpoint, misfit) = backup.read_back(&ends, base.as_ref())?;
             backup.manifest.flaw = flaw(&checkpoint.cuts).or(misfit.map(history::flaw));
             backup.manifest.write(&backup.dir)?;
             Ok((backup, checkpoint))
@@ -62,6 +88,7 @@ impl Backup {
 async fn fetch(
     client: &Client,
     dir: &Path,
+    starts: &[Cursor],
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let mut is_claimed = false;
@@ -71,6 +98,10 @@ async fn fetch(
             fetch_page(patient, shard, cut, after(cut.last_event.saturating_sub(1)))
         });
         let Some(ends) = ends.await? else { continue };
+        let starts = each_shard(&checkpoint, |shard, cut| {
+            resume(patient, shard, cut, starts[usize::from(shard)])
+        });
+        let Some(starts) = starts.await? else { continue };
         // Only now, so that a cluster which does not answer leaves the folder empty.
         if !mem::replace(&mut is_claimed, true) {
             claim(dir)?;
@@ -79,7 +110,13 @@ async fn fetch(
         let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
         let Some(books) = books.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
-            fetch_events(patient, dir, shard, cut, ends[usize::from(shard)].1)
+            fetch_events(
+                patient,
+                dir,
+                shard,
+                cut,
+                (starts[usize::from(shard)], ends[usize::from(shard)].1),
+            )
         });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
@@ -108,6 +145,30 @@ async fn each_shard<'a, T, F: Future<Output = Result<Option<T>>>>(
     let fetches: Vec<_> = (0..).zip(&checkpoint.cuts).map(with_context).collect();
     let all: Vec<_> = stream::iter(fetches).buffered(SHARDS_AT_ONCE_MAX).try_collect().await?;
     Ok(all.into_iter().collect())
+}
+
+/// Where a cut's events begin, if those through `start` are in an earlier backup. Gives none if the
+/// shard has forgotten events since the cut.
+async fn resume(
+    client: &Client,
+    shard: ShardId,
+    cut: &Cut,
+    start: Cursor,
+) -> Result<Option<Cursor>> {
+    if start.event <= cut.forgotten {
+        return Ok(Some(after(cut.forgotten)));
+    }
+    if start.event <= cut.last_event {
+        // A feed from the event before does not wait for news, and its cursor names that event's leader.
+        let through = Cut { last_event: start.event, ..cut.clone() };
+        let page = fetch_page(client, shard, &through, after(start.event - 1)).await?;
+        let Some((_, ours)) = page else { return Ok(None) };
+        // Backups of format 6 name no leader.
+        if start.term == 0 || (start.term, start.nonce) == (ours.term, ours.nonce) {
+            return Ok(Some(Cursor { notice: (0, 0), ..ours }));
+        }
+    }
+    bail!("it has lost commits that the base holds; {WITHOUT_BASE}")
 }
 
 /// Gives the file's hash, or none if the shard no longer has the cut.
@@ -142,10 +203,9 @@ async fn fetch_events(
     dir: &Path,
     shard: ShardId,
     cut: &Cut,
-    end: Cursor,
+    (mut cursor, end): (Cursor, Cursor),
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
-    let mut cursor = after(cut.forgotten);
     while cursor.event < cut.last_event {
         let Some((events, next)) = fetch_page(client, shard, cut, cursor).await? else {
             return file.finish().await.map(|_| None);

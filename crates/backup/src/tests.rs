@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Fact, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
+    Acceptance, Amount, Archive, Event, Fact, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
 };
 use tollgate_wire::{Cluster, Machine, Node, Placement, ServerId, Shard};
 
@@ -43,8 +43,14 @@ async fn backup() -> TempDir {
     }
 
     let dir = TempDir::new().unwrap();
-    let mut manifest =
-        Manifest { cluster: "old".into(), checkpoint: 0, at_ms: 9, shards: vec![], flaw: None };
+    let mut manifest = Manifest {
+        cluster: "old".into(),
+        checkpoint: 0,
+        at_ms: 9,
+        shards: vec![],
+        flaw: None,
+        base: None,
+    };
     for (books, archive) in shards {
         let create = |part: Part| Writer::create(part.path(dir.path(), books.shard()));
         let mut pages = create(Part::Books).await.unwrap();
@@ -162,6 +168,7 @@ async fn assert_is_refused(change: impl FnOnce(&mut [Event])) {
     file.append(&events).await.unwrap();
     backup.manifest.shards[0].events_hash = file.finish().await.unwrap();
 
+    let backup = Backup::new(dir.path(), backup.manifest).unwrap();
     backup.check_history(1).unwrap();
     for checked in [backup.verify().map(drop), backup.check_history(0)] {
         let error = checked.expect_err("two histories passed for one");
@@ -189,9 +196,9 @@ async fn so_are_events_that_fit_but_end_with_another_leader_than_the_books() {
     let backup = Backup::open(dir.path()).unwrap();
     let (term, nonce) = backup.books(1).unwrap().last_leader();
     let end = Cursor { term, nonce, ..Cursor::default() };
-    assert_eq!(backup.read_back(&[end, end]).unwrap().1, None);
+    assert_eq!(backup.read_back(&[end, end], None).unwrap().1, None);
     let rival = Cursor { nonce: nonce + 1, ..end };
-    assert_eq!(backup.read_back(&[end, rival]).unwrap().1, Some(1));
+    assert_eq!(backup.read_back(&[end, rival], None).unwrap().1, Some(1));
 }
 
 /// Both histories lead to the very same books.

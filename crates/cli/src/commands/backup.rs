@@ -18,6 +18,9 @@ use crate::{
 pub struct Args {
     /// The folder to write, new or empty
     dir: PathBuf,
+    /// Leave out the history that this earlier backup has. The new one is then useless without it
+    #[arg(long, value_name = "BACKUP", conflicts_with = "verify")]
+    base: Option<PathBuf>,
     /// Take no backup: read the one in the folder back, and check it
     #[arg(long)]
     verify: bool,
@@ -27,12 +30,13 @@ pub struct Args {
     remote: Remote,
 }
 
-pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
+pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exit> {
     let (backup, checkpoint) = if verify {
         let backup = Backup::open(&dir)?;
         backup.verify().map(|checkpoint| (backup, checkpoint))?
     } else {
-        Backup::take(&remote.connect().await?, &dir).await?
+        let base = base.as_deref().map(Backup::open).transpose()?;
+        Backup::take_after(&remote.connect().await?, &dir, base).await?
     };
     let (manifest, (totals, torn)) = (backup.manifest(), Totals::without_torn(&checkpoint.cuts));
     if let Some(torn) = torn {
@@ -46,8 +50,12 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
         true => format!("{GREEN}balanced{GREEN:#}"),
         false => format!("{RED}NOT BALANCED{RED:#}"),
     };
+    let inherited = manifest.base.as_ref().map_or_else(String::new, |base| {
+        let events = counted(base.inherited.iter().sum::<u64>(), "event");
+        format!("\nit needs backup {} for {events}", base.id)
+    });
     let text = format!(
-        "backup {id} in {}\ncheckpoint {} at {}: {}, {}\n{verdict}: final {} + escrow {}, issued {}",
+        "backup {id} in {}\ncheckpoint {} at {}: {}, {}{inherited}\n{verdict}: final {} + escrow {}, issued {}",
         dir.display(),
         manifest.checkpoint,
         time(Some(manifest.at_ms)),
@@ -62,6 +70,7 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
         "checkpoint": manifest.checkpoint,
         "at_ms": manifest.at_ms,
         "events": events,
+        "base": manifest.base.as_ref().map(|base| &base.id),
         "issued": Sum(totals.issued),
         "final": Sum::from(totals.balances),
         "escrow": Sum::from(totals.escrow),

@@ -56,7 +56,7 @@ fn transfer(row: &Row) -> Transfer {
     Transfer::new(row["id"].parse().unwrap(), kind, Amount(row["amount"].parse().unwrap()))
 }
 
-async fn run(dir: &Path, line: &str) -> Ran {
+pub async fn run(dir: &Path, line: &str) -> Ran {
     Ran::of(tollgate(dir, line)).await
 }
 

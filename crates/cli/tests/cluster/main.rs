@@ -5,6 +5,7 @@
 
 mod abuse;
 mod backup;
+mod backup_chains;
 mod bad_input;
 mod bench;
 mod caps;
