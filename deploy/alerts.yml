@@ -92,6 +92,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The {{ $labels.kind }} certificate of some machine has less than a week left"}
 
+      - alert: TollgateUpgradeUnfinished
+        expr: max(tollgate_version_newest) > max(tollgate_version_accepted)
+        for: 1d
+        labels: {severity: ticket}
+        annotations: {summary: "Some machines have spoken version {{ $value }} for a day, and it is not finalized"}
+
+      - alert: TollgateUpgradeHalfFinalized
+        expr: max(tollgate_version_accepted) > min(max by (shard) (tollgate_version_active))
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Finalizing version {{ $value }} was interrupted"}
+
       - alert: TollgateCheckpointStale
         expr: time() - max(tollgate_checkpoint_timestamp_seconds) > 600 or absent(tollgate_checkpoint_timestamp_seconds)
         for: 5m

@@ -1,6 +1,18 @@
 # For `promtool test rules`: a cluster that is well for 20 minutes, and then has every trouble.
 rule_files: [../deploy/alerts.yml]
 tests:
+  # A new release is installed after an hour. Finalizing it stops halfway after 30, and ends after 32.
+  - interval: 5m
+    input_series:
+      - {series: 'tollgate_version_newest{shard="0",seat="0"}', values: 17x11 18x400}
+      - {series: 'tollgate_version_accepted{shard="0",seat="0"}', values: 17x359 18x50}
+      - {series: 'tollgate_version_active{shard="0",seat="0"}', values: 17x383 18x26}
+      - {series: 'tollgate_version_active{shard="0",seat="1"}', values: 17x410}
+    promql_expr_test:
+      - {expr: &upgrades 'count by (alertname) (ALERTS{alertname=~".*Upgrade.*",alertstate="firing"})', eval_time: 24h, exp_samples: []}
+      - {expr: *upgrades, eval_time: 26h, exp_samples: [{value: 1, labels: '{alertname="TollgateUpgradeUnfinished"}'}]}
+      - {expr: *upgrades, eval_time: 31h, exp_samples: [{value: 1, labels: '{alertname="TollgateUpgradeHalfFinalized"}'}]}
+      - {expr: *upgrades, eval_time: 33h, exp_samples: []}
   - interval: 1m
     input_series:
       - {series: 'up{job="tollgate"}', values: 1x20 0x30}

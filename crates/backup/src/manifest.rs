@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::Term;
+use tollgate_ledger::{FIRST_VERSION, Term, Version, Versions};
 
 use crate::{
     Base,
@@ -18,10 +18,15 @@ use crate::{
 
 const NAME: &str = "manifest.json";
 
-/// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 9;
+/// The format of everything in the folder at the first version. Each later version has the next number.
+const FIRST_FORMAT: u32 = 9;
+const FORMAT: u32 = format_of(Versions::OURS.newest);
 /// The earlier formats differ only in the pages of their books, which tell their own version.
 const OLDEST_FORMAT: u32 = 6;
+
+const fn format_of(version: Version) -> u32 {
+    version - FIRST_VERSION + FIRST_FORMAT
+}
 
 /// What a backup holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +37,9 @@ pub struct Manifest {
     pub checkpoint: u64,
     /// When the last shard cut that, in Unix time.
     pub at_ms: u64,
+    /// The highest version that any shard had accepted. Formats before 9 name none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<Version>,
     /// In the order of shards.
     pub shards: Vec<ShardManifest>,
     /// Why its books do not add up or do not fit its events, for a machine that has only some of them.
@@ -90,7 +98,7 @@ impl Manifest {
 
     pub(crate) fn write(&self, dir: &Path) -> Result<()> {
         let text = serde_json::to_string_pretty(&Envelope {
-            format: FORMAT,
+            format: format_of(self.version.unwrap_or(FIRST_VERSION)),
             id: self.id(),
             backup: self,
         })?;

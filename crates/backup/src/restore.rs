@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
+use tollgate_ledger::{FIRST_VERSION, Version, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{Backup, flaw};
@@ -25,6 +26,12 @@ impl Backup {
         self.manifest.id() + if keep_tokens { WITH_TOKENS } else { "" }
     }
 
+    /// The [`Cluster::first_version`] of a cluster that begins with this backup. It is the backup's own
+    /// if it can be, so that the release which took the backup can run that cluster too.
+    pub fn first_version(&self) -> Version {
+        self.manifest.version.unwrap_or(FIRST_VERSION).max(Versions::OURS.oldest)
+    }
+
     /// Fails unless `cluster` is one that this backup may found.
     pub fn check_target(&self, cluster: &Cluster) -> Result<()> {
         // Replicas that began with different books would take each other's logs for their own.
@@ -36,6 +43,11 @@ impl Backup {
             ),
             None => bail!("a backup needs a new cluster file: run `tollgate init --restore`"),
         }
+        let least = self.first_version();
+        ensure!(
+            cluster.first_stage().active >= least,
+            "this backup needs a first_version of {least}"
+        );
         let (ours, theirs) = (self.shard_count(), cluster.shard_count());
         ensure!(ours == theirs, "the backup has {ours} shards and the cluster file has {theirs}");
         Ok(())

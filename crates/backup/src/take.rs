@@ -68,6 +68,7 @@ impl Backup {
             cluster: client.cluster().id.clone(),
             checkpoint: checkpoint.number,
             at_ms: checkpoint.at_ms(),
+            version: checkpoint.cuts.iter().map(|cut| cut.version).max(),
             shards,
             flaw: None,
             base: base.as_ref().map(describe).transpose()?,

@@ -14,9 +14,10 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
+use tollgate_ledger::Versions;
 use tollgate_wire::{
     Cluster, Node,
-    frame::{Hello, VERSION},
+    frame::Hello,
     spare::Purpose,
     tcp,
     tls::{self, CaFile},
@@ -79,7 +80,7 @@ impl Dialer {
         let Target { node, cluster } = target.clone();
         let ca = self.ca.clone();
         let hello = Hello {
-            version: VERSION,
+            versions: Versions::OURS,
             cluster: Some(cluster.id.clone()),
             to: Some(node),
             from: None,

@@ -50,6 +50,12 @@ pub enum Effect {
 }
 
 impl Error {
+    /// Whether a replica has turned this program away as too old or too new.
+    pub fn is_of_version(&self) -> bool {
+        let advice = tollgate_wire::upgrade::GREETING_ADVICE;
+        matches!(&self.kind, ErrorKind::Mismatch(why) if why.ends_with(advice))
+    }
+
     pub(crate) fn unknown(kind: ErrorKind) -> Self {
         Self { kind, effect: Effect::Unknown }
     }

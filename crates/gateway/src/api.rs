@@ -20,7 +20,9 @@ pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText};
-pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble};
+pub use status::{
+    Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble, VersionRange,
+};
 pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,
     RedemptionRequest, Status, TransferKind, TransferRequest,

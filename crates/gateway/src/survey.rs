@@ -20,7 +20,7 @@ use futures::{
 use tokio::sync::Mutex;
 use tollgate_client::Client;
 use tollgate_ledger::{Scope, ShardId};
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings, clock};
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings, clock, upgrade};
 
 use crate::{
     api::{Checkpoint, Code, Problem},
@@ -52,6 +52,10 @@ impl Survey {
     /// Those that answered.
     pub fn up(&self) -> impl Iterator<Item = &ReplicaStatus> + Clone {
         self.replicas.values().filter_map(Option::as_deref)
+    }
+
+    pub fn versions(&self) -> upgrade::Survey<'_> {
+        upgrade::Survey::new(&self.cluster, self.up())
     }
 
     /// Those of one shard that answered.

@@ -54,6 +54,8 @@ pub struct Output {
     /// The cluster files of moves that have committed. Save each with the host's copy, before any of
     /// the snapshots below, and only then give it to [`Host::handle_cluster`].
     pub moves: Vec<Cluster>,
+    /// Some books have accepted this version. Give the folder its format before anything below leaves.
+    pub accepted: Option<tollgate_ledger::Version>,
     /// From now on the mark is to vouch for these replicas.
     pub vouched_for: Vec<Node>,
     /// For the hosts of these other loops of the same server.

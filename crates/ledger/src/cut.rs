@@ -27,6 +27,8 @@ pub struct Cut {
     pub forgotten: u64,
     /// The last term that had begun.
     pub term: Term,
+    /// The version that the shard had accepted.
+    pub version: crate::Version,
     /// By peer.
     pub channels: Vec<ChannelCut>,
     /// It is equal on all replicas of one release unless one has diverged.
@@ -93,6 +95,7 @@ impl Books {
             last_event: front.last_event,
             forgotten: front.horizon.forgotten(),
             term: front.term,
+            version: front.stage.accepted,
             channels: channels.collect(),
             digest,
         }

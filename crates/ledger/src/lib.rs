@@ -32,6 +32,7 @@ mod restraints;
 mod table;
 mod terms;
 mod transfer;
+mod version;
 mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
@@ -54,4 +55,5 @@ pub use posting::{Account, Change, Destination, Posting};
 pub use restraints::{Expiry, Restraint};
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
+pub use version::{FIRST_VERSION, Stage, Version, Versions};
 pub use wallets::Wallet;

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tollgate_ledger::Versions;
 use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, durable, tls::Secrets};
 use uuid::{Uuid, Version};
 
@@ -21,6 +22,7 @@ pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        first_version: Some(Versions::OURS.newest),
         machine_versions: Default::default(),
         settings,
         machines,

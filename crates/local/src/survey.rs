@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::{
     StreamExt,
     future::{join_all, ready},
@@ -11,7 +11,8 @@ use futures::{
 use rand::seq::SliceRandom;
 use tokio::time::sleep;
 use tollgate_client::Client;
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_ledger::Versions;
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role, upgrade};
 
 /// With a process for each replica, some of a machine's may be down while others run.
 pub(crate) const SAMPLE_PER_MACHINE: usize = 3;
@@ -26,6 +27,21 @@ pub(crate) async fn statuses(
         _ => None,
     };
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// Fails if this program is too old or too new for the cluster. A new folder cannot tell that, so it
+/// goes by the cluster file, and by a majority of the first shard.
+pub(crate) async fn check_version(client: &Client) -> Result<()> {
+    let cluster = client.cluster();
+    let (ours, first) = (Versions::OURS, cluster.first_stage());
+    ensure!(first.accepted <= ours.newest, "this program {}", upgrade::misfit(ours, first));
+    let seats = cluster.nodes().filter(|node| node.shard == 0);
+    let replies = join_all(seats.map(|node| client.ask_node(node, Request::Ping))).await;
+    let mut refusals = replies.into_iter().filter_map(Result::err).filter(|it| it.is_of_version());
+    match refusals.nth(usize::from(cluster.seat_count() / 2)) {
+        Some(refusal) => bail!("this program cannot join the cluster: {}", refusal.kind),
+        None => Ok(()),
+    }
 }
 
 /// The copies of the cluster file that `nodes` have, from those that answer. An old file may lead

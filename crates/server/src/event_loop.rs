@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail};
 use tollgate_host::{Clock, Envelope, GossipFilter, Host, Output, Stop};
 use tollgate_replica::{Haste, PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Store};
-use tollgate_wire::{LoopId, Machine, Node, clock};
+use tollgate_wire::{LoopId, Machine, Node, Reply, clock};
 use tracing::{info, warn};
 
 use crate::{
@@ -109,6 +109,7 @@ impl EventLoop {
             self.receive(now);
             self.host.poll(&SystemClock, &mut self.output, |_, _| {});
             self.follow_cluster();
+            self.follow_version(now)?;
             if !self.output.vouched_for.is_empty() {
                 self.store.vouch_for(&mem::take(&mut self.output.vouched_for))?;
             }
@@ -280,6 +281,23 @@ impl EventLoop {
             self.network.reconfigure(clock::now(), cluster.clone());
             self.lifecycle.reconfigure(clock::now(), cluster);
         }
+    }
+
+    /// Shuts older programs out of the folder and the network, before any replica says that it has
+    /// accepted a version. Until then, each status names the clients that this would turn away.
+    fn follow_version(&mut self, now: Instant) -> Result<()> {
+        if let Some(version) = self.output.accepted.take() {
+            self.store.accept(version).context("cannot raise the data folder's format")?;
+            self.network.require(now, version);
+        }
+        if self.network.has_older_callers() {
+            for (_, response, _) in &mut self.output.clients {
+                if let Ok(Reply::Status(status)) = &mut response.result {
+                    status.versions.older_clients = self.network.older_clients();
+                }
+            }
+        }
+        Ok(())
     }
 
     fn send(&mut self) {

@@ -319,6 +319,10 @@ impl Leader {
                 self.admin.begin(permit, None);
                 self.proposer.push_urgent(Op::Set(changes));
             }
+            Request::Upgrade(stage) => {
+                self.admin.begin(self.budgets.admit(caller, Class::Admin, 0)?, None);
+                self.proposer.push_urgent(Op::Upgrade(stage));
+            }
             Request::Checkpoint(number) => {
                 self.cuts.check_number(number)?;
                 let permit = self.budgets.admit(caller, Class::Audit, 0)?;
@@ -914,7 +918,7 @@ impl Leader {
             Op::Supersede(transfer) => self.inflight.superseded(cx, transfer),
             Op::Release(..) => self.holds.applied(cx),
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.speculation, *wallet),
-            Op::Open(_) | Op::Close(_) | Op::Set(_) => self.admin.finish(cx),
+            Op::Open(_) | Op::Close(_) | Op::Set(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
                 self.subscriptions.dismiss();

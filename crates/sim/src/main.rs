@@ -42,6 +42,9 @@ struct Args {
     /// Run only clusters in which one shard pays others in two histories.
     #[arg(long, conflicts_with_all = ["fuzz", "lost", "rollbacks"])]
     forks: bool,
+    /// Run only clusters that are upgraded.
+    #[arg(long, conflicts_with_all = ["fuzz", "lost", "rollbacks", "forks"])]
+    upgrades: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -68,13 +71,23 @@ fn main() -> ExitCode {
         lost,
         rollbacks,
         forks,
+        upgrades,
         layout,
         paths,
         hunt,
         oracle_only,
     } = Args::parse();
-    let mut batch =
-        Batch::new(Mode { trace, fuzz, cancels, streams, lost, rollbacks, forks, layout });
+    let mut batch = Batch::new(Mode {
+        trace,
+        fuzz,
+        cancels,
+        streams,
+        lost,
+        rollbacks,
+        forks,
+        upgrades,
+        layout,
+    });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -23,6 +23,11 @@ fn every_promise_holds_while_clients_follow_wallets() {
     passes(Mode { streams: true, ..Mode::default() }, 0..40);
 }
 
+#[test]
+fn every_promise_holds_while_the_cluster_is_upgraded() {
+    passes(Mode { upgrades: true, ..Mode::default() }, 0..20);
+}
+
 /// Each run has hash tables with keys of its own, and starts at another real instant.
 #[test]
 fn a_seed_always_sends_the_same_frames_at_the_same_times() {

@@ -368,6 +368,7 @@ impl Speculation {
             | Op::Grant(_)
             | Op::TrimGrants(..)
             | Op::Set(_)
+            | Op::Upgrade(_)
             | Op::Move(_) => {}
         }
     }

@@ -1,8 +1,6 @@
 //! Why a folder cannot be used.
 
-use std::io;
-
-use crate::identity::OLDEST_FORMAT;
+use std::{io, ops::RangeInclusive};
 
 /// Why a folder cannot be used. The caller knows which folder, and should say so.
 #[derive(Debug, thiserror::Error)]
@@ -19,10 +17,12 @@ pub enum Error {
     #[error("replica {0} is still open in this process")]
     StillOpen(String),
     #[error(
-        "the data folder has format {found} and this program reads formats {OLDEST_FORMAT} to \
-         {wanted}; run the version that wrote it"
+        "the data folder has format {found} and this program reads formats {} to {}; nothing was \
+         changed, so run the release that wrote it. There is no way back from `upgrade finalize`",
+        readable.start(),
+        readable.end()
     )]
-    Format { found: String, wanted: u32 },
+    Format { found: String, readable: RangeInclusive<u32> },
     #[error("the data folder already holds a replica; a new cluster needs an empty one")]
     AlreadyFounded,
     #[error("the cluster has no replica {0}")]

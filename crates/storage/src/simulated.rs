@@ -4,7 +4,7 @@
 use std::{io, sync::Arc};
 
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Books, Event, MemoryArchive};
+use tollgate_ledger::{Archive, Books, Event, MemoryArchive, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
@@ -69,6 +69,17 @@ impl MemoryDisk {
         server: &ServerId,
         memory: &Self,
     ) -> Result<(Store<MemoryArchive>, Log)> {
+        self.open_speaking(cluster, server, memory, Versions::OURS)
+    }
+
+    /// The same, as a release would that `speaks` those versions.
+    pub fn open_speaking(
+        &self,
+        cluster: &Cluster,
+        server: &ServerId,
+        memory: &Self,
+        speaks: Versions,
+    ) -> Result<(Store<MemoryArchive>, Log)> {
         let claim_mark = |_: &Identity| {
             let found = memory.read(MARK)?.unwrap_or_default();
             Ok(Some(MarkFile { file: Files::open(memory, MARK)?, offset: 0, found, name: None }))
@@ -78,6 +89,7 @@ impl MemoryDisk {
             Arc::new(self.clone()),
             cluster,
             server,
+            speaks,
             claim_mark,
             Box::new(open_archive),
             Box::new(|_| Ok(())),

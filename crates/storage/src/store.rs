@@ -11,7 +11,7 @@ use std::{
 };
 
 use tollgate_consensus::{Disk, Entry, Position, Read};
-use tollgate_ledger::{Archive, Books, Event};
+use tollgate_ledger::{Archive, Books, Event, Version, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
@@ -40,6 +40,9 @@ pub struct Store<A = DiskArchive>(Arc<Shared<A>>);
 struct Shared<A> {
     files: Arc<dyn Files>,
     server: ServerId,
+    identity: Identity,
+    /// The folder has at least the format of this version. Locked while that is raised.
+    accepted: Mutex<Version>,
     log: Arc<SharedLog>,
     /// Why the log was discarded at this start, if it was.
     log_damage: Option<String>,
@@ -60,11 +63,12 @@ impl<A: Archive> Store<A> {
         files: Arc<dyn Files>,
         cluster: &Cluster,
         server: &ServerId,
+        speaks: Versions,
         claim_mark: impl FnOnce(&Identity) -> io::Result<Option<MarkFile>>,
         open_archive: Box<OpenArchive<A>>,
         wait_until_closed: Box<WaitUntilClosed>,
     ) -> Result<(Self, Log)> {
-        let identity = Identity::of_server(cluster, server)?;
+        let identity = Identity::of_server(cluster, server)?.speaking(speaks);
         let alone = cluster.seat_count() == 1;
         if alone && is_empty(&*files)? && !server.nodes(cluster).is_empty() {
             return Err(Error::Empty);
@@ -81,15 +85,34 @@ impl<A: Archive> Store<A> {
         };
         let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
         // Only now, since the log has recorded whatever the mark held against the folder.
-        if identity.raise_format(&*files)? {
-            log.mark().follow(files.stamp(SERVER)?)?;
-        }
+        raise_format(&*files, &identity, &log, speaks.oldest)?;
         retire_deleted(&*files, server, &log, moved_groups(&log, cluster))?;
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
-        let shared =
-            Shared { files, server, log, log_damage, open_archive, wait_until_closed, folders };
+        let shared = Shared {
+            files,
+            server,
+            identity,
+            accepted: speaks.oldest.into(),
+            log,
+            log_damage,
+            open_archive,
+            wait_until_closed,
+            folders,
+        };
         Ok((Self(Arc::new(shared)), appender))
+    }
+
+    /// Gives the folder the format of `version`, unless it has that or a later one, so that older programs
+    /// refuse it. Only then does it wait for the disk. After an error the server must stop.
+    pub fn accept(&self, version: Version) -> io::Result<()> {
+        let Shared { files, identity, accepted, log, .. } = &*self.0;
+        let mut accepted = accepted.lock().expect("no holder panics");
+        if *accepted < version {
+            raise_format(&**files, identity, log, version)?;
+            *accepted = version;
+        }
+        Ok(())
     }
 
     /// Reads one replica back, in the generation that `cluster` gives it. Any number of threads may
@@ -185,6 +208,13 @@ impl<A: Archive> Store<A> {
         folders.insert(id, Arc::downgrade(&files));
         Ok(Folder(files))
     }
+}
+
+fn raise_format(files: &dyn Files, of: &Identity, log: &SharedLog, to: Version) -> io::Result<()> {
+    if of.raise_format(files, to)? {
+        log.mark().follow(files.stamp(SERVER)?)?;
+    }
+    Ok(())
 }
 
 fn moved_groups(log: &SharedLog, cluster: &Cluster) -> Vec<GroupId> {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollgate_ledger::{ShardId, TokenHash};
+use tollgate_ledger::{ShardId, Stage, TokenHash, Version};
 use toml::de::{DeTable, DeValue};
 
 pub use self::{
@@ -73,8 +73,10 @@ pub struct Cluster {
     pub root_token_hash: Option<String>,
     /// The ID of the backup that its books begin with. No replica may be founded on anything else.
     pub restored_from: Option<String>,
+    /// The version that its books begin with. It never changes, and `d3b4137` wrote none.
+    pub first_version: Option<Version>,
     /// What can be tuned.
-    #[serde(default)]
+    #[serde(default, with = "crate::by_name")]
     pub settings: Settings,
     /// The machines.
     pub machines: Vec<Machine>,
@@ -190,6 +192,11 @@ impl Cluster {
     /// How many replicas each shard has.
     pub fn seat_count(&self) -> u8 {
         self.shards[0].seats.len() as u8
+    }
+
+    /// The stage to which each shard's first leader takes its books.
+    pub fn first_stage(&self) -> Stage {
+        self.first_version.map(Stage::at).unwrap_or_default()
     }
 
     /// Every replica.

@@ -12,15 +12,12 @@
 mod plain;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollgate_ledger::plain::Reader;
+use tollgate_ledger::{Versions, plain::Reader};
 
 pub use self::plain::{
     decode_client, decode_server, encode_call, encode_overloaded, encode_response, skip_submit,
 };
 use crate::{Call, LoopId, Node, Response, ServerInfo, spare::Purpose};
-
-/// Changes whenever any message does.
-pub const VERSION: u32 = 17;
 
 /// The largest frame that a replica takes from a client.
 pub const CALL_BYTES_MAX: usize = 256 << 10;
@@ -31,11 +28,11 @@ pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 const HEADER_BYTES: usize = size_of::<u32>();
 
-/// The first frame on every connection. The version stays first, whatever else changes.
+/// The first frame on every connection. The versions stay first, whatever else changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
-    /// The sender's [`VERSION`].
-    pub version: u32,
+    /// Those that the sender speaks.
+    pub versions: Versions,
     /// The ID of the cluster that it means to reach. A client that has only an address has none.
     pub cluster: Option<String>,
     /// The replica that it means to reach, if it knows.
@@ -180,9 +177,10 @@ fn split(bytes: &[u8], limit: usize) -> Result<Option<Split<'_>>, BadFrame> {
     Ok(rest.split_at_checked(length))
 }
 
-/// The version in the [`Hello`] at the front of `bytes`, even if the rest cannot be read.
-pub fn version(bytes: &[u8]) -> Option<u32> {
-    postcard::take_from_bytes(bytes.get(HEADER_BYTES..)?).ok().map(|(version, _)| version)
+/// The versions in the [`Hello`] at the front of `bytes`, even if the rest cannot be read.
+/// `d3b4137` names one number and then a 0 or a 1, which is a range that overlaps no other.
+pub fn versions(bytes: &[u8]) -> Option<Versions> {
+    postcard::take_from_bytes(bytes.get(HEADER_BYTES..)?).ok().map(|(versions, _)| versions)
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 //! What replicas say among themselves is defined where it is understood, in the replica crate.
 
 mod buffer;
+mod by_name;
 pub mod clock;
 mod cluster;
 pub mod durable;
@@ -19,6 +20,7 @@ mod ticket;
 pub mod tls;
 mod token;
 mod trouble;
+pub mod upgrade;
 
 pub use buffer::Buffer;
 pub use cluster::{

@@ -47,7 +47,7 @@ pub enum Reply {
     Lots(Vec<Lot>),
     Grants(Vec<Grant>),
     Leadership(Leadership),
-    Status(Box<ReplicaStatus>),
+    Status(#[serde(with = "crate::by_name")] Box<ReplicaStatus>),
     Cluster(Box<Cluster>),
 }
 

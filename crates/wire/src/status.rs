@@ -58,6 +58,7 @@ pub struct ReplicaStatus {
     pub settings: Settings,
     /// The names of the settings that are overridden.
     pub overridden: Vec<String>,
+    pub versions: crate::upgrade::VersionStatus,
     /// What only a leader knows.
     pub leader: Option<LeaderStatus>,
     /// Since it started.

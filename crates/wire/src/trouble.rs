@@ -5,7 +5,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, Stage, Versions};
 
 use crate::Node;
 
@@ -71,6 +71,8 @@ pub enum Trouble {
     BooksDisagree { shards: Vec<ShardId> },
     /// Its machine was declared lost, and no leader has yet let it claim its seat back.
     DeclaredLost,
+    /// Its program is too old or too new for books at this stage.
+    WrongVersion { speaks: Versions, stage: Stage },
 }
 
 /// Why a disk is doubted.
@@ -117,6 +119,7 @@ impl Trouble {
             Self::AwaitsShards { .. } => "awaits_shards",
             Self::BooksDisagree { .. } => "books_disagree",
             Self::DeclaredLost => "declared_lost",
+            Self::WrongVersion { .. } => "wrong_version",
         }
     }
 
@@ -210,6 +213,10 @@ impl Trouble {
             Self::Diverged => {
                 "Keep a copy of its data folder, which holds what was lost. Then empty the folder \
                  so that it rejoins, and run `tollgate audit`."
+            }
+            Self::WrongVersion { .. } => {
+                "Start its machine on the same folder with a release that speaks that version. \
+                 Nothing was discarded."
             }
             Self::UnreadableEntry { .. } => {
                 "Start it with the same release as its peers. If it has that already and they are \
@@ -325,6 +332,9 @@ impl fmt::Display for Trouble {
             Self::Superseded => ("A second process has been started as this replica.", &[]),
             Self::Diverged => ("It holds commits that its shard has lost.", &[]),
             Self::MissingHistory => ("It has dropped events that its books still need.", &[]),
+            Self::WrongVersion { speaks, stage } => {
+                return write!(f, "Its program {}.", crate::upgrade::misfit(*speaks, *stage));
+            }
             Self::UnreadableEntry { index } => {
                 return write!(f, "It cannot decode committed entry {index}, and has stopped.");
             }

@@ -92,6 +92,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
     let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
+    cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
     durable::create_folder(&args.out, 0o777)

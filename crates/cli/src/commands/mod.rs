@@ -24,6 +24,7 @@ mod token;
 mod transfer;
 mod trust_disk;
 mod up;
+mod upgrade;
 mod wallet;
 mod watch;
 mod webhook;
@@ -71,6 +72,8 @@ pub enum Command {
     Audit(audit::Args),
     /// Change caps and other limits with no restart, or show the settings in force
     Set(set::Args),
+    /// Show which versions the machines speak, or finalize a rolling upgrade
+    Upgrade(upgrade::Args),
     /// Create, list or revoke API tokens
     Token(token::Args),
     /// Copy the whole cluster, as it is at one checkpoint, to a folder
@@ -153,6 +156,7 @@ impl Command {
             Self::Ready(args) => light(ready::run(args)),
             Self::Audit(args) => light(audit::run(args)),
             Self::Set(args) => light(set::run(args)),
+            Self::Upgrade(args) => light(upgrade::run(args)),
             Self::Token(args) => light(token::run(args)),
             Self::Backup(args) => light(backup::run(args)),
             Self::Restore(args) => restore::run(args),

@@ -128,6 +128,11 @@ fn dev_cluster(backup: &Backup, replicas: u8, machines: Option<u16>) -> Result<C
     let settings = paced(processes(backup.shard_count(), replicas, machines));
     let machines = dev_machines(machines, 7400);
     let shards = placement::place(&machines, backup.shard_count(), replicas, 7401)?;
-    let restored_from = Some(backup.origin(false));
-    Ok(Cluster { dev: true, restored_from, ..birth::cluster(machines, shards, settings) })
+    let (restored_from, first_version) = (Some(backup.origin(false)), Some(backup.first_version()));
+    Ok(Cluster {
+        dev: true,
+        restored_from,
+        first_version,
+        ..birth::cluster(machines, shards, settings)
+    })
 }

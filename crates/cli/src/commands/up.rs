@@ -4,7 +4,7 @@ mod newness;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use tollgate_local::{Folder, Launch, Layout, Supervisor, read_cluster};
 use tollgate_wire::{Cluster, tcp};
 
@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         args.logging.start();
     }
     let stop = signals::stop()?;
+    check_formats(&args.dir)?;
     let cluster = read_cluster(&args.cluster)?;
     let mut supervisor = Supervisor::open(launch(&args, &cluster)?, cluster).await?;
     supervisor.check_ports()?;
@@ -94,6 +95,14 @@ pub async fn run(args: Args) -> Result<Exit> {
     tracing::info!("draining");
     supervisor.drain().await;
     followed.map(|()| Exit::Done)
+}
+
+/// Its servers would refuse such folders too, but only after it had rewritten the cluster file.
+fn check_formats(dir: &Path) -> Result<()> {
+    let servers = Folder::new(dir).server_folders().unwrap_or_default();
+    servers.iter().try_for_each(|it| {
+        tollgate_storage::check_format(it).with_context(|| format!("cannot run {}", it.display()))
+    })
 }
 
 async fn found_if_new(supervisor: &Supervisor, machine: &str) -> Result<()> {

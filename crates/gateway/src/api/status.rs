@@ -1,7 +1,7 @@
 //! The cluster's health, and its checkpoints.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{PartId, ShardId, Totals};
+use tollgate_ledger::{PartId, ShardId, Totals, Versions};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
@@ -21,6 +21,10 @@ pub struct ClusterStatus {
     pub healthy: bool,
     /// What an operator should put right, though it leaves the cluster healthy for now.
     pub warnings: Vec<String>,
+    /// The lowest version that is active on any shard. Null if no replica answered.
+    pub active_version: Option<u32>,
+    /// The highest that any shard has accepted. It is higher only while an upgrade is being finalized.
+    pub accepted_version: Option<u32>,
     /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,
     /// In order.
@@ -137,6 +141,18 @@ pub struct Replica {
     pub diverged: bool,
     /// What it has done as a leader since it started. Null if it has not led.
     pub activity: Option<Activity>,
+    /// The versions that its program speaks. Null if it did not answer.
+    #[schema(value_type = Option<VersionRange>)]
+    pub speaks: Option<Versions>,
+}
+
+/// The versions that a program speaks.
+#[derive(ToSchema)]
+pub struct VersionRange {
+    /// The first of them.
+    pub oldest: u32,
+    /// The last of them.
+    pub newest: u32,
 }
 
 /// Why a replica is not serving, and what would help.

@@ -24,6 +24,10 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
     ("applied_index", "Its last log entry applied; lag is the gap to its shard's highest", |of| {
         of.applied_index
     }),
+    ("version_active", "The version that its books go by", |of| of.versions.stage.active.into()),
+    ("version_accepted", "The version that they require", |of| of.versions.stage.accepted.into()),
+    ("version_oldest", "The oldest that its program speaks", |of| of.versions.speaks.oldest.into()),
+    ("version_newest", "The newest that its program speaks", |of| of.versions.speaks.newest.into()),
     ("wallets", "Wallets ever opened on its shard", |of| of.wallets),
     ("holds", "Active holds on its shard", |of| of.holds),
     ("exposure_peak", "Its highest exposure since it started", |of| of.counters.exposure_peak.0),

@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope, Stretch,
-    Transfer, TransferId, WalletId,
+    Acceptance, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope, Stage,
+    Stretch, Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -13,6 +13,7 @@ stored_as! {
     Op => StoredOp,
     Acceptance => StoredAcceptance,
     Stretch => StoredStretch,
+    Stage => StoredStage,
     Grant => StoredGrant,
     Scope => StoredScope,
 }
@@ -49,6 +50,7 @@ enum StoredOp {
     WitnessAll(Vec<(u16, (u64, u64))>),
     Release(TransferId, HoldEnd),
     Freeze(WalletId, bool),
+    Upgrade(Stage),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +59,13 @@ enum StoredAcceptance {
     Durable,
     Instant(Attempt),
     Downgraded(Cap),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Stage")]
+struct StoredStage {
+    accepted: u32,
+    active: u32,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -42,6 +42,7 @@ mod tag {
     pub const TERM_STARTS: Tag = 8;
     pub const LINEAGES: Tag = 9;
     pub const TERMS: Tag = 10;
+    pub const STAGE: Tag = 20;
 
     // On the others.
     pub const WALLETS: Tag = 64;
@@ -126,6 +127,7 @@ fn write_front(front: &Front) -> Vec<u8> {
         ref secret,
         ref grants,
         ref overrides,
+        ref stage,
         ref shared_chains,
         ref term_starts,
         ref lineages,
@@ -141,6 +143,7 @@ fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::SECRET, secret);
     page.put(tag::GRANTS, grants);
     page.put(tag::OVERRIDES, overrides);
+    page.put(tag::STAGE, stage);
     page.put(tag::SHARED_CHAINS, shared_chains);
     page.put(tag::TERM_STARTS, term_starts);
     page.put(tag::LINEAGES, lineages);
@@ -164,6 +167,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         secret: page.take(tag::SECRET)?,
         grants: page.take(tag::GRANTS)?,
         overrides: page.take(tag::OVERRIDES)?,
+        stage: page.take(tag::STAGE)?,
         shared_chains: page.take(tag::SHARED_CHAINS)?,
         term_starts: page.take(tag::TERM_STARTS)?,
         lineages: page.take(tag::LINEAGES)?,

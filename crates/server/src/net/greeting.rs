@@ -6,7 +6,7 @@ use mio::net::TcpStream;
 use rustls::ServerConnection;
 use tollgate_wire::{
     Node,
-    frame::{self, Accepted, BadFrame, Hello, VERSION, Welcome},
+    frame::{self, Accepted, BadFrame, Hello, Welcome},
     spare::Purpose,
 };
 
@@ -64,19 +64,16 @@ impl<M: Message> Network<M> {
         let seats = self.cluster.shards.len() * usize::from(self.cluster.seat_count());
         let limit = GREETING_BYTES_MAX + if may_be_server { SEAT_BYTES_MAX * seats } else { 0 };
         let input = &mut self.connection(id).input;
-        let version = frame::version(input.bytes());
-        let hello: Hello = match (input.pop_frame(limit), version) {
+        let (versions, hello) = (frame::versions(input.bytes()), input.pop_frame::<Hello>(limit));
+        let hello = match (hello, versions.and_then(|it| self.callers.refusal(it))) {
             (Ok(None), _) => return Ok(()),
-            (Ok(Some(hello)), Some(VERSION)) => hello,
-            (Ok(_) | Err(BadFrame::Malformed), Some(version)) if version != VERSION => {
-                let why = format!(
-                    "this replica speaks version {VERSION} of the protocol, not {version}; \
-                     use the same release of Tollgate at both ends"
-                );
+            (Ok(Some(hello)), None) => hello,
+            (Ok(_) | Err(BadFrame::Malformed), Some(why)) => {
                 return Err(self.turn_away(id, why, false));
             }
-            (other, _) => return Err(other.err().unwrap_or(BadFrame::Malformed).into()),
+            (Err(bad), _) => return Err(bad.into()),
         };
+        self.callers.add(id, hello.versions);
         let is_behind = hello.from.is_some() && hello.epoch < self.cluster.epoch();
         let party =
             self.identify(now, id, hello).map_err(|why| self.turn_away(id, why, is_behind))?;

@@ -128,6 +128,8 @@ impl Oracle {
             }
             // The world checks that a move which is not refused was safe to make.
             (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
+            // The old release may have been put back since the operator looked.
+            (Refusal::Invalid(_), Request::Upgrade(_)) => {}
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),

@@ -331,6 +331,15 @@ impl Oracle {
                 self.check_shortfall((shard, at.term), transfer)?;
             }
         }
+        if let Op::Upgrade(stage) = op {
+            let unready =
+                self.truth.shards.iter().position(|it| it.books.stage().accepted < stage.active);
+            ensure!(
+                unready.is_none(),
+                "P13",
+                "shard {shard} is at {stage:?} before {unready:?} accepts"
+            );
+        }
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
         self.note_op(shard, at, op)?;

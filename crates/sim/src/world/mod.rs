@@ -21,6 +21,7 @@ mod peers;
 mod process;
 mod server;
 mod trouble;
+mod upgrade;
 
 use std::{collections::VecDeque, time::Instant};
 
@@ -360,6 +361,7 @@ fn cluster_file(shape: &Shape) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: shape.settings.clone(),
         shards,

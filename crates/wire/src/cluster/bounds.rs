@@ -18,6 +18,7 @@ impl Cluster {
             id,
             restored_from,
             machines,
+            first_version: _,
             machine_versions,
             shards,
             // These have a fixed size, or a check of their own.

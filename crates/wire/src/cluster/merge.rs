@@ -172,8 +172,10 @@ impl Cluster {
             let flaw = "its ID and its numbers of shards and replicas can never change";
             return Err(BadCluster(flaw.into()));
         }
-        if (given.root_token(), &given.restored_from) != (self.root_token(), &self.restored_from) {
-            let flaw = "root_token_hash and restored_from can never change; undo that";
+        let origin = |of: &Self| (of.first_version, of.root_token(), of.restored_from.clone());
+        if origin(given) != origin(self) {
+            let flaw =
+                "first_version, root_token_hash and restored_from can never change; undo that";
             return Err(BadCluster(flaw.into()));
         }
         self.check_removals(given)?;

@@ -105,6 +105,7 @@ fn read<S: DeserializeOwned>(
         dev: stored.dev,
         root_token_hash: stored.root_token_hash,
         restored_from: stored.restored_from,
+        first_version: None,
         settings,
         machines: convert(stored.machines),
         machine_versions: stored.machine_versions,
@@ -125,6 +126,8 @@ impl From<Cluster> for StoredCluster<String> {
             dev,
             root_token_hash,
             restored_from,
+            // No copy takes it from another.
+            first_version: _,
             settings,
             machines,
             machine_versions,

@@ -1,0 +1,92 @@
+//! The version of the forms and rules that a cluster goes by. `docs/formats.md` says how to add one.
+//!
+//! A program speaks a range of versions, and each shard's books say which is in force. An upgrade
+//! takes two ops on each shard, because receipts cross shards: all shards *accept* the new version
+//! before any makes it *active*.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Books, Breach};
+
+/// Numbers the forms of all that is stored or sent, together with the rules of the books.
+pub type Version = u32;
+
+/// That of books which name none, such as those of `d3b4137`.
+pub const FIRST_VERSION: Version = 17;
+
+/// The versions that a program speaks. Every greeting begins with them, so this form never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: Version,
+    pub newest: Version,
+}
+
+impl Versions {
+    /// Those of this program.
+    pub const OURS: Self = Self { oldest: FIRST_VERSION, newest: 17 };
+
+    /// Whether such a program can serve books at this stage.
+    pub fn fit(self, stage: Stage) -> bool {
+        self.oldest <= stage.active && stage.accepted <= self.newest
+    }
+
+    /// Whether the two have a version in common.
+    pub fn overlap(self, other: Self) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+}
+
+/// `versions 17 to 18`, or with `{:#}` only `17 to 18`.
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self { oldest, newest }, are_several) = (self, self.oldest < self.newest);
+        if !f.alternate() {
+            f.write_str(if are_several { "versions " } else { "version " })?;
+        }
+        if are_several { write!(f, "{oldest} to {newest}") } else { write!(f, "{oldest}") }
+    }
+}
+
+/// How far a shard has been upgraded. Neither number ever falls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stage {
+    /// Other shards may send the forms of this version, so every replica must speak it.
+    pub accepted: Version,
+    /// What this shard writes, sends and decides follows this version.
+    pub active: Version,
+}
+
+impl Stage {
+    /// The stage at which an upgrade to `version` ends.
+    pub const fn at(version: Version) -> Self {
+        Self { accepted: version, active: version }
+    }
+}
+
+impl Default for Stage {
+    fn default() -> Self {
+        Self::at(FIRST_VERSION)
+    }
+}
+
+impl Books {
+    /// The active version. Ask this before using any form or rule that a later version has added.
+    pub fn version(&self) -> Version {
+        self.front.stage.active
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.front.stage
+    }
+
+    pub(crate) fn upgrade(&mut self, to: Stage) -> Result<(), Breach> {
+        if to.active > to.accepted {
+            return Err(Breach("an active version that is not accepted"));
+        }
+        let Stage { accepted, active } = &mut self.front.stage;
+        (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));
+        Ok(())
+    }
+}
