@@ -50,6 +50,7 @@ async fn backup() -> TempDir {
         shards: vec![],
         flaw: None,
         base: None,
+        version: None,
     };
     for (books, archive) in shards {
         let create = |part: Part| Writer::create(part.path(dir.path(), books.shard()));
@@ -143,6 +144,7 @@ async fn a_restored_log_begins_with_the_nonce_zero() {
         dev: true,
         root_token_hash: None,
         restored_from: Some(backup.origin(false)),
+        first_version: None,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines: vec![machine],

@@ -89,6 +89,7 @@ fn cluster(shards: &[&[u16]]) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
         machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
@@ -300,6 +301,7 @@ impl Books {
     fn reply(self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Status => Reply::Status(Box::new(ReplicaStatus {
+                versions: Default::default(),
                 trouble: None,
                 silent: Vec::new(),
                 settings: Default::default(),
@@ -322,6 +324,7 @@ impl Books {
             })),
             Request::Checkpoint(number) => Reply::Cut(
                 Box::new(Cut {
+                    version: tollgate_ledger::FIRST_VERSION,
                     forgotten: 0,
                     term: 1,
                     number,

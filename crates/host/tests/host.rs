@@ -174,6 +174,7 @@ fn cluster(shards: u16, seats: u8) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: vec![machine("ours"), machine("another")],

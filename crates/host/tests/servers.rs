@@ -260,6 +260,7 @@ fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings,
         machines: (0..seats).map(machine).collect(),

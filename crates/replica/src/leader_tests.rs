@@ -383,6 +383,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
         dev: false,
         root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

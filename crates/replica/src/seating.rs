@@ -286,6 +286,7 @@ mod tests {
                 dev: false,
                 root_token_hash: None,
                 restored_from: None,
+                first_version: None,
                 machine_versions: Default::default(),
                 settings: Default::default(),
                 machines: (0..6).map(machine).collect(),

@@ -130,6 +130,7 @@ impl Leader {
             dev: false,
             root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
             restored_from: None,
+            first_version: None,
             machine_versions: Default::default(),
             settings: Settings { round_gap_us: 0, ..Settings::default() },
             machines: Vec::new(),

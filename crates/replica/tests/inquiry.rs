@@ -21,6 +21,7 @@ fn cluster(shards: u16, seats: usize) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

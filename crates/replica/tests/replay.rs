@@ -32,6 +32,7 @@ impl Machine {
             dev: true,
             root_token_hash: None,
             restored_from: None,
+            first_version: None,
             machine_versions: Default::default(),
             settings: Settings { snapshot_bytes: SNAPSHOT_BYTES, ..Settings::default() },
             machines: Vec::new(),

@@ -212,6 +212,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Reconfigure(_)
         | Request::Fault(_)
         | Request::Set(_)
+        | Request::Upgrade(_)
         | Request::Authorize(_)
         | Request::Move(_)
         | Request::CopyAndMove(_) => false,
@@ -247,6 +248,7 @@ fn requests() -> Vec<Request> {
         Request::Reconfigure(forged.into()),
         Request::Fault(Fault::Isolate),
         Request::Set(vec![("caps.amount".into(), Some(1))]),
+        Request::Upgrade(Default::default()),
         Request::Authorize(Scope::Admin),
         Request::CopyAndMove(order.clone()),
         Request::Move(order),

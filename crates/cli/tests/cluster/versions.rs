@@ -2,10 +2,8 @@
 
 use std::fs;
 
-use tollgate_wire::{
-    Node, ServerInfo,
-    frame::{Hello, VERSION},
-};
+use tollgate_ledger::Versions;
+use tollgate_wire::{Node, ServerInfo, frame::Hello};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::{Dev, Raw, files_in, until};
@@ -19,10 +17,12 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
     dev.caught_up(NODE).await;
     let peer = ServerInfo::of_replica(cluster, Node { seat: 2, ..NODE }, 1).unwrap();
     for from in [None, Some(peer.into())] {
-        let hello = Hello { version: 99, from, ..Raw::hello(cluster, NODE) };
+        let versions = Versions { oldest: 99, newest: 99 };
+        let hello = Hello { versions, from, ..Raw::hello(cluster, NODE) };
         let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
         let why = raw.greet(&hello).await.unwrap().unwrap_err();
-        assert!(why.contains(&format!("version {VERSION} of the protocol, not 99")), "{why}");
+        let both = format!("{} of the protocol, not 99", Versions::OURS);
+        assert!(why.contains(&both), "{why}");
     }
 
     dev.kill(NODE).await;

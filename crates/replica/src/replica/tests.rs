@@ -17,6 +17,7 @@ pub(super) fn cluster(seats: usize) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

@@ -20,6 +20,7 @@ fn cluster(shards: usize) -> Cluster {
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

@@ -6,10 +6,11 @@ use std::{
 };
 
 use tempfile::TempDir;
+use tollgate_ledger::Versions;
 use tollgate_replica::TokenId;
 use tollgate_wire::{
     Machine, Placement, Refusal, Reply, Request, Response, Shard,
-    frame::{self, ClientFrame, Hello, VERSION, Welcome},
+    frame::{self, ClientFrame, Hello, Welcome},
     spare::{Patch, Purpose},
     tls::{Secrets, SecretsDir},
 };
@@ -201,6 +202,7 @@ pub(crate) fn cluster() -> Cluster {
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines,
@@ -210,7 +212,7 @@ pub(crate) fn cluster() -> Cluster {
 
 fn hello() -> Hello {
     Hello {
-        version: VERSION,
+        versions: Versions::OURS,
         cluster: Some("ours".into()),
         to: Some(node(0)),
         from: None,
@@ -419,8 +421,10 @@ fn a_restarted_peer_is_heard_though_its_old_connections_were_never_closed() {
 fn a_wrong_hello_is_told_what_is_wrong() {
     let mut all = Shardlet::open();
     for (bytes, expected) in [
-        (framed(&Hello { version: 99, ..hello() }), "not 99"),
+        (framed(&Hello { versions: Versions { oldest: 99, newest: 99 }, ..hello() }), "not 99"),
         (framed(&(99u32, "a hello of the future")), "not 99"),
+        // As d3b4137 begins its own.
+        (framed(&(16u32, Some("ours"))), "not 16;"),
         (framed(&Hello { cluster: Some("theirs".into()), ..hello() }), "cluster ours, not"),
         (framed(&Hello { to: Some(node(1)), ..hello() }), "replica 0.0, not 0.1"),
         (framed(&Hello { from: posing_as(node(7)), ..hello() }), "no peer 0.7"),

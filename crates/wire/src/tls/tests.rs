@@ -19,6 +19,7 @@ pub(super) fn cluster() -> Cluster {
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        first_version: None,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines: vec![machine("a"), machine("b")],

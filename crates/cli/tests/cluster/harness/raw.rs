@@ -9,9 +9,10 @@ use tokio::{
     net::TcpStream,
 };
 use tokio_rustls::TlsConnector;
+use tollgate_ledger::Versions;
 use tollgate_wire::{
     Call, Cluster, Node, Refusal, Reply, Request, Response,
-    frame::{self, ClientFrame, FRAME_BYTES_MAX, Hello, ServerFrame, StreamId, VERSION, Welcome},
+    frame::{self, ClientFrame, FRAME_BYTES_MAX, Hello, ServerFrame, StreamId, Welcome},
     tls,
 };
 
@@ -62,7 +63,14 @@ impl Raw {
     /// What an honest client would say first.
     pub fn hello(cluster: &Cluster, to: Node) -> Hello {
         let cluster = Some(cluster.id.clone());
-        Hello { version: VERSION, cluster, to: Some(to), from: None, epoch: 0, purpose: None }
+        Hello {
+            versions: Versions::OURS,
+            cluster,
+            to: Some(to),
+            from: None,
+            epoch: 0,
+            purpose: None,
+        }
     }
 
     pub fn frame(message: &impl Serialize) -> Vec<u8> {
