@@ -42,7 +42,7 @@ mod tag {
     pub const TERM_STARTS: Tag = 8;
     pub const LINEAGES: Tag = 9;
     pub const TERMS: Tag = 10;
-    pub const STAGE: Tag = 20;
+    pub const STAGE: Tag = 30;
 
     // On the others.
     pub const WALLETS: Tag = 64;

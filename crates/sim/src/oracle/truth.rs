@@ -336,7 +336,7 @@ impl Oracle {
                 self.truth.shards.iter().position(|it| it.books.stage().accepted < stage.active);
             ensure!(
                 unready.is_none(),
-                "P13",
+                "F33",
                 "shard {shard} is at {stage:?} before {unready:?} accepts"
             );
         }

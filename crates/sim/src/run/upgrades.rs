@@ -62,7 +62,7 @@ impl Run {
             }
             self.pass(SECOND / 5);
         }
-        self.world.oracle.fail("P13", "a healed cluster was not finalized in 10 s".into());
+        self.world.oracle.fail("F33", "a healed cluster was not finalized in 10 s".into());
     }
 
     fn restart_with(&mut self, id: HolderId, release: Versions) {

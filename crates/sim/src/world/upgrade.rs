@@ -31,7 +31,7 @@ impl World {
             let open = self.all_seated().find(|it| self.servers[it.server].accepted < stage.active);
             if let Some(holder) = open.map(ToString::to_string) {
                 self.oracle
-                    .fail("P13", format!("{stage:?} is ordered, and {holder} could go back"));
+                    .fail("F33", format!("{stage:?} is ordered, and {holder} could go back"));
             }
         }
         step
