@@ -88,6 +88,7 @@ in the repository.
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
 | [certificate-rotation](certificate-rotation.md) | Certificates bear a series, and `ca.pem` says which is the oldest that counts |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
+| [narrow-tokens](narrow-tokens.md) | Where the token of a request is logged, and why administrative acts are not events |
 | [live-settings](live-settings.md) | Caps change through each shard's log, and status asks the leaders what they enforce |
 | [saying-why](saying-why.md) | A replica says why it is not serving; founding judges a folder by its contents; an unreadable entry stops its replica |
 | [budgets](budgets.md) | Reads get budgets of bytes and of work, shared among tokens |

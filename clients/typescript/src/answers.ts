@@ -110,12 +110,20 @@ export const hold = z.object({
 /** A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`. */
 export type Hold = z.infer<typeof hold>;
 
+const requester = {
+  /** The name of the token whose request caused the event. */
+  by: text.optional(),
+  /** That token's ID, which tells it from an earlier one of the same name. */
+  by_id: text.optional(),
+};
+
 export const freezeEvent = z.object({
   type: z.enum(["frozen", "unfrozen"]),
   wallet: exact,
   shard: count,
   number: count,
   at_ms: count,
+  ...requester,
 });
 export type FreezeEvent = z.infer<typeof freezeEvent>;
 
@@ -134,6 +142,7 @@ export const transferEvent = z.object({
   shard: count,
   number: count.nullable(),
   at_ms: count.nullable(),
+  ...requester,
 });
 /** A step in a transfer's life. */
 export type TransferEvent = z.infer<typeof transferEvent>;

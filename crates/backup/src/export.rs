@@ -16,7 +16,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_ledger::{
-    Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, Transfer, WalletId,
+    Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, TokenId, Transfer,
+    WalletId,
 };
 use tollgate_wire::durable;
 
@@ -45,7 +46,7 @@ impl Backup {
     pub fn export(&self, dir: &Path) -> Result<Exported> {
         let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,reference"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,by_id,reference"
         );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
@@ -102,10 +103,11 @@ fn write_bare(
     table: &mut Table,
     (wallet, change): (WalletId, i128),
     step: &str,
-    at_ms: Option<u64>,
+    event: Option<&Event>,
     number: u64,
 ) -> Result<()> {
-    table.row(format_args!("{wallet},{change},{step},,,,,,,,{},{number},,", Blank(at_ms)))
+    let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
+    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,{by},"))
 }
 
 /// The balances before the first of `events`, which end at `books`.
@@ -135,14 +137,14 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
         Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
         Fact::Freeze(wallet, frozen, _) => {
             let step = if frozen { "frozen" } else { "unfrozen" };
-            return write_bare(table, (wallet, 0), step, Some(event.at_ms), number);
+            return write_bare(table, (wallet, 0), step, Some(event), number);
         }
         Fact::Term(..) => return Ok(()),
     };
     let (name, (_, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
-    let hold = Blank(transfer.captured_hold());
+    let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
@@ -150,10 +152,14 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
             continue;
         }
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{reference}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{by},{reference}"
         ))?;
     }
     Ok(())
+}
+
+fn token(event: &Event) -> Option<TokenId> {
+    event.by.is_some().then_some(event.by)
 }
 
 fn name(step: &Step) -> &'static str {

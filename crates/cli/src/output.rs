@@ -78,7 +78,16 @@ impl Format {
         };
         let (time, name, id) = (time(event.at_ms), event.r#type.name(), &event.transfer.id.0);
         let movement = movement(&event.transfer);
-        self.print(event, format_args!("{time}  {style}{name:9}{style:#}  {id}  {movement}{why}"))
+        let by = event
+            .requester
+            .by
+            .as_ref()
+            .map(|name| format!("  {DIM}by {}{DIM:#}", printable(name)))
+            .unwrap_or_default();
+        self.print(
+            event,
+            format_args!("{time}  {style}{name:9}{style:#}  {id}  {movement}{why}{by}"),
+        )
     }
 }
 
@@ -87,6 +96,12 @@ pub fn steers_terminal(character: char) -> bool {
     character.is_control()
         || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}')
         || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// A token's name, or text that has one. A thief chooses the names of the tokens that it makes, and
+/// could erase them from a terminal.
+pub fn printable(text: &str) -> String {
+    text.replace(steers_terminal, "\u{fffd}")
 }
 
 fn describe(outcome: &Outcome) -> String {

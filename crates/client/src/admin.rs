@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tollgate_ledger::{Grant, Scope, TokenHash};
+use tollgate_ledger::{AdminAct, Grant, Scope, ShardId, TokenHash, TokenLimits};
 use tollgate_wire::{Node, ReplicaStatus, Reply, Request};
 
 use crate::{Client, Effect, Error};
@@ -26,9 +26,19 @@ impl Client {
     /// The same for several tokens. Each shard takes them at its own pace, so one that is down keeps
     /// none from the others.
     pub async fn grant_all(&self, grants: &[Grant]) -> Result<(), Error> {
+        self.tell_all(&Vec::from_iter(grants.iter().map(|it| Request::Grant(it.clone().into()))))
+            .await
+    }
+
+    /// Like [`grant`](Self::grant), for a token that expires or is tied to wallets.
+    pub async fn grant_within(&self, grant: Grant, limits: TokenLimits) -> Result<(), Error> {
+        self.tell_all(&[Request::GrantWithin((grant, limits).into())]).await
+    }
+
+    async fn tell_all(&self, requests: &[Request]) -> Result<(), Error> {
         let tell = async |shard| {
-            for (done, grant) in grants.iter().enumerate() {
-                let reply = self.insist(shard, Request::Grant(grant.clone().into())).await;
+            for (done, request) in requests.iter().enumerate() {
+                let reply = self.insist(shard, request.clone()).await;
                 reply
                     .map_err(|error| if done == 0 { error } else { Error::unknown(error.kind) })?;
             }
@@ -66,6 +76,35 @@ impl Client {
             grant.scopes = Scope::ALL.into();
         }
         Ok(all.into_values().collect())
+    }
+
+    /// The limits of each token that has any. A token whose limits differ between the shards that
+    /// accept it is left out, so that none seems narrower than it is.
+    pub async fn token_limits(&self) -> Result<BTreeMap<TokenHash, TokenLimits>, Error> {
+        let mut all = BTreeMap::<TokenHash, Option<TokenLimits>>::new();
+        // A grant follows its limits, so it is read first.
+        let grants = self.ask_all(Request::Grants).await;
+        for (grants, limits) in grants.into_iter().zip(self.ask_all(Request::TokenLimits).await) {
+            let (Reply::Grants(grants), Reply::TokenLimits(limits)) = (grants?, limits?) else {
+                return Err(Error::wrong_reply());
+            };
+            for Grant { token, .. } in grants.iter().filter(|grant| !grant.scopes.is_empty()) {
+                let here = limits.get(token);
+                all.entry(*token).or_insert_with(|| here.cloned()).take_if(|it| Some(&*it) != here);
+            }
+        }
+        Ok(all.into_iter().filter_map(|(token, limits)| Some((token, limits?))).collect())
+    }
+
+    /// The administrative acts that each shard remembers, oldest first.
+    pub async fn admin_acts(&self) -> Result<Vec<(ShardId, AdminAct)>, Error> {
+        let mut all = Vec::new();
+        for (shard, reply) in (0..).zip(self.ask_all(Request::AdminActs).await) {
+            let Reply::AdminActs(acts) = reply? else { return Err(Error::wrong_reply()) };
+            all.extend(acts.into_iter().map(|act| (shard, act)));
+        }
+        all.sort_by_key(|(_, act)| act.at_ms);
+        Ok(all)
     }
 
     /// Asks every shard's leader at once, and gives the replies in the order of shards.

@@ -90,7 +90,7 @@ mod tests {
     }
 
     fn event(fact: Fact) -> FeedItem {
-        FeedItem::Event(1, Event { at_ms: 0, fact })
+        FeedItem::Event(1, Event { by: Default::default(), at_ms: 0, fact })
     }
 
     #[test]

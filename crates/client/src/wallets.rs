@@ -1,7 +1,7 @@
 //! Requests about wallets and their events.
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use tollgate_ledger::{Event, ShardId, WalletId};
+use tollgate_ledger::{Event, ShardId, TokenNames, WalletId};
 use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, ReplicaStatus, Reply, Request, Role};
 
 use crate::{Client, Effect, Error, admin::into_status};
@@ -16,6 +16,8 @@ pub struct History {
     pub events: Vec<(u64, Event)>,
     /// Where the next page starts, if there is one.
     pub next: Option<u64>,
+    /// Of the tokens in its events.
+    pub names: TokenNames,
 }
 
 /// What came of opening wallets.
@@ -101,7 +103,9 @@ impl Client {
         limit: u16,
     ) -> Result<History, Error> {
         match self.ask(self.shard_of(wallet), Request::History { wallet, from, limit }).await? {
-            Reply::History { events, next } => Ok(History { events, next }),
+            Reply::History { events, next, names } => {
+                Ok(History { events, next, names: names.with_root(self.cluster().root_token()) })
+            }
             _ => Err(Error::wrong_reply()),
         }
     }
@@ -127,7 +131,9 @@ impl Client {
         limit: u16,
     ) -> Result<Feed, Error> {
         match self.insist(shard, Request::Feed { after, wallet, limit }).await? {
-            Reply::Feed(feed) => Ok(feed),
+            Reply::Feed(feed) => {
+                Ok(Feed { names: feed.names.with_root(self.cluster().root_token()), ..feed })
+            }
             _ => Err(Error::wrong_reply()),
         }
     }

@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
-use tollgate_ledger::{ShardId, Tier, WalletId};
+use tollgate_ledger::{ShardId, Tier, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -31,8 +31,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
 pub enum FeedUpdate {
-    /// An event or a notice.
-    Item(FeedItem),
+    /// An event or a notice, and the names of the tokens on its page.
+    Item(FeedItem, Arc<TokenNames>),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
     /// The shard cannot be reached. Its events follow once it can.
@@ -50,9 +50,13 @@ pub struct Start {
 
 /// Where the shards' feeds end now. Asking also checks the reader's token. A stream can start without
 /// a slow shard but not without all, and then they get as long as for any request.
-pub async fn ends(client: &Client, shards: Range<ShardId>) -> Vec<Result<Cursor, Problem>> {
+pub async fn ends(
+    client: &Client,
+    shards: Range<ShardId>,
+    wallet: Option<WalletId>,
+) -> Vec<Result<Cursor, Problem>> {
     let ask_all = async |client: &Client| {
-        let ask = async |shard| Ok(client.feed(shard, None, None).await?.cursor);
+        let ask = async |shard| Ok(client.feed(shard, None, wallet).await?.cursor);
         join_all(shards.clone().map(ask)).await
     };
     let ends: Vec<Result<_, Problem>> = ask_all(&client.with_deadline(LEADER_WAIT)).await;
@@ -81,8 +85,12 @@ pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Result<u64, P
 }
 
 /// The place before the oldest event that a shard keeps. Its leader may have to read its disk.
-pub async fn beginning(client: &Client, shard: ShardId) -> Result<Cursor, Problem> {
-    let Err(error) = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await else {
+pub async fn beginning(
+    client: &Client,
+    shard: ShardId,
+    wallet: Option<WalletId>,
+) -> Result<Cursor, Problem> {
+    let Err(error) = client.feed_up_to(shard, Some(Cursor::default()), wallet, 1).await else {
         return Ok(Cursor::default());
     };
     match error.refusal() {
@@ -94,8 +102,8 @@ pub async fn beginning(client: &Client, shard: ShardId) -> Result<Cursor, Proble
 }
 
 /// The same for a shard without a leader. It is a guess, which following will correct.
-pub async fn before_beginning(client: &Client, shard: ShardId) -> Cursor {
-    beginning(&client.with_deadline(LEADER_WAIT), shard).await.unwrap_or_default()
+pub async fn before_beginning(client: &Client, shard: ShardId, wallet: Option<WalletId>) -> Cursor {
+    beginning(&client.with_deadline(LEADER_WAIT), shard, wallet).await.unwrap_or_default()
 }
 
 /// The feeds that one process follows.
@@ -128,7 +136,17 @@ impl Feeds {
         wallet: Option<WalletId>,
     ) -> Follower {
         let (feeds, pending) = (self.clone(), PendingTracker::default());
-        Follower { feeds, client, shard, cursor, guessed_at_ms, wallet, pending, stalled: false }
+        Follower {
+            feeds,
+            client,
+            shard,
+            cursor,
+            guessed_at_ms,
+            wallet,
+            pending,
+            stalled: false,
+            names: Arc::default(),
+        }
     }
 
     fn page_items(&self) -> u16 {
@@ -147,13 +165,17 @@ pub struct Follower {
     wallet: Option<WalletId>,
     pending: PendingTracker,
     stalled: bool,
+    /// Of the tokens on its last page.
+    pub names: Arc<TokenNames>,
 }
 
 impl Follower {
     pub(crate) fn into_stream(self) -> impl Stream<Item = FeedUpdate> {
         let pages = stream::unfold(self, |mut follower| async {
             let (items, last) = follower.next_page().await;
-            Some((stream::iter(items.into_iter().map(FeedUpdate::Item).chain([last])), follower))
+            let names = follower.names.clone();
+            let items = items.into_iter().map(move |item| FeedUpdate::Item(item, names.clone()));
+            Some((stream::iter(items.chain([last])), follower))
         });
         pages.flatten()
     }
@@ -170,7 +192,8 @@ impl Follower {
         let Some(at_ms) = self.guessed_at_ms.filter(|&at_ms| age(at_ms) < retention / 2) else {
             return Ok(false);
         };
-        let wallet = u64::from(self.shard) + u64::from(self.client.shard_count());
+        let any_wallet = u64::from(self.shard) + u64::from(self.client.shard_count());
+        let wallet = self.wallet.map_or(any_wallet, WalletId::get);
         let (high, low) = ((at_ms >> 16) as u32, at_ms as u16);
         let id = format!("{wallet}:{high:08x}-{low:04x}-7000-8000-000000000000");
         match self.client.lookup(id.parse().expect("that is an ID"), None, Tier::Instant).await {
@@ -200,6 +223,7 @@ impl Follower {
             match page.map_err(Problem::from) {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
+                    self.names = page.names.into();
                     let items = self.pending.complete(page.items, limit.into());
                     return (items, FeedUpdate::Through(page.cursor));
                 }
@@ -235,7 +259,7 @@ mod tests {
         "#;
         let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
         let (deadline, asked_at) = (2 * LEADER_WAIT, Instant::now());
-        assert!(ends(&client.with_deadline(deadline), 0..1).await[0].is_err());
+        assert!(ends(&client.with_deadline(deadline), 0..1, None).await[0].is_err());
         assert!(asked_at.elapsed() >= deadline);
     }
 }

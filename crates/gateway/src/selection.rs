@@ -101,7 +101,9 @@ impl Selection {
         feeds: &Feeds,
     ) -> Result<(StreamCursor, Vec<Follower>), Problem> {
         let shards = self.shards.clone();
-        let starts = starts(client, shards.clone(), self.resumed.as_ref(), self.from_start).await?;
+        let starts =
+            starts(client, shards.clone(), self.wallet, self.resumed.as_ref(), self.from_start)
+                .await?;
         let places = starts.iter().map(|start| start.cursor);
         let mut cursor = StreamCursor::new(&client.cluster().id, shards.start, places);
         let follow = |(shard, start): (ShardId, Start)| {
@@ -134,10 +136,11 @@ fn shards(
 async fn starts(
     client: &Client,
     shards: Range<ShardId>,
+    wallet: Option<WalletId>,
     resumed: Option<&StreamCursor>,
     from_start: bool,
 ) -> Result<Vec<Start>, Problem> {
-    let ends = feed::ends(client, shards.clone()).await;
+    let ends = feed::ends(client, shards.clone(), wallet).await;
     let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
     let none_answered = ends.iter().all(Result::is_err);
     if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
@@ -150,8 +153,8 @@ async fn starts(
         if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
         let place = match (resumed, &end) {
-            (_, Ok(_)) if from_start => feed::beginning(client, shard).await?,
-            (_, Err(_)) if from_start => feed::before_beginning(client, shard).await,
+            (_, Ok(_)) if from_start => feed::beginning(client, shard, wallet).await?,
+            (_, Err(_)) if from_start => feed::before_beginning(client, shard, wallet).await,
             (Some(resumed), _) => resumed.place(shard),
             (None, Ok(end)) => *end,
             (None, Err(_)) => feed::before_end(client, shard).await,

@@ -1,8 +1,18 @@
 //! Who may do what. Grants live in the books, so that a revocation is as durable as a payment.
 
-use std::str::FromStr;
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    fmt,
+    str::FromStr,
+    sync::Arc,
+};
 
-use crate::BadName;
+use serde::{Deserialize, Serialize};
+
+use crate::{BadName, Books, WalletId, books::Front};
+
+/// How many administrative acts a shard remembers.
+pub const ADMIN_ACTS_KEPT: usize = 10_000;
 
 /// The hash of an API token. The token itself is never stored.
 pub type TokenHash = [u8; 32];
@@ -52,4 +62,147 @@ pub struct Grant {
     pub name: String,
     /// What it may do. None means revoked, which is for good.
     pub scopes: Vec<Scope>,
+}
+
+/// The first bytes of a token's hash, which name it in lists and in events. The default stands for
+/// all who have none, which on a cluster without tokens is everybody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TokenId(u64);
+
+impl TokenId {
+    /// The ID of the token with this hash.
+    pub fn of(hash: &TokenHash) -> Self {
+        Self::from_bytes(*hash.first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// Whether it stands for a token at all.
+    #[inline]
+    pub fn is_some(self) -> bool {
+        self != Self::default()
+    }
+
+    #[inline]
+    pub(crate) fn from_bytes([a, b, c, d, e, f]: [u8; 6]) -> Self {
+        Self(u64::from_le_bytes([a, b, c, d, e, f, 0, 0]))
+    }
+
+    #[inline]
+    pub(crate) fn to_bytes(self) -> [u8; 6] {
+        *self.0.to_le_bytes().first_chunk().expect("it has 8 bytes")
+    }
+}
+
+impl fmt::Display for TokenId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:012x}", self.0.swap_bytes() >> 16)
+    }
+}
+
+/// The wallets from one number through another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WalletRange {
+    pub first: WalletId,
+    pub last: WalletId,
+}
+
+impl WalletRange {
+    pub fn contains(self, wallet: WalletId) -> bool {
+        (self.first..=self.last).contains(&wallet)
+    }
+}
+
+impl FromStr for WalletRange {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        match (first.trim().parse(), last.trim().parse()) {
+            (Ok(first), Ok(last)) if first <= last => Ok(Self { first, last }),
+            _ => Err(BadName::Range),
+        }
+    }
+}
+
+impl fmt::Display for WalletRange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { first, last } = self;
+        if first == last { write!(f, "{first}") } else { write!(f, "{first}-{last}") }
+    }
+}
+
+/// What narrows a token's scopes. The default narrows nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TokenLimits {
+    /// From when it is refused, in Unix time.
+    pub expires_at_ms: Option<u64>,
+    /// The only wallets that it may change: pay from, issue to, redeem from, open and close.
+    pub wallets: Option<Vec<WalletRange>>,
+    /// The only wallets that it may read.
+    pub read_wallets: Option<Vec<WalletRange>>,
+}
+
+/// Something that an `admin` token has had a shard do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AdminAct {
+    pub at_ms: u64,
+    pub by: TokenId,
+    /// What it was, in words.
+    pub what: Arc<str>,
+}
+
+/// The names of the tokens that some events mention.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenNames(BTreeMap<TokenId, String>);
+
+impl TokenNames {
+    /// Adds the root token, which the books list only once its rights have changed.
+    pub fn with_root(mut self, root: Option<TokenHash>) -> Self {
+        self.0.extend(root.map(|root| (TokenId::of(&root), "root".into())));
+        self
+    }
+
+    /// A token's name, or its ID if it is no longer listed.
+    pub fn of(&self, token: TokenId) -> Option<String> {
+        token.is_some().then(|| self.0.get(&token).cloned().unwrap_or_else(|| token.to_string()))
+    }
+}
+
+impl<'a> FromIterator<&'a Grant> for TokenNames {
+    fn from_iter<I: IntoIterator<Item = &'a Grant>>(grants: I) -> Self {
+        Self(grants.into_iter().map(|it| (TokenId::of(&it.token), it.name.clone())).collect())
+    }
+}
+
+impl Books {
+    /// The listed token with this ID.
+    pub fn grant_of(&self, id: TokenId) -> Option<&Grant> {
+        let mut lowest = TokenHash::default();
+        lowest[..6].copy_from_slice(&id.to_bytes());
+        let (hash, grant) = self.front.grants.range(lowest..).next()?;
+        (TokenId::of(hash) == id).then_some(grant)
+    }
+
+    /// The names of those of these tokens that are listed.
+    pub fn token_names(&self, ids: impl IntoIterator<Item = TokenId>) -> TokenNames {
+        let ids = BTreeSet::from_iter(ids.into_iter().filter(|id| id.is_some()));
+        ids.into_iter().filter_map(|id| self.grant_of(id)).collect()
+    }
+
+    /// The limits of each token that has any.
+    pub fn token_limits(&self) -> &BTreeMap<TokenHash, TokenLimits> {
+        &self.front.token_limits
+    }
+
+    /// The latest administrative acts on this shard, oldest first.
+    pub fn admin_acts(&self) -> &VecDeque<AdminAct> {
+        &self.front.admin_acts
+    }
+
+    pub(crate) fn note_admin_act(&mut self, what: &str) {
+        let Front { admin_acts, clock_ms, requester, .. } = &mut self.front;
+        if admin_acts.len() >= ADMIN_ACTS_KEPT {
+            admin_acts.pop_front();
+        }
+        admin_acts.push_back(AdminAct { at_ms: *clock_ms, by: *requester, what: what.into() });
+    }
 }

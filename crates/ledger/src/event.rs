@@ -8,7 +8,9 @@
 //! nothing for such a wallet, since anybody can name any number of them. Its events join one of a
 //! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
-use crate::{Cap, Mark, Nonce, Reason, Release, Term, TermStart, Transfer, TransferId, WalletId};
+use crate::{
+    Cap, Mark, Nonce, Reason, Release, Term, TermStart, TokenId, Transfer, TransferId, WalletId,
+};
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
 pub(crate) const SHARED: u64 = 1 << 63;
@@ -28,6 +30,8 @@ pub struct Event {
     pub at_ms: u64,
     /// What happened.
     pub fact: Fact,
+    /// The token whose request caused it, if any did.
+    pub by: TokenId,
 }
 
 /// What an event says.
@@ -75,6 +79,22 @@ pub enum Step {
     Held(u64),
     /// Of an authorisation: the hold has ended.
     Released(Box<Release>),
+}
+
+impl Fact {
+    /// Whether a client's request to this shard causes it. The shards do all else by themselves.
+    #[inline]
+    pub(crate) fn is_requested(&self) -> bool {
+        match self {
+            Self::Transfer { step, .. } => match step {
+                Step::Completed | Step::Debited(_) | Step::Rejected(_) | Step::Held(_) => true,
+                Step::Released(release) => release.end != crate::HoldEnd::Expired,
+                Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
+            },
+            Self::Freeze(..) => true,
+            Self::Term(..) => false,
+        }
+    }
 }
 
 impl Step {

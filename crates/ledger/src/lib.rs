@@ -35,7 +35,10 @@ mod transfer;
 mod version;
 mod wallets;
 
-pub use access::{Grant, Scope, TokenHash};
+pub use access::{
+    ADMIN_ACTS_KEPT, AdminAct, Grant, Scope, TokenHash, TokenId, TokenLimits, TokenNames,
+    WalletRange,
+};
 pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
 pub use archive::{Archive, EventOrigin, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach, Outcome, PartOutcome};

@@ -38,6 +38,8 @@ pub enum BadName {
     Tier,
     #[error("a scope is read, transfer, issue or admin")]
     Scope,
+    #[error("a range is one wallet, or the first and the last, as in 1000-1999")]
+    Range,
 }
 
 /// A wallet's number, which the client picks.

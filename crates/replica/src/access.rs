@@ -1,7 +1,9 @@
 //! Checking each request against its token.
 
+use std::time::Instant;
+
 use foldhash::HashMap;
-use tollgate_ledger::{Books, Scope, TokenHash};
+use tollgate_ledger::{Books, Scope, TokenHash, TokenLimits};
 use tollgate_wire::{Refusal, Token};
 
 use crate::{Session, TokenId};
@@ -12,11 +14,36 @@ pub(crate) struct Access {
     /// None on a cluster without tokens.
     root: Option<TokenHash>,
     tokens: HashMap<Session, TokenHash>,
+    /// The shard's time at the last poll, and when that was.
+    clock: Option<(Instant, u64)>,
 }
 
 impl Access {
     pub fn new(root: Option<TokenHash>) -> Self {
-        Self { root, tokens: HashMap::default() }
+        Self { root, tokens: HashMap::default(), clock: None }
+    }
+
+    pub fn set_clock(&mut self, now: Instant, wall_ms: u64) {
+        self.clock = Some((now, wall_ms));
+    }
+
+    /// Moves the clock on to a call that comes between two polls.
+    pub fn advance_clock(&mut self, now: Instant) {
+        if let Some((at, wall_ms)) = self.clock
+            && let passed_ms @ 1.. = (now - at).as_millis() as u64
+        {
+            self.set_clock(now, wall_ms.saturating_add(passed_ms));
+        }
+    }
+
+    /// What narrows the session's token, if anything does.
+    pub fn limits<'a>(&self, books: &'a Books, session: Session) -> Option<&'a TokenLimits> {
+        self.root.and_then(|_| books.token_limits().get(self.tokens.get(&session)?))
+    }
+
+    fn has_expired(&self, books: &Books, token: &TokenHash) -> bool {
+        let end_ms = books.token_limits().get(token).and_then(|limits| limits.expires_at_ms);
+        end_ms.is_some_and(|end_ms| end_ms <= self.clock.map_or(books.clock_ms(), |(_, ms)| ms))
     }
 
     pub fn has_tokens(&self) -> bool {
@@ -51,6 +78,7 @@ impl Access {
         let (Some(root), Some(need)) = (&self.root, need) else { return Ok(TokenId::default()) };
         let token = self.tokens.get(&session).ok_or(Refusal::Unauthenticated)?;
         let scopes = match books.grants().get(token) {
+            Some(_) if self.has_expired(books, token) => &[],
             Some(grant) => grant.scopes.as_slice(),
             None if token == root => &Scope::ALL,
             None => &[],

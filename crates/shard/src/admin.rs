@@ -17,6 +17,8 @@ use crate::{
 pub(crate) const OPENING_BYTES: usize = 64;
 /// How many changes may wait to be asked for again. One that is forgotten starts over.
 const ASKED_MAX: usize = 1_024;
+/// The record of an act is cut to this, since the books keep many in one page.
+const ACT_BYTES_MAX: usize = 512;
 
 /// The wallets that a request has asked to open, and how many of them are new.
 pub(crate) struct Opening {
@@ -34,6 +36,8 @@ pub(crate) struct Admin {
     /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
     is_moving: bool,
     mover: Option<Caller>,
+    /// How many records of acts are uncommitted.
+    unrecorded: u32,
 }
 
 impl Admin {
@@ -91,9 +95,32 @@ impl Admin {
         }
     }
 
+    /// The op that records an act.
+    pub fn record(&mut self, mut what: String) -> Op {
+        what.truncate(what.floor_char_boundary(ACT_BYTES_MAX));
+        self.unrecorded += 1;
+        Op::Act(what)
+    }
+
+    pub fn recorded(&mut self) {
+        self.unrecorded -= 1;
+    }
+
+    pub fn unrecorded(&self) -> u32 {
+        self.unrecorded
+    }
+
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
         self.mover.into_iter().chain(self.requests.into_iter().map(|(permit, _)| permit.caller))
     }
+}
+
+pub(crate) fn describe_set(changes: &[(String, Option<u64>)]) -> String {
+    let describe = |(name, value): &(String, Option<u64>)| match value {
+        Some(value) => format!(" {name}={value}"),
+        None => format!(" {name}=default"),
+    };
+    format!("set{}", String::from_iter(changes.iter().map(describe)))
 }
 
 /// Whether a wallet that a client wants closed or frozen is closed already.

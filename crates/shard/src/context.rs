@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tollgate_ledger::{Archive, Books, Cut, TokenHash};
+use tollgate_ledger::{Archive, Books, Cut, TokenId};
 use tollgate_wire::{Counters, Node, Refusal, Reply, Response, Seat};
 
 use crate::LinkMessage;
@@ -99,18 +99,6 @@ pub enum Haste {
     Soon,
     /// It must wait until the cluster file, as it is now, is on disk. Later responses may overtake it.
     OnceClusterIsSaved,
-}
-
-/// Tells one valid token from another, so that a replica can be shared fairly among them. The default
-/// stands for all who have none, which on a cluster without tokens is everybody.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TokenId(u64);
-
-impl TokenId {
-    /// The ID of the token with this hash.
-    pub fn of(hash: &TokenHash) -> Self {
-        Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
-    }
 }
 
 /// Where a test's [`Context`] puts things.

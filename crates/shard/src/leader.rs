@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
     ANTICIPATED_MAX, Amount, Archive, Batch, Books, Destination, Grant, Op, Reason, ShardId,
-    Status, Term, Tier, TokenHash, Transfer, TransferId, WalletId,
+    Status, Term, Tier, TokenHash, TokenLimits, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::{Limits, Speculation};
 use tollgate_wire::{
@@ -39,7 +39,7 @@ use crate::{
     roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     subscriptions::Subscriptions,
-    tokens::{Tokens, check_grant},
+    tokens::{Tokens, check_grant, describe_grant},
     watcher::{Inquiry, Interest, Submission, Wait, Watcher},
 };
 
@@ -302,7 +302,11 @@ impl Leader {
                 check_wallets(cx.books, &[wallet])?;
                 self.read(cx, caller, (Class::History, HistoryRead::bytes(limit)), request)?;
             }
-            Request::Lots | Request::Grants | Request::CutFrom { .. } => {
+            Request::Lots
+            | Request::Grants
+            | Request::TokenLimits
+            | Request::AdminActs
+            | Request::CutFrom { .. } => {
                 self.read(cx, caller, (Class::Audit, 0), request)?;
             }
             Request::Close(wallet)
@@ -317,6 +321,7 @@ impl Leader {
                 let permit = self.budgets.admit(caller, Class::Admin, 0)?;
                 self.admit_change(caller, Request::Set(changes.clone()))?;
                 self.admin.begin(permit, None);
+                self.record(cx.now, caller, admin::describe_set(&changes));
                 self.proposer.push_urgent(Op::Set(changes));
             }
             Request::Upgrade(stage) => {
@@ -346,6 +351,7 @@ impl Leader {
             }
             Request::HandOver(to) => {
                 self.handover.check_seat(to)?;
+                self.record(cx.now, caller, "hand over the leadership".into());
                 self.hand_over(cx.now, to);
                 cx.answer(caller, Ok(Reply::Done));
             }
@@ -355,6 +361,7 @@ impl Leader {
             | Request::Authorize(_)
             | Request::Describe
             | Request::Grant(_)
+            | Request::GrantWithin(_)
             | Request::Reconfigure(_)
             | Request::Move(_)
             | Request::CopyAndMove(_)
@@ -467,6 +474,7 @@ impl Leader {
             }
             Decision::Unfunded => {
                 let Submission { transfer, sender, .. } = submission;
+                self.act_for(cx.now, sender.caller);
                 self.proposer.push_urgent(Op::Reject(
                     transfer.clone(),
                     Reason::InsufficientFunds,
@@ -524,6 +532,7 @@ impl Leader {
         let displaced = self.interrupt(cx.now, &id);
         if !self.inflight.contains(&id) {
             self.inflight.open(id, None);
+            self.act_for(cx.now, caller);
             self.proposer.extend([Op::Reject(transfer, Reason::Cancelled, None)]);
         }
         displaced.into_iter().for_each(|inquiry| self.inquire(cx, inquiry));
@@ -595,13 +604,30 @@ impl Leader {
         &mut self,
         cx: &Context,
         caller: Caller,
-        grant: Box<Grant>,
+        (grant, limits): (Grant, Option<TokenLimits>),
         root: TokenHash,
     ) -> Result<(), Refusal> {
-        check_grant(cx.books, &grant)?;
+        let grant = check_grant(cx.books, grant, limits.as_ref(), root)?;
         self.admin.begin(self.budgets.admit(caller, Class::Admin, 0)?, None);
-        self.tokens.grant(cx, caller, grant, root).for_each(|op| self.proposer.push_urgent(op));
+        self.record(cx.now, caller, describe_grant(&grant));
+        self.tokens
+            .grant(cx, caller, grant, limits, root)
+            .for_each(|op| self.proposer.push_urgent(op));
         Ok(())
+    }
+
+    /// Has the books attribute the next op to the caller's token.
+    fn act_for(&mut self, now: Instant, caller: Caller) {
+        self.speculation.act_for(caller.token);
+        self.collect(now);
+    }
+
+    /// Records an administrative act of the caller's token. Call it before the act's op is proposed.
+    pub fn record(&mut self, now: Instant, caller: Caller, what: String) {
+        if caller.token.is_some() {
+            self.act_for(now, caller);
+            self.proposer.push_urgent(self.admin.record(what));
+        }
     }
 
     /// Fails unless this is the second time of [asking](Request::is_asked_twice).
@@ -610,8 +636,18 @@ impl Leader {
     }
 
     /// Proposes the cluster file `next`, in which one of this shard's seats has moved, or has a joiner.
-    pub fn propose_move(&mut self, caller: Option<Caller>, next: &Cluster) -> Result<(), Refusal> {
-        self.admin.begin_move(caller, next).map(|op| self.proposer.push_urgent(op))
+    /// If a client has ordered that, `order` has when, who, and what to [record](Self::record).
+    pub fn propose_move(
+        &mut self,
+        order: Option<(Instant, Caller, String)>,
+        next: &Cluster,
+    ) -> Result<(), Refusal> {
+        let op = self.admin.begin_move(order.as_ref().map(|&(_, caller, _)| caller), next)?;
+        if let Some((now, caller, what)) = order {
+            self.record(now, caller, what);
+        }
+        self.proposer.push_urgent(op);
+        Ok(())
     }
 
     /// Fails if the caller's token is being revoked.
@@ -929,7 +965,10 @@ impl Leader {
             }
             Op::Witness(..) | Op::WitnessAll(_) | Op::Lineage(..) => self.peers.witnessed(op),
             Op::Cut(_) => self.cuts.applied(cx.books, &self.peers),
+            Op::Act(_) => self.admin.recorded(),
             Op::TrimGrants(..)
+            | Op::By(_)
+            | Op::Limit(..)
             | Op::Settle(..)
             | Op::Begin(..)
             | Op::Forget(_)
@@ -1051,6 +1090,14 @@ impl Leader {
                 return self.cuts.read(books, sums, checkpoint, from, cost).map(Some);
             }
             Request::Lots => return cuts::read_lots(cx.now, &self.speculation, cost).map(Some),
+            Request::TokenLimits => {
+                *cost += BULK_COST;
+                return Ok(Some(Reply::TokenLimits(books.token_limits().clone())));
+            }
+            Request::AdminActs => {
+                *cost += BULK_COST;
+                return Ok(Some(Reply::AdminActs(books.admin_acts().clone().into())));
+            }
             Request::Grants => {
                 return Ok(Some(Reply::Grants(books.grants().values().cloned().collect())));
             }
@@ -1084,7 +1131,7 @@ impl Leader {
             }
             Request::Freeze(id, frozen) => {
                 self.admit_change(permit.caller, request)?;
-                self.speculation.freeze(id, frozen);
+                self.speculation.freeze(id, frozen, permit.caller.token);
                 self.holds.await_freeze(id, permit);
                 self.collect(cx.now);
                 self.proposer.mark_urgent();
@@ -1103,6 +1150,7 @@ impl Leader {
     ) -> Result<Option<Reply>, Refusal> {
         *cost += LOOKUP_COST;
         self.check_load(cx)?;
+        self.act_for(cx.now, permit.caller);
         if self.speculation.void(cx.books, &id) {
             self.holds.await_end(id, permit);
             self.collect(cx.now);
@@ -1153,7 +1201,8 @@ impl Leader {
 
         let has_proposed = self.proposer.poll(cx, wall_ms, log);
         let has_asked = self.read_index.poll(log);
-        let has_left = self.handover.poll(cx.now, self.speculation.exposure().count, log);
+        let uncommitted = self.speculation.exposure().count + self.admin.unrecorded();
+        let has_left = self.handover.poll(cx.now, uncommitted, log);
         self.speculation.set_willing(self.handover.allows_instant());
         has_proposed || has_asked || has_left
     }

@@ -48,7 +48,7 @@ mod tokens;
 mod watcher;
 
 pub use self::{
-    context::{Caller, Context, Haste, Log, Network, Session, Sums, TokenId},
+    context::{Caller, Context, Haste, Log, Network, Session, Sums},
     fair_queue::FairQueue,
     leader::Leader,
     peer::{
@@ -58,3 +58,4 @@ pub use self::{
     },
     roll::Polling,
 };
+pub use tollgate_ledger::TokenId;

@@ -145,7 +145,7 @@ impl Subscriptions {
         let Some(mut cursor) = after else {
             let mut cursor = Cursor { notice: (term, self.last_notice), ..Cursor::default() };
             skip_to_end(&mut cursor, cx.books);
-            cx.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
+            cx.answer(caller, Ok(Reply::Feed(Feed::empty(cursor))));
             return None;
         };
         let knows_successor = cursor.notice.0 > term;
@@ -257,11 +257,15 @@ impl Subscriptions {
         }
         // Not before the check, since even an empty page says that the cursor is good.
         if reader.dismissals < self.dismissals {
-            return Ok(Some(Reply::Feed(Feed { items: Vec::new(), cursor: reader.cursor })));
+            return Ok(Some(Reply::Feed(Feed::empty(reader.cursor))));
         }
         let items = self.page(cx, events, reader, cost);
         let is_over = !items.is_empty() || reader.until <= cx.now;
-        Ok(is_over.then_some(Reply::Feed(Feed { items, cursor: reader.cursor })))
+        let names = cx.books.token_names(items.iter().filter_map(|item| match item {
+            FeedItem::Event(_, event) => Some(event.by),
+            FeedItem::Notice(..) | FeedItem::NoticesLost => None,
+        }));
+        Ok(is_over.then_some(Reply::Feed(Feed { items, cursor: reader.cursor, names })))
     }
 
     /// Moves a reader's cursor on by a page, and returns what it passed that concerns the reader.

@@ -10,8 +10,8 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Books, Grant, Op, Scope, TokenHash};
-use tollgate_wire::{Refusal, Request};
+use tollgate_ledger::{Books, Grant, Op, Scope, TokenHash, TokenLimits};
+use tollgate_wire::{Refusal, Request, limits_flaw};
 
 use crate::{Caller, Context, TokenId};
 
@@ -56,33 +56,60 @@ impl Tokens {
         &mut self,
         cx: &Context,
         caller: Caller,
-        mut grant: Box<Grant>,
+        grant: Grant,
+        limits: Option<TokenLimits>,
         root: TokenHash,
     ) -> impl Iterator<Item = Op> + use<> {
-        // A token keeps its name, or its thief could have a decoy revoked in its place.
-        if let Some(known) = cx.books.grants().get(&grant.token) {
-            grant.name.clone_from(&known.name);
-        }
         // On a cluster without tokens, all callers have the default ID.
         if grant.scopes.is_empty() && caller.token != TokenId::default() {
             self.revoked.insert(TokenId::of(&grant.token), cx.now);
         }
         let trim =
             needs_room(cx.books, &grant).then_some(Op::TrimGrants(GRANTS_MAX as u32 - 1, root));
-        trim.into_iter().chain([Op::Grant(grant)])
+        let limit = limits.map(|limits| Op::Limit(grant.token, limits.into()));
+        trim.into_iter().chain(limit).chain([Op::Grant(grant.into())])
     }
 }
 
-/// A revocation always has room.
-pub(crate) fn check_grant(books: &Books, grant: &Grant) -> Result<(), Refusal> {
+/// The grant as it may be logged. A revocation always has room.
+pub(crate) fn check_grant(
+    books: &Books,
+    mut grant: Grant,
+    limits: Option<&TokenLimits>,
+    root: TokenHash,
+) -> Result<Grant, Refusal> {
     if grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > Scope::ALL.len() {
         return Err(Refusal::Invalid("too many scopes, or too long a name".into()));
     }
     let valid_count = || books.grants().values().filter(|it| !it.scopes.is_empty()).count();
-    if needs_room(books, grant) && !grant.scopes.is_empty() && valid_count() >= GRANTS_MAX {
+    if needs_room(books, &grant) && !grant.scopes.is_empty() && valid_count() >= GRANTS_MAX {
         return Err(Refusal::Invalid(format!("there are {GRANTS_MAX} tokens; revoke one first")));
     }
-    Ok(())
+    if limits.is_some() && grant.token == root {
+        return Err(Refusal::Invalid("the root token cannot have limits".into()));
+    }
+    if let Some(flaw) = limits.and_then(|limits| limits_flaw(limits, &grant.scopes)) {
+        return Err(Refusal::Invalid(flaw.into()));
+    }
+    let id = TokenId::of(&grant.token);
+    let is_id_taken = !id.is_some() || id == TokenId::of(&root) || books.grant_of(id).is_some();
+    if let Some(known) = books.grants().get(&grant.token) {
+        // A token keeps its name, or its thief could have a decoy revoked in its place.
+        grant.name.clone_from(&known.name);
+    } else if is_id_taken && grant.token != root && !grant.scopes.is_empty() {
+        // Its requests would be attributed to the other.
+        return Err(Refusal::Invalid("another token has the same ID".into()));
+    }
+    Ok(grant)
+}
+
+pub(crate) fn describe_grant(Grant { token, name, scopes }: &Grant) -> String {
+    let (id, scopes) = (TokenId::of(token), Vec::from_iter(scopes.iter().map(|it| it.name())));
+    if scopes.is_empty() {
+        format!("revoke token {id} {name}")
+    } else {
+        format!("grant {} to token {id} {name}", scopes.join(","))
+    }
 }
 
 fn needs_room(books: &Books, grant: &Grant) -> bool {

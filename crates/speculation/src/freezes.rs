@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_ledger::{Books, Op, WalletId};
+use tollgate_ledger::{Books, Op, TokenId, WalletId};
 
 use crate::Speculation;
 
@@ -15,8 +15,8 @@ pub(crate) type Freezes = BTreeMap<WalletId, Freeze>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Freeze {
-    /// The wallet will be frozen once it has no dependent debits.
-    Draining,
+    /// The wallet will be frozen, for this token, once it has no dependent debits.
+    Draining(TokenId),
     /// Whether it is frozen, once everything proposed has committed.
     Decided(bool),
 }
@@ -28,22 +28,24 @@ impl Speculation {
     }
 
     /// Begins to freeze or unfreeze an open wallet, for which neither is [under way](Self::is_freezing).
-    pub fn freeze(&mut self, id: WalletId, frozen: bool) {
+    pub fn freeze(&mut self, id: WalletId, frozen: bool, by: TokenId) {
         let has_dependents = self.overlays.get(id).is_some_and(|overlay| overlay.dependent > 0);
         if frozen && has_dependents && !planted::bug("freeze-without-draining") {
-            self.freezes.insert(id, Freeze::Draining);
+            self.freezes.insert(id, Freeze::Draining(by));
         } else {
             self.freezes.insert(id, Freeze::Decided(frozen));
+            self.effects.act_for(by);
             self.effects.ops.push(Op::Freeze(id, frozen));
         }
     }
 
     /// Proposes the freezes that no longer have to wait.
     pub fn resume_freezes(&mut self) {
-        let draining = self.freezes.iter().filter(|(_, it)| **it == Freeze::Draining);
-        Vec::from_iter(draining.map(|(&id, _)| id))
-            .into_iter()
-            .for_each(|id| self.freeze(id, true));
+        let draining = self.freezes.iter().filter_map(|(&id, it)| match *it {
+            Freeze::Draining(by) => Some((id, by)),
+            Freeze::Decided(_) => None,
+        });
+        Vec::from_iter(draining).into_iter().for_each(|(id, by)| self.freeze(id, true, by));
     }
 
     #[inline]

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
     Acceptance, Account, Amount, Attempt, Books, Destination, Kind, Op, Posting, Reason, Receipt,
-    ShardId, Term, Transfer, TransferId, WalletId,
+    ShardId, Term, TokenId, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::RingMap;
 
@@ -91,12 +91,22 @@ pub enum Notice {
 #[derive(Debug, Default)]
 struct Effects {
     ops: Vec<Op>,
+    /// The token that the last [`Op::By`] named.
+    requester: TokenId,
     peer_updates: Vec<(ShardId, PeerUpdate)>,
     /// None while nobody reads the feed.
     notices: Option<Vec<(Notice, Transfer)>>,
 }
 
 impl Effects {
+    #[inline]
+    fn act_for(&mut self, token: TokenId) {
+        if token != self.requester {
+            self.requester = token;
+            self.ops.push(Op::By(token));
+        }
+    }
+
     fn notice(&mut self, notice: Notice, transfer: &Transfer) {
         if let Some(notices) = &mut self.notices {
             notices.extend(transfer.parts().map(|part| (notice, part.into_owned())));
@@ -233,6 +243,11 @@ impl Speculation {
         self.lease.is_none_or(|end| now < end)
     }
 
+    /// Has the books attribute the next op to a request of this token.
+    pub fn act_for(&mut self, token: TokenId) {
+        self.effects.act_for(token);
+    }
+
     /// Moves the ops that it has proposed to the end of `ops`. They must be logged in this order,
     /// none left out.
     #[inline]
@@ -366,6 +381,9 @@ impl Speculation {
             | Op::Lineage(..)
             | Op::SealKey(..)
             | Op::Grant(_)
+            | Op::By(_)
+            | Op::Limit(..)
+            | Op::Act(_)
             | Op::TrimGrants(..)
             | Op::Set(_)
             | Op::Upgrade(_)

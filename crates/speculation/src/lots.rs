@@ -13,8 +13,8 @@ use std::{
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term, Transfer,
-    TransferId, WalletId,
+    Acceptance, Amount, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term, TokenId,
+    Transfer, TransferId, WalletId,
 };
 
 use crate::{
@@ -61,6 +61,7 @@ pub(crate) type Draws = SmallVec<[(LotId, Pending); 2]>;
 #[derive(Debug)]
 pub(crate) struct Dependent {
     transfer: Transfer,
+    by: TokenId,
     depth: u8,
     /// The part that is reserved in the payer's wallet overlay. It is the whole once all lots are promoted.
     firm: Amount,
@@ -277,7 +278,8 @@ impl Speculation {
                 }
             }
         });
-        self.dependents.insert(number, Dependent { transfer, depth, firm, draws });
+        let by = self.effects.requester;
+        self.dependents.insert(number, Dependent { transfer, by, depth, firm, draws });
     }
 
     fn release(&mut self, books: &Books, dependent: &Dependent) {
@@ -333,6 +335,7 @@ impl Speculation {
         }
         let attempt = Attempt { term: self.term, number };
         self.release(books, &dependent);
+        self.effects.act_for(dependent.by);
         self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
         for (attempt, posting) in dependent.postings(attempt) {
             if let Destination::Local(_) = books.destination(posting) {

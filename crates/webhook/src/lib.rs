@@ -115,7 +115,7 @@ impl Webhook {
         loop {
             let (page, update) = follower.next_page().await;
             let after = self.delivered().place(shard);
-            for message in self.composer.compose(shard, after, page) {
+            for message in self.composer.compose(shard, after, page, &follower.names) {
                 self.receiver.deliver(&message).await?;
                 self.delivered().advance(shard, message.through);
             }
@@ -125,7 +125,7 @@ impl Webhook {
                 FeedUpdate::Refused(problem) => {
                     return Err(explain(problem).context(format!("cannot read shard {shard}")));
                 }
-                FeedUpdate::Item(_) => unreachable!("items come in the page"),
+                FeedUpdate::Item(..) => unreachable!("items come in the page"),
             }
         }
     }

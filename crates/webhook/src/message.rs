@@ -11,7 +11,7 @@ use tollgate_gateway::{
     api::{Event, EventType, Freeze, NewTerm, Place},
     events::Types,
 };
-use tollgate_ledger::{Fact, ShardId, WalletId};
+use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -58,11 +58,17 @@ pub struct Composer {
 
 impl Composer {
     /// The messages for the items that follow `cursor` on `shard`.
-    pub fn compose(&self, shard: ShardId, mut cursor: Cursor, page: Vec<FeedItem>) -> Vec<Message> {
+    pub fn compose(
+        &self,
+        shard: ShardId,
+        mut cursor: Cursor,
+        page: Vec<FeedItem>,
+        names: &TokenNames,
+    ) -> Vec<Message> {
         let select = |item| {
             let FeedItem::Event(number, event) = item else { return None };
             cursor.pass(number, &event);
-            let data = self.select(Place { shard, number, at_ms: event.at_ms }, event.fact)?;
+            let data = self.select(Place::new(shard, number, &event, names), event.fact)?;
             Some(Selected { data, at_ms: event.at_ms, through: cursor })
         };
         let events: Vec<_> = page.into_iter().filter_map(select).collect();

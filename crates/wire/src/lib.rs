@@ -9,6 +9,7 @@ mod cluster;
 pub mod durable;
 pub mod frame;
 mod hint;
+mod reach;
 mod reply;
 mod request;
 mod settings;
@@ -28,6 +29,7 @@ pub use cluster::{
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
+pub use reach::limits_flaw;
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
     Refusal, Reply, Response,

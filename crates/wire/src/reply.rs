@@ -1,10 +1,12 @@
 //! What a replica answers.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status, Term, Transfer,
-    TransferId, WalletId,
+    AdminAct, Amount, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status, Term,
+    TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
@@ -38,6 +40,7 @@ pub enum Reply {
     History {
         events: Vec<(u64, Event)>,
         next: Option<u64>,
+        names: TokenNames,
     },
     Feed(Feed),
     /// The second part is missing if an earlier leader made the cut, since it is not replicated.
@@ -49,6 +52,9 @@ pub enum Reply {
     Leadership(Leadership),
     Status(#[serde(with = "crate::by_name")] Box<ReplicaStatus>),
     Cluster(Box<Cluster>),
+    TokenLimits(BTreeMap<TokenHash, TokenLimits>),
+    /// Oldest first.
+    AdminActs(Vec<AdminAct>),
 }
 
 /// How far a transfer has got.
@@ -185,6 +191,14 @@ pub struct Feed {
     pub items: Vec<FeedItem>,
     /// Where to go on.
     pub cursor: Cursor,
+    /// Of the tokens in its events.
+    pub names: TokenNames,
+}
+
+impl Feed {
+    pub fn empty(cursor: Cursor) -> Self {
+        Self { items: Vec::new(), cursor, names: TokenNames::default() }
+    }
 }
 
 /// Something that happened on a shard.
@@ -286,4 +300,10 @@ pub enum Refusal {
          read the wallets afresh, and go on from now"
     )]
     LostHistory,
+    /// With the wallet, unless the request was about a whole shard.
+    #[error(
+        "the token is tied to certain wallets, {}",
+        .0.map_or("so it must name one of them".into(), |id| format!("and may not do that with wallet {id}"))
+    )]
+    OutOfRange(Option<WalletId>),
 }

@@ -233,6 +233,9 @@ class Event:
     hold: str | None = None
     part_of: str | None = None
     """If the event is about one leg, the ID of the whole payment."""
+    by: str | None = None
+    """The name of the token whose request caused it."""
+    by_id: str | None = None
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
@@ -241,6 +244,8 @@ class Event:
                 name: json.get(name)
                 for name in ("id", "reason", "caused_by", "reference", "hold", "part_of")
             },
+            by=json.get("by"),
+            by_id=json.get("by_id"),
             type=json["type"],
             payer=_optional(json.get("from")),
             payee=_optional(json.get("to")),

@@ -1,23 +1,23 @@
-//! `tollgate token`: create, list, revoke.
+//! `tollgate token`: create, list, revoke, log.
 //!
 //! A token is made here and only its hash is sent, so it exists nowhere but in this output.
+
+mod limits;
+mod log;
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_client::{Client, Effect, Error};
-use tollgate_ledger::{Grant, Scope, TokenHash};
+use tollgate_ledger::{Grant, Scope, TokenHash, TokenId, TokenLimits};
 use tollgate_local::Remote;
 use tollgate_wire::{Reply, Request, Token};
 
 use crate::{
     exit::Exit,
-    output::{Format, RED, steers_terminal},
+    output::{Format, RED, printable, steers_terminal},
 };
-
-/// How much of its hash names a token.
-const ID_BYTES: usize = 6;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,9 +38,13 @@ enum Command {
         /// What it may do: any of read, transfer, issue and admin, which includes read
         #[arg(long, required = true, value_delimiter = ',', alias = "scope")]
         scopes: Vec<Scope>,
+        #[command(flatten)]
+        limits: limits::Args,
     },
-    /// List every token's ID, name and scopes
+    /// List every token's ID, name, scopes and limits
     List,
+    /// Show which token has made each administrative change
+    Log,
     /// Take a token's rights away, at once and for good
     Revoke {
         /// Its name or ID
@@ -49,8 +53,9 @@ enum Command {
 }
 
 pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
-    if let Command::Create { name, .. } = &command {
+    if let Command::Create { name, scopes, limits } = &command {
         check_name(name)?;
+        limits.resolve(scopes)?;
     }
     let client = remote.connect().await?;
     let root = client.cluster().root_token().context(
@@ -59,10 +64,17 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
     )?;
     let root = Grant { token: root, name: "root".into(), scopes: Scope::ALL.into() };
     match command {
-        Command::Create { name, scopes } => create(&client, root, name, scopes, format).await?,
+        Command::Create { name, scopes, limits } => {
+            let limits = limits.resolve(&scopes)?;
+            create(&client, root, name, scopes, limits, format).await?;
+        }
+        Command::Log => log::run(&client, format).await?,
         Command::List => {
-            for grant in with_root(root, client.grants().await?) {
-                format.print(&to_json(&grant), describe(&grant))?;
+            let grants = with_root(root, client.grants().await?);
+            let mut limits = client.token_limits().await?;
+            for grant in grants {
+                let limits = limits.remove(&grant.token).unwrap_or_default();
+                format.print(&to_json(&grant, &limits), describe(&grant, &limits))?;
             }
         }
         Command::Revoke { name } => {
@@ -93,6 +105,7 @@ async fn create(
     root: Grant,
     name: String,
     mut scopes: Vec<Scope>,
+    limits: TokenLimits,
     format: Format,
 ) -> Result<()> {
     let grants = with_root(root, client.grants().await?);
@@ -104,9 +117,13 @@ async fn create(
     scopes.dedup();
     let token = Token::from_entropy(rand::random());
     let grant = Grant { token: token.hash(), name, scopes };
-    let granted = client.grant(grant.clone()).await;
+    let granted = if limits == TokenLimits::default() {
+        client.grant(grant.clone()).await
+    } else {
+        client.grant_within(grant.clone(), limits.clone()).await
+    };
     granted.context("no token was given out; if its name is listed, revoke it and start again")?;
-    let mut json = to_json(&grant);
+    let mut json = to_json(&grant, &limits);
     json["token"] = token.expose().into();
     format.print(&json, token.expose()).context("the token was made and is lost; revoke it")
 }
@@ -140,8 +157,9 @@ async fn revoke(
     );
     grants.iter_mut().for_each(|grant| grant.scopes.clear());
     client.grant_all(&grants).await.context("it may still work on some shards; run this again")?;
+    let none = TokenLimits::default();
     for grant in &grants {
-        format.report(&to_json(grant), describe(grant));
+        format.report(&to_json(grant, &none), describe(grant, &none));
     }
     check_lists()
 }
@@ -174,19 +192,20 @@ fn with_root(root: Grant, mut grants: Vec<Grant>) -> Vec<Grant> {
 }
 
 fn id(token: &TokenHash) -> String {
-    token[..ID_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
+    TokenId::of(token).to_string()
 }
 
-fn to_json(Grant { token, name, scopes }: &Grant) -> Value {
-    json!({"id": id(token), "name": name, "scopes": scopes, "revoked": scopes.is_empty()})
+fn to_json(Grant { token, name, scopes }: &Grant, limits: &TokenLimits) -> Value {
+    let mut json =
+        json!({"id": id(token), "name": name, "scopes": scopes, "revoked": scopes.is_empty()});
+    limits::add_to_json(limits, &mut json);
+    json
 }
 
-fn describe(Grant { token, name, scopes }: &Grant) -> String {
+fn describe(Grant { token, name, scopes }: &Grant, limits: &TokenLimits) -> String {
     let rights = match scopes.as_slice() {
         [] => format!("{RED}revoked{RED:#}"),
         scopes => scopes.iter().map(|scope| scope.name()).collect::<Vec<_>>().join(","),
     };
-    // A thief chooses the names of the tokens that it makes, and could erase them from a terminal.
-    let name = name.replace(steers_terminal, "\u{fffd}");
-    format!("{}  {name:20}  {rights}", id(token))
+    format!("{}  {:20}  {rights}{}", id(token), printable(name), limits::describe(limits))
 }

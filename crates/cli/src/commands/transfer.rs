@@ -198,8 +198,10 @@ impl Common {
     ) -> Result<Exit> {
         let id = transfer.id.clone();
         let failed = |error: Error| {
-            let is_denied =
-                matches!(error.refusal(), Some(Refusal::Unauthenticated | Refusal::Forbidden(_)));
+            let is_denied = matches!(
+                error.refusal(),
+                Some(Refusal::Unauthenticated | Refusal::Forbidden(_) | Refusal::OutOfRange(_))
+            );
             let verdict = match error.effect {
                 Effect::None if is_denied => {
                     return anyhow::Error::new(error).context(NoVerdict(id.clone()));

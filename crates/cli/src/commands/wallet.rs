@@ -181,8 +181,9 @@ async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format
         left = if page.next.is_some() { left.saturating_sub(page.events.len()) } else { 0 };
         from = page.next;
         for (number, event) in page.events {
+            let place = Place::new(shard, number, &event, &page.names);
             let Fact::Transfer { transfer, step, .. } = event.fact else { continue };
-            let place = Place { shard, number, at_ms: event.at_ms };
+
             format.event(&api::Event::committed(place, transfer, step, Some(wallet)))?;
         }
     }

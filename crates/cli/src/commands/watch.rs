@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, PendingTracker};
 use tollgate_gateway::api::{self, Place};
-use tollgate_ledger::{Fact, ShardId, WalletId};
+use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Cursor, FeedItem, Refusal};
 
@@ -48,7 +48,7 @@ async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
     if args.from_start {
         return Ok(Cursor::default());
     }
-    match client.with_deadline(LEADER_WAIT).feed(shard, None, None).await {
+    match client.with_deadline(LEADER_WAIT).feed(shard, None, args.wallet).await {
         Ok(feed) => Ok(feed.cursor),
         Err(error) if error.retry_after().is_none() => Err(error.into()),
         Err(_) => Ok(client.furthest_event(shard).await),
@@ -61,7 +61,7 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
         match client.feed(shard, Some(cursor), args.wallet).await {
             Ok(feed) => {
                 let items = pending.complete(feed.items, usize::MAX);
-                items.into_iter().try_for_each(|item| print(shard, item, args))?;
+                items.into_iter().try_for_each(|item| print(shard, item, &feed.names, args))?;
                 cursor = feed.cursor;
             }
             Err(error) => {
@@ -83,7 +83,12 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
     }
 }
 
-fn print(shard: ShardId, item: FeedItem, &Args { wallet, format, .. }: &Args) -> io::Result<()> {
+fn print(
+    shard: ShardId,
+    item: FeedItem,
+    names: &TokenNames,
+    &Args { wallet, format, .. }: &Args,
+) -> io::Result<()> {
     let (number, event) = match item {
         FeedItem::Event(number, event) => (number, event),
         FeedItem::Notice(notice, transfer) => {
@@ -91,7 +96,7 @@ fn print(shard: ShardId, item: FeedItem, &Args { wallet, format, .. }: &Args) ->
         }
         FeedItem::NoticesLost => return Ok(()),
     };
-    let place = Place { shard, number, at_ms: event.at_ms };
+    let place = Place::new(shard, number, &event, names);
     match event.fact {
         Fact::Transfer { transfer, step, .. } => {
             format.event(&api::Event::committed(place, transfer, step, wallet))

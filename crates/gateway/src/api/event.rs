@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, Step, Transfer, TransferId, WalletId};
+use tollgate_ledger::{ShardId, Step, TokenNames, Transfer, TransferId, WalletId};
 use tollgate_wire::Notice;
 use utoipa::ToSchema;
 
@@ -111,10 +111,23 @@ pub struct Event {
     pub number: Option<u64>,
     /// When it was proposed, in Unix time. Null if it is not committed.
     pub at_ms: Option<u64>,
+    #[serde(flatten)]
+    pub requester: Requester,
 }
 
-/// Where and when an event was committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// The token whose request caused an event. An event that the shards caused by themselves has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Requester {
+    /// The token's name, or its ID if it is no longer listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
+    /// Its ID, which tells it from an earlier token of the same name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by_id: Option<String>,
+}
+
+/// Where, when and for whom an event was committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Place {
     /// On which shard.
     #[schema(value_type = u16)]
@@ -123,6 +136,25 @@ pub struct Place {
     pub number: u64,
     /// When it was proposed, in Unix time.
     pub at_ms: u64,
+    #[serde(flatten)]
+    pub requester: Requester,
+}
+
+impl Place {
+    pub fn new(
+        shard: ShardId,
+        number: u64,
+        event: &tollgate_ledger::Event,
+        names: &TokenNames,
+    ) -> Self {
+        let by_id = event.by.is_some().then(|| event.by.to_string());
+        Self {
+            shard,
+            number,
+            at_ms: event.at_ms,
+            requester: Requester { by: names.of(event.by), by_id },
+        }
+    }
 }
 
 impl Event {
@@ -152,6 +184,7 @@ impl Event {
             credit: credit.map(Positive::from),
             number: Some(at.number),
             at_ms: Some(at.at_ms),
+            requester: at.requester,
             ..Self::new(r#type, at.shard, transfer)
         }
     }
@@ -180,6 +213,7 @@ impl Event {
             shard,
             number: None,
             at_ms: None,
+            requester: Requester::default(),
         }
     }
 }

@@ -253,7 +253,7 @@ impl From<Refusal> for Problem {
             Refusal::Forgotten(..) | Refusal::LostHistory => Code::CursorExpired,
             Refusal::Invalid(_) => Code::InvalidInput,
             Refusal::Unauthenticated => Code::Unauthenticated,
-            Refusal::Forbidden(_) => Code::Forbidden,
+            Refusal::Forbidden(_) | Refusal::OutOfRange(_) => Code::Forbidden,
         };
         Self::new(code, refusal)
     }

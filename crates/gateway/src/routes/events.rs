@@ -165,15 +165,15 @@ impl Reader {
 
     fn tell(&mut self, shard: ShardId, news: FeedUpdate) -> Option<sse::Event> {
         let event = match news {
-            FeedUpdate::Item(FeedItem::Notice(notice, transfer)) => {
+            FeedUpdate::Item(FeedItem::Notice(notice, transfer), _) => {
                 Event::notice(shard, notice, transfer)
             }
-            FeedUpdate::Item(FeedItem::Event(number, event)) => {
+            FeedUpdate::Item(FeedItem::Event(number, event), names) => {
                 // No feed leaves out the event that begins a term.
                 let mut next = self.cursor.place(shard);
                 next.pass(number, &event);
                 self.cursor.advance(shard, next);
-                let place = Place { shard, number, at_ms: event.at_ms };
+                let place = Place::new(shard, number, &event, &names);
                 match event.fact {
                     Fact::Term(term, ..) => {
                         return Some(self.message("term", Data::Term(NewTerm { term, place })));
@@ -190,7 +190,7 @@ impl Reader {
                 }
             }
             // The follower has withdrawn whatever they might have.
-            FeedUpdate::Item(FeedItem::NoticesLost) => return None,
+            FeedUpdate::Item(FeedItem::NoticesLost, _) => return None,
             FeedUpdate::Through(place) => {
                 self.cursor.advance(shard, place);
                 return None;

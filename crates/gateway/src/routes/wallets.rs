@@ -242,8 +242,9 @@ pub async fn history(
     let page = client.history(wallet, from, limit).await?;
     let shard = client.shard_of(wallet);
     let events = page.events.into_iter().filter_map(|(number, event)| {
+        let place = Place::new(shard, number, &event, &page.names);
         let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
-        let place = Place { shard, number, at_ms: event.at_ms };
+
         Some(Event::committed(place, transfer, step, Some(wallet)))
     });
     let next = page.next.map(|event| HistoryCursor { event, wallet: Some(wallet) }.to_string());

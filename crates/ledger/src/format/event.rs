@@ -2,31 +2,37 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Cap, Event, Fact, Reason, Release, Step, TermStart, TransferId, WalletId};
+use crate::{
+    Cap, Event, Fact, Reason, Release, Step, TermStart, TokenId, Transfer, TransferId, WalletId,
+};
 
 stored_as! {
-    Event => StoredEvent,
     Step => StoredStep,
     TermStart => StoredTermStart,
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Event")]
-struct StoredEvent {
+struct StoredEvent<T, S, C> {
     at_ms: u64,
-    fact: Fact,
+    fact: StoredFact<T, S, C, StoredFact<T, S, C, Nothing>>,
 }
+
+/// Ends the nesting, so that a fact has at most one token.
+#[derive(Serialize, Deserialize)]
+enum Nothing {}
 
 /// It holds a transfer `T`, a step `S` or the starts of terms `C`, which are borrowed for writing. What
 /// is rare has a variant of its own, so that it adds no byte to other events.
 #[derive(Serialize, Deserialize)]
-enum StoredFact<T, S, C> {
+enum StoredFact<T, S, C, Inner> {
     Transfer(T, S, u64, u64),
     /// As backups of formats 6 and 7 have it.
     BareTerm(u64),
     Downgraded(T, S, u64, u64, Cap),
     Term(u64, u32, C),
     Freeze(WalletId, bool, u64),
+    /// Any other variant, behind the token whose request caused it.
+    By(TokenId, Inner),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,9 +57,9 @@ struct StoredTermStart {
     nonce: u32,
 }
 
-impl Serialize for Fact {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let stored = match *self {
+impl Fact {
+    fn stored<Inner>(&self) -> StoredFact<&Transfer, &Step, &Vec<TermStart>, Inner> {
+        match *self {
             Self::Transfer { ref transfer, ref step, payer_earlier, payee_earlier, downgraded } => {
                 match downgraded {
                     None => StoredFact::Transfer(transfer, step, payer_earlier, payee_earlier),
@@ -65,24 +71,45 @@ impl Serialize for Fact {
             Self::Term(term, 0, ref children) if children.is_empty() => StoredFact::BareTerm(term),
             Self::Term(term, nonce, ref children) => StoredFact::Term(term, nonce, children),
             Self::Freeze(wallet, frozen, earlier) => StoredFact::Freeze(wallet, frozen, earlier),
-        };
-        stored.serialize(serializer)
+        }
     }
 }
 
-impl<'de> Deserialize<'de> for Fact {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        StoredFact::deserialize(from).map(|stored| match stored {
-            StoredFact::Transfer(transfer, step, payer_earlier, payee_earlier) => {
-                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None }
+impl<Inner> StoredFact<Transfer, Step, Vec<TermStart>, Inner> {
+    /// The fact, with `unwrap` giving the one that lies behind a token.
+    fn into_fact(self, unwrap: impl FnOnce(TokenId, Inner) -> Fact) -> Fact {
+        match self {
+            Self::By(token, inner) => unwrap(token, inner),
+            Self::Transfer(transfer, step, payer_earlier, payee_earlier) => {
+                Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None }
             }
-            StoredFact::BareTerm(term) => Self::Term(term, 0, Vec::new()),
-            StoredFact::Term(term, nonce, children) => Self::Term(term, nonce, children),
-            StoredFact::Freeze(wallet, frozen, earlier) => Self::Freeze(wallet, frozen, earlier),
-            StoredFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
+            Self::BareTerm(term) => Fact::Term(term, 0, Vec::new()),
+            Self::Term(term, nonce, children) => Fact::Term(term, nonce, children),
+            Self::Freeze(wallet, frozen, earlier) => Fact::Freeze(wallet, frozen, earlier),
+            Self::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
-                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }
+                Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }
             }
-        })
+        }
+    }
+}
+
+impl Serialize for Event {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let &Self { at_ms, ref fact, by } = self;
+        let fact = if by.is_some() { StoredFact::By(by, fact.stored()) } else { fact.stored() };
+        StoredEvent { at_ms, fact }.serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Event {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (StoredEvent { at_ms, fact }, mut by) =
+            (StoredEvent::deserialize(from)?, TokenId::default());
+        let fact = fact.into_fact(|token, inner| {
+            by = token;
+            inner.into_fact(|_, nothing| match nothing {})
+        });
+        Ok(Self { at_ms, fact, by })
     }
 }

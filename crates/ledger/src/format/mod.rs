@@ -28,6 +28,7 @@ macro_rules! stored_as {
     )+};
 }
 
+mod access;
 mod books;
 mod digest;
 mod encode;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acceptance, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope, Stage,
-    Stretch, Transfer, TransferId, WalletId,
+    Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -51,6 +51,9 @@ enum StoredOp {
     Release(TransferId, HoldEnd),
     Freeze(WalletId, bool),
     Upgrade(Stage),
+    By(TokenId),
+    Limit([u8; 32], Box<TokenLimits>),
+    Act(String),
 }
 
 #[derive(Serialize, Deserialize)]

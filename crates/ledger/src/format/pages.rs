@@ -43,6 +43,9 @@ mod tag {
     pub const LINEAGES: Tag = 9;
     pub const TERMS: Tag = 10;
     pub const STAGE: Tag = 30;
+    pub const REQUESTER: Tag = 21;
+    pub const ADMIN_ACTS: Tag = 22;
+    pub const TOKEN_LIMITS: Tag = 23;
 
     // On the others.
     pub const WALLETS: Tag = 64;
@@ -126,6 +129,9 @@ fn write_front(front: &Front) -> Vec<u8> {
         ref horizon,
         ref secret,
         ref grants,
+        ref token_limits,
+        ref requester,
+        ref admin_acts,
         ref overrides,
         ref stage,
         ref shared_chains,
@@ -142,6 +148,9 @@ fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::HORIZON, horizon);
     page.put(tag::SECRET, secret);
     page.put(tag::GRANTS, grants);
+    page.put(tag::TOKEN_LIMITS, token_limits);
+    page.put(tag::REQUESTER, requester);
+    page.put(tag::ADMIN_ACTS, admin_acts);
     page.put(tag::OVERRIDES, overrides);
     page.put(tag::STAGE, stage);
     page.put(tag::SHARED_CHAINS, shared_chains);
@@ -166,6 +175,9 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         horizon: page.take(tag::HORIZON)?,
         secret: page.take(tag::SECRET)?,
         grants: page.take(tag::GRANTS)?,
+        token_limits: page.take(tag::TOKEN_LIMITS)?,
+        requester: page.take(tag::REQUESTER)?,
+        admin_acts: page.take(tag::ADMIN_ACTS)?,
         overrides: page.take(tag::OVERRIDES)?,
         stage: page.take(tag::STAGE)?,
         shared_chains: page.take(tag::SHARED_CHAINS)?,

@@ -7,8 +7,8 @@
 use std::str;
 
 use crate::{
-    Acceptance, Amount, Attempt, Batch, Event, Fact, Head, Key, Kind, Op, Receipt, Step, Transfer,
-    TransferId, WalletId, encode, names::Spelling,
+    Acceptance, Amount, Attempt, Batch, Event, Fact, Head, Key, Kind, Op, Receipt, Step, TokenId,
+    Transfer, TransferId, WalletId, encode, names::Spelling,
 };
 
 const OP_BYTES_USUAL: usize = 48;
@@ -34,6 +34,7 @@ mod tag {
     pub const PAYMENT: u8 = 0;
 
     pub const TRANSFER: u8 = 0;
+    pub const BY: u8 = 5;
 
     pub const COMPLETED: u8 = 0;
     pub const DEBITED: u8 = 1;
@@ -79,7 +80,11 @@ impl Event {
             return encode(self, buffer);
         };
         let mut writer = Writer(buffer);
-        writer.number(self.at_ms).tag(tag::TRANSFER).transfer(transfer).step(step);
+        writer.number(self.at_ms);
+        if self.by.is_some() {
+            writer.tag(tag::BY).0.extend_from_slice(&self.by.to_bytes());
+        }
+        writer.tag(tag::TRANSFER).transfer(transfer).step(step);
         writer.number(*payer_earlier).number(*payee_earlier);
     }
 
@@ -222,6 +227,11 @@ impl Reader<'_> {
     #[inline(always)]
     fn event(&mut self) -> Option<Event> {
         let at_ms = self.number()?;
+        let mut by = TokenId::default();
+        if let [tag::BY, rest @ ..] = self.0 {
+            self.0 = rest;
+            by = TokenId::from_bytes(self.array()?);
+        }
         self.expect(tag::TRANSFER)?;
         let transfer = self.transfer()?;
         let step = match self.tag()? {
@@ -234,7 +244,7 @@ impl Reader<'_> {
         let (payer_earlier, payee_earlier) = (self.number()?, self.number()?);
         let fact =
             Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
-        Some(Event { at_ms, fact })
+        Some(Event { at_ms, fact, by })
     }
 
     #[inline(always)]

@@ -109,6 +109,7 @@ impl Admission {
     ) -> Result<Decision, Delay> {
         let Submission { transfer, downgrade, sender, .. } = submission;
         let mut mode = self.mode(cx, speculation, peers, transfer.id.wallet);
+        mode.by = sender.caller.token;
         let dependents = speculation.dependent_count();
         let verdict = loop {
             mode.instant = sender.wait == Tier::Instant;

@@ -88,7 +88,8 @@ impl HistoryRead {
             return Ok(None);
         }
         let next = Some(self.next).filter(|&next| next > forgotten);
-        Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next }))
+        let names = books.token_names(self.events.iter().map(|(_, event)| event.by));
+        Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next, names }))
     }
 }
 
@@ -138,7 +139,7 @@ mod tests {
                 let events = read.query(&books).map(run).unwrap_or_default();
                 let page = read.step(&books, events, &mut Cost::default()).unwrap();
                 assert!(read.passed < PASSED_MAX + STEP_EVENTS);
-                if let Some(Reply::History { events, next }) = page {
+                if let Some(Reply::History { events, next, .. }) = page {
                     assert!(next.is_some() || !history.is_empty() || !events.is_empty());
                     history.extend(events.into_iter().map(|(number, _)| number));
                     (from, read) = (next, HistoryRead::new(&books, id, next, 100).unwrap());

@@ -91,9 +91,10 @@ impl Oracle {
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
                 self.check_balances((shard, asked), wallets, balances)
             }
-            (&Request::History { wallet, from: None, .. }, Ok(Reply::History { events, next })) => {
-                self.check_history((shard, asked), wallet, events, *next)
-            }
+            (
+                &Request::History { wallet, from: None, .. },
+                Ok(Reply::History { events, next, .. }),
+            ) => self.check_history((shard, asked), wallet, events, *next),
             (&Request::Feed { after: Some(after), wallet, .. }, Ok(Reply::Feed(feed))) => {
                 self.check_feed(shard, after, wallet, feed)
             }

@@ -288,7 +288,7 @@ fn event(number: u64, keys: Keys) -> Event {
         payee_earlier,
         downgraded: None,
     };
-    Event { at_ms, fact }
+    Event { by: Default::default(), at_ms, fact }
 }
 
 struct Times(Histogram<u64>);

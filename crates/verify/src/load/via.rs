@@ -114,7 +114,7 @@ pub fn code(kind: &ErrorKind) -> &'static str {
         ErrorKind::Refused(Refusal::Capped(_)) => "capped",
         ErrorKind::Refused(Refusal::Invalid(_)) => "invalid_input",
         ErrorKind::Refused(Refusal::Unauthenticated) => "unauthenticated",
-        ErrorKind::Refused(Refusal::Forbidden(_)) => "forbidden",
+        ErrorKind::Refused(Refusal::Forbidden(_) | Refusal::OutOfRange(_)) => "forbidden",
         ErrorKind::Refused(Refusal::NotFound) => "not_found",
         ErrorKind::Deadline => "timeout",
         ErrorKind::Backlog => "backlog",

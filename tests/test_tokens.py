@@ -1,0 +1,216 @@
+"""Tokens that expire or are tied to wallets, and the record of which token did what."""
+
+import csv
+import json
+import os
+import ssl
+import subprocess
+import time
+from dataclasses import dataclass
+
+import httpx
+import pytest
+from conftest import BINARY, PATIENCE_S, Dev, dev_cluster
+
+from tollgate import Client, new_key
+
+TREASURY = 1
+
+
+@dataclass
+class Secure:
+    dev: Dev
+
+    @property
+    def root(self):
+        return (self.dev.dir / "secrets/root.token").read_text().strip()
+
+    @property
+    def ca(self):
+        return str(self.dev.dir / "secrets/ca.pem")
+
+    def run(self, words, token=None):
+        env = os.environ | {"TOLLGATE_URL": self.dev.url, "TOLLGATE_CA": self.ca}
+        env["TOLLGATE_TOKEN"] = token or self.root
+        return subprocess.run([BINARY, *words.split()], env=env, capture_output=True, text=True)
+
+    def lines(self, words, token=None):
+        ran = self.run(f"{words} --json", token)
+        assert ran.returncode == 0, ran.stderr
+        return [json.loads(line) for line in ran.stdout.splitlines()]
+
+    def create(self, words):
+        return self.lines(f"token create {words}")[0]
+
+    def http(self, token):
+        return httpx.Client(
+            base_url=f"{self.dev.url}/v1",
+            headers={"authorization": f"Bearer {token}"},
+            verify=ssl.create_default_context(cafile=self.ca),
+            timeout=PATIENCE_S,
+        )
+
+    def client(self, token):
+        return Client(self.dev.url, token=token, ca=self.ca, deadline_s=PATIENCE_S)
+
+    def fund(self, *wallets):
+        with self.client(self.root) as root:
+            root.open_wallets(wallets)
+            for wallet in wallets:
+                root.issue(key=new_key(), to=wallet, amount=100)
+
+    def final(self, wallet):
+        return self.http(self.root).get(f"/wallets/{wallet}").json()["final"]
+
+
+@pytest.fixture(scope="module")
+def secure():
+    with dev_cluster("--secure", "--shards=2", "--replicas=3") as dev:
+        it = Secure(dev)
+        it.fund(TREASURY)
+        yield it
+
+
+def payment(payer, payee, amount=1, **more):
+    return {"key": new_key(), "from": payer, "to": payee, "amount": amount, "tier": "safe"} | more
+
+
+def test_a_tied_token_changes_only_its_wallets_and_may_pay_anybody(secure):
+    secure.fund(999, 1000, 1999, 2000, 7)
+    hold = {"key": "cart", "from": 999, "amount": 5, "expires_in_ms": 600_000}
+    secure.http(secure.root).post("/holds", json=hold).raise_for_status()
+    token = secure.create("shop --scopes transfer,issue --wallets 1000-1999,7")["token"]
+    shop = secure.http(token)
+    for payer in (1000, 1999, 7):
+        assert shop.post("/transfers", json=payment(payer, 2000)).json()["status"] == "completed"
+    assert shop.post("/wallets", json={"id": 1500}).is_success
+
+    for answer in [
+        *(shop.post("/transfers", json=payment(it, 1000)) for it in (TREASURY, 999, 2000)),
+        shop.post("/transfers", json=payment(999, 1000, tier="instant")),
+        shop.post("/transfers", json=payment(999, 1000, hold="999:cart")),
+        shop.post("/holds", json=hold | {"key": "other"}),
+        shop.post("/holds/999:cart/void"),
+        shop.post("/issues", json={"key": "mint", "to": 999, "amount": 1}),
+        shop.post("/redemptions", json={"key": "burn", "from": 999, "amount": 1}),
+        shop.post("/wallets", json={"id": 2001}),
+        shop.delete("/wallets/999"),
+    ]:
+        problem = answer.json()
+        assert (answer.status_code, problem["code"]) == (403, "forbidden"), problem
+        assert "tied to certain wallets" in problem["detail"]
+    assert not shop.post("/transfers", json=payment(1999, 1000, hold="999:cart")).is_success
+    native = secure.run(f"transfer --from {TREASURY} --to 1000 --amount 5 --key k", token)
+    assert native.returncode and f"wallet {TREASURY}" in native.stderr
+    assert [secure.final(it) for it in (TREASURY, 999, 2000)] == [100, 100, 103]
+    assert secure.http(secure.root).get("/holds/999:cart").json()["remaining"] == 5
+
+
+def test_each_row_of_a_batch_is_checked(secure):
+    secure.fund(3001, 3003)
+    shop = secure.http(secure.create("batcher --scopes transfer --wallets 3001")["token"])
+    rows = [payment(payer, 3003) for _ in range(40) for payer in (3001, TREASURY)]
+    shop.post("/transfers/batch", json={"transfers": rows}).raise_for_status()
+    assert [secure.final(it) for it in (TREASURY, 3001)] == [100, 60]
+
+
+def test_a_tied_token_reads_only_its_wallets(secure):
+    secure.fund(4000, 4001, 4002)
+    sent = secure.http(secure.root).post("/transfers", json=payment(4002, 4000)).json()
+    made = secure.create("clerk --scopes read,transfer --wallets 4000 --read-wallets 4001")
+    token = made["token"]
+    clerk = secure.http(token)
+    for wallet, status in ((4000, 200), (4001, 200), (4002, 403)):
+        for path in ("/wallets/{}", "/wallets/{}/history", "/events?wallet={}&cursor=start"):
+            with clerk.stream("GET", path.format(wallet)) as answer:
+                assert answer.status_code == status, path
+    for path in ("/events", "/events?shard=0", f"/transfers/{sent['id']}"):
+        with clerk.stream("GET", path) as answer:
+            assert answer.status_code == 403, path
+    assert clerk.post("/transfers", json=payment(4001, 4000)).status_code == 403
+    assert "tied to certain wallets" in secure.run("watch --from-start", token).stderr
+    with secure.client(token) as client:
+        assert any(event.id == sent["id"] for event in client.events(wallet=4000, cursor="start"))
+
+
+def test_an_expired_token_is_refused_on_open_connections_and_streams(secure):
+    made = secure.create("brief --scopes read,transfer --expires 15s")
+    brief = secure.http(made["token"])
+    assert brief.get(f"/wallets/{TREASURY}").is_success
+    with brief.stream("GET", "/events") as stream:
+        assert "unauthenticated" in "".join(stream.iter_lines())
+    assert time.time() * 1000 >= made["expires_at_ms"]
+    assert brief.post("/transfers", json=payment(TREASURY, 2)).status_code == 401
+    assert "token" in secure.run(f"wallet show {TREASURY}", made["token"]).stderr
+    assert [it["name"] for it in secure.lines("token list") if it["expired"]] == ["brief"]
+
+
+def test_every_event_names_the_token_of_its_request(secure, tmp_path):
+    secure.fund(5000, 5001, 5002)
+    made = [secure.create(f"{name} --scopes transfer,admin") for name in ("till", "kiosk")]
+    till, kiosk = (secure.http(it["token"]) for it in made)
+    first = payment(5000, 5002)
+    till.post("/transfers", json=first)
+    assert kiosk.post("/transfers", json=first).json()["status"] == "completed"
+    kiosk.post("/transfers", json=payment(5000, 5002, 1000))
+    till.post("/holds", json={"key": "h", "from": 5000, "amount": 5, "expires_in_ms": 600_000})
+    kiosk.post("/holds/5000:h/void")
+    till.patch("/wallets/5002", json={"frozen": True})
+    secure.http(secure.root).post(
+        "/faults", json={"action": "kill-leader", "shard": 0}
+    ).raise_for_status()
+    with secure.client(made[0]["token"]) as client:
+        client.transfer(key=new_key(), payer=5000, payee=5001, amount=1, tier="safe")
+        events = [it for it in client.history(5000) if it.by]
+    assert [(it.type, it.by) for it in reversed(events)] == [
+        ("credited", "root"),
+        ("completed", "till"),
+        ("rejected", "kiosk"),
+        ("held", "till"),
+        ("released", "kiosk"),
+        ("debited", "till"),
+    ]
+    assert events[0].by_id == made[0]["id"]
+    assert secure.run("token revoke till").returncode == 0
+    with secure.client(secure.root) as client:
+        assert next(it.by for it in client.events(cursor="start") if it.type == "frozen") == "till"
+
+    exported = secure.run(f"export {tmp_path}/out")
+    assert exported.returncode == 0, exported.stderr
+    rows = csv.DictReader((tmp_path / "out/history.csv").read_text().splitlines())
+    assert {it["by_id"] for it in rows if it["id"] == f"5000:{first['key']}"} == {made[0]["id"]}
+
+
+def test_administrative_acts_name_their_token(secure):
+    operator = secure.create("operator --scopes admin")
+    for words in ("token create temp --scopes read", "set caps.amount=77", "token revoke temp"):
+        assert secure.run(words, operator["token"]).returncode == 0
+    acts = [it for it in secure.lines("token log") if it["by_id"] == operator["id"]]
+    [temp] = (it["id"] for it in secure.lines("token list") if it["name"] == "temp")
+    assert [(it["by"], it["act"], it["shards"]) for it in acts] == [
+        ("operator", f"grant read to token {temp} temp", [0, 1]),
+        ("operator", "set caps.amount=77", [0, 1]),
+        ("operator", f"revoke token {temp} temp", [0, 1]),
+    ]
+
+
+@pytest.mark.parametrize(
+    ("flags", "cause"),
+    [
+        ("transfer --wallets 9-5", "1000-1999"),
+        ("transfer --wallets 0-5", "1000-1999"),
+        ("transfer --wallets=", "1000-1999"),
+        ("transfer --wallets 1,,2", "1000-1999"),
+        ("transfer --wallets " + ",".join(map(str, range(1, 18))), "at most 16"),
+        ("admin --wallets 1-5", "admin scope"),
+        ("transfer --read-wallets 1-5", "read scope"),
+        ("read,transfer --read-wallets 1-5", "give --wallets too"),
+        ("read --expires 0s", "from 1s"),
+        ("read --expires 999years", "from 1s"),
+        ("read --expires soon", "--expires"),
+    ],
+)
+def test_bad_limits_are_named_and_make_no_token(secure, flags, cause):
+    ran = secure.run(f"token create bad --scopes {flags}")
+    assert ran.returncode and cause in ran.stderr
+    assert "bad" not in [it["name"] for it in secure.lines("token list")]
