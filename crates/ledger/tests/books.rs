@@ -255,7 +255,7 @@ fn an_event_that_puts_a_local_payment_in_escrow_can_be_looked_up() {
     let (transfer, step) = (payment.clone(), Step::Debited(1));
     let fact =
         Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0, downgraded: None };
-    fetched.append(Event { at_ms: 0, fact });
+    fetched.append(Event { by: Default::default(), at_ms: 0, fact });
     assert_eq!(ours.books.outcome(&payment.id, &fetched).unwrap().1, Status::Debited);
 }
 

@@ -3,7 +3,7 @@
 use proptest::{collection::vec, option, prelude::*, sample::Index};
 use tollgate_ledger::{
     Acceptance, Amount, Attempt, Batch, Cap, Event, Fact, Head, Key, Kind, Op, Reason, Receipt,
-    Return, Step, Transfer, TransferId, WalletId,
+    Return, Step, TokenId, Transfer, TransferId, WalletId,
 };
 
 /// Of every length alike.
@@ -62,8 +62,10 @@ fn event() -> impl Strategy<Value = Event> {
         Just(Step::Rejected(Reason::Cancelled)),
     ];
     let cap = option::weighted(0.2, Just(Cap::Count));
-    ([number(), number(), number()], transfer(), step, cap).prop_map(
-        |([at_ms, payer_earlier, payee_earlier], transfer, step, downgraded)| Event {
+    let by = any::<Option<[u8; 32]>>().prop_map(|hash| TokenId::of(&hash.unwrap_or_default()));
+    ([number(), number(), number()], transfer(), step, cap, by).prop_map(
+        |([at_ms, payer_earlier, payee_earlier], transfer, step, downgraded, by)| Event {
+            by,
             at_ms,
             fact: Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded },
         },

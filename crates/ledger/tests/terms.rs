@@ -69,7 +69,8 @@ fn restored_books_know_the_terms_of_their_own_events_and_of_no_others() {
 
 #[test]
 fn the_event_that_begins_a_term_in_an_earlier_backup_keeps_its_bytes() {
-    let (bytes, event) = ([0, 1, 9], Event { at_ms: 0, fact: Fact::Term(9, 0, Vec::new()) });
+    let (bytes, event) =
+        ([0, 1, 9], Event { by: Default::default(), at_ms: 0, fact: Fact::Term(9, 0, Vec::new()) });
     assert_eq!(postcard::from_bytes::<Event>(&bytes).unwrap(), event);
     assert_eq!(postcard::to_stdvec(&event).unwrap(), bytes);
 }

@@ -208,6 +208,9 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Lots
         | Request::Grant(_)
         | Request::Grants
+        | Request::GrantWithin(_)
+        | Request::TokenLimits
+        | Request::AdminActs
         | Request::HandOver(_)
         | Request::Reconfigure(_)
         | Request::Fault(_)
@@ -242,6 +245,12 @@ fn requests() -> Vec<Request> {
         Request::Lots,
         grant("planted", &Scope::ALL),
         Request::Grants,
+        Request::GrantWithin(Box::new((
+            Grant { token: [7; 32], name: "narrow".into(), scopes: vec![Scope::Read] },
+            Default::default(),
+        ))),
+        Request::TokenLimits,
+        Request::AdminActs,
         Request::Ping,
         Request::Status,
         Request::Describe,

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt, ShardId, Transfer,
+    Amount, Archive, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt, ShardId, TokenId,
+    Transfer,
 };
 use tollgate_speculation::{Caps, Limits, Mode, Offer, OtherShards, Speculation};
 
@@ -127,4 +128,25 @@ fn a_leg_to_an_unopened_wallet_is_expected_for_as_long_as_its_split_is_dependent
         }
         assert_eq!(speculation.unshown(legs[1].to).count(), 0);
     }
+}
+
+#[test]
+fn a_dependent_debit_and_a_freeze_that_waits_keep_their_tokens() {
+    let ((mut books, mut speculation), now) = (shard(), Instant::now());
+    let [shop, operator, mint] = [1, 2, 3].map(|byte| TokenId::of(&[byte; 32]));
+    let (attempt, funding) = (Attempt { term: 1, number: 1 }, payment("1:a", "2", 50));
+    speculation.show(now, &books, 1, Offer { attempt, transfer: funding.clone(), depth: 1 });
+    let mode = Mode { instant: true, by: shop, ..Mode::default() };
+    speculation.submit(now, &books, &Linked, &payment("2:b", "4", 50), mode);
+    speculation.freeze("2".parse().unwrap(), true, operator);
+    let issue = Transfer::new("4:c".parse().unwrap(), Kind::Issue, Amount(1));
+    speculation.submit(now, &books, &Linked, &issue, Mode { by: mint, ..Mode::default() });
+    speculation.credit(now, &books, (1, 1), first_receipt(funding, Some(attempt)));
+    speculation.resume_freezes();
+
+    let (mut ops, mut archive) = (Vec::new(), MemoryArchive::default());
+    speculation.drain_ops(&mut ops);
+    ops.iter().for_each(|op| books.apply(op, 0, &mut archive).unwrap());
+    let tokens = Vec::from_iter(archive.read(1, 9).iter().map(|event| event.by));
+    assert_eq!(tokens, [mint, TokenId::default(), shop, operator]);
 }

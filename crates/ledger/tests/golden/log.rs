@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{
     Acceptance, Amount, Attempt, Batch, Cap, Capture, Grant, Head, HoldEnd, Kind, Leg, Op, Reason,
-    Receipt, Report, Return, Scope, Stretch, Transfer, TransferId, WalletId,
+    Receipt, Report, Return, Scope, Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -151,6 +151,21 @@ pub fn log() -> Vec<Batch> {
             Op::Freeze(wallet(2), false),
         ],
         rejections_for_restraints(),
+        vec![
+            Op::By(TokenId::of(&[9; 32])),
+            Op::Act("set window=3".into()),
+            Op::Limit(
+                [8; 32],
+                Box::new(TokenLimits {
+                    expires_at_ms: Some(START_MS),
+                    wallets: Some(vec!["2-400".parse().unwrap()]),
+                    read_wallets: None,
+                }),
+            ),
+            post(pay(&dated(START_MS + DAY_MS + 77), 1, 7)),
+            Op::Freeze(wallet(4), false),
+            Op::By(TokenId::default()),
+        ],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

@@ -90,7 +90,7 @@ fn a_replica_says_for_how_long_it_has_had_no_leader() {
 fn a_replica_whose_archive_followed_the_horizon_of_a_lost_history_does_not_lead() {
     let mut archive = MemoryArchive::default();
     archive.skip_to(100);
-    archive.append(Event { at_ms: 0, fact: Fact::Term(1, 0, Vec::new()) });
+    archive.append(Event { by: Default::default(), at_ms: 0, fact: Fact::Term(1, 0, Vec::new()) });
     let replica = run_with(1, vec![open("1")], archive);
     assert!(!replica.is_leader() && replica.status(Instant::now()).diverged);
 }
@@ -182,7 +182,11 @@ fn beside_a_gap(index: u64, key: &str) -> [Replica<MemoryArchive>; 3] {
     let mut replicas = [(0, 50, "kept"), (1, 50, "kept"), (2, index, key)]
         .map(|(seat, index, key)| start_from_snapshot(start, seat, index, key));
     replicas[1].archive_mut().skip_to(100);
-    replicas[1].archive_mut().append(Event { at_ms: 0, fact: Fact::Term(1, 0, Vec::new()) });
+    replicas[1].archive_mut().append(Event {
+        by: Default::default(),
+        at_ms: 0,
+        fact: Fact::Term(1, 0, Vec::new()),
+    });
     replicas[1].consensus.retire();
     for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
         for seat in 0..replicas.len() {

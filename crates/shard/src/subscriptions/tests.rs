@@ -211,7 +211,7 @@ fn nor_does_a_dismissed_reader_move_on_whenever_the_horizon_passes_it() {
         let (answer, is_forgotten) = answer.expect("it is answered");
         let expected = match (is_forgotten, nonce) {
             (true, _) => Err(Refusal::Forgotten(23, 20, 1)),
-            (false, 1) => Ok(Reply::Feed(Feed { items: Vec::new(), cursor })),
+            (false, 1) => Ok(Reply::Feed(Feed::empty(cursor))),
             (false, _) => Err(Refusal::LostHistory),
         };
         assert_eq!(answer, expected, "dismissed at {dismissal}, and passed at {change}");

@@ -44,7 +44,7 @@ fn event(number: u64) -> Event {
     let transfer = Transfer::new(id(of), Kind::Redemption, Amount(number));
     let fact =
         Fact::Transfer { transfer, step, payer_earlier: of, payee_earlier: 0, downgraded: None };
-    Event { at_ms: number, fact }
+    Event { by: Default::default(), at_ms: number, fact }
 }
 
 fn grow(archive: &mut impl Archive, through: u64) {

@@ -126,7 +126,7 @@ fn an_archive_that_keeps_nothing_but_lost_events_is_rebuilt() {
     let root = ahead(70, 70);
     let mut archive = open(root.path()).archive;
     archive.skip_to(101);
-    archive.append(Event { at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
+    archive.append(Event { by: Default::default(), at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
     archive.handle().make_durable(101).unwrap();
     drop(archive);
 
@@ -148,7 +148,11 @@ fn a_snapshot_of_books_within_a_skipped_stretch_survives_a_crash() {
     let root = ahead(70, 70);
     let mut opened = open(root.path());
     opened.archive.skip_to(101);
-    opened.archive.append(Event { at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
+    opened.archive.append(Event {
+        by: Default::default(),
+        at_ms: 1,
+        fact: Fact::Term(1, 0, Vec::new()),
+    });
     issue(&mut opened.books, &mut opened.archive, 70..90);
     opened.snapshots.save(position(2), &opened.books).unwrap();
     drop(opened);
@@ -160,8 +164,10 @@ fn a_snapshot_of_books_within_a_skipped_stretch_survives_a_crash() {
 fn a_skip_to_the_very_next_event_gives_up_the_earlier_ones_for_good() {
     for last in [70, 256, 500] {
         let root = ahead(70, last);
-        let (mut opened, event) =
-            (open(root.path()), Event { at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
+        let (mut opened, event) = (
+            open(root.path()),
+            Event { by: Default::default(), at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) },
+        );
         opened.archive.skip_to(last + 1);
         opened.archive.append(event.clone());
         opened.snapshots.save(position(2), &opened.books).unwrap();
@@ -184,7 +190,11 @@ fn a_skip_within_the_archive_is_on_disk_with_the_next_event() {
         opened.archive.skip_to(2);
         assert!(opened.archive.has_dropped_beyond(opened.books.horizon()));
         if appends {
-            kept.push(Event { at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
+            kept.push(Event {
+                by: Default::default(),
+                at_ms: 1,
+                fact: Fact::Term(1, 0, Vec::new()),
+            });
             opened.archive.append(kept[kept.len() - 1].clone());
             opened.archive.handle().make_durable(last).unwrap();
         }

@@ -48,7 +48,7 @@ impl Model {
             let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
             let fact =
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
-            self.archive.append(Event { at_ms: 0, fact });
+            self.archive.append(Event { by: Default::default(), at_ms: 0, fact });
             self.check([number]);
         }
     }

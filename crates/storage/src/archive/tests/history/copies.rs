@@ -233,7 +233,8 @@ fn an_event_of_a_later_release_is_not_taken_for_damage() {
     let mut history = History::open(root.path(), rising).unwrap();
     history.write(3);
     let mut bytes = postcard::to_stdvec(&history.store.events.head()).unwrap();
-    let fact = postcard::to_stdvec(&dated_event(1, rising).fact).unwrap();
+    let fact =
+        postcard::to_stdvec(&Event { at_ms: 0, ..dated_event(1, rising) }).unwrap().split_off(1);
     let variant = bytes.windows(fact.len()).position(|it| it == fact).unwrap();
     bytes[variant] = 99;
     bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
