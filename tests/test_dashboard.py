@@ -147,3 +147,15 @@ def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
     expect(page.locator("#found tr", has_text=":parcel")).to_contain_text("25")
     ledger.void(hold.id)
     expect(page.locator("#found h3 .pill")).to_have_text("voided")
+
+
+def test_a_wallet_its_transfers_and_the_checkpoint_show_their_asset(dev, page):
+    ledger = dev.client()
+    ledger.open_wallets([71], asset="EUR")
+    issue = ledger.issue(key="deposit", to=71, amount=40, asset="EUR")
+    page.goto(f"{dev.url}/#71")
+    expect(page.locator("#found tr", has_text="Asset")).to_contain_text("EUR")
+    page.locator("#found").get_by_role("link", name=issue.id).click()
+    expect(page.locator("#found h3 .pill")).to_have_text("completed")
+    expect(page.locator("#found tr", has_text="Asset")).to_contain_text("EUR")
+    expect(page.locator("#checkpoint")).to_contain_text("EUR: 40 + 0 = 40")

@@ -21,6 +21,8 @@ const movement = {
   from: exact.nullable(),
   to: exact.nullable(),
   amount: exact,
+  /** Unless it is the default. Outcomes have it only for issues and redemptions. */
+  asset: text.optional(),
   reference: text.optional(),
   /** The hold that it captures, and whether the rest stays held. */
   hold: text.optional(),
@@ -86,6 +88,8 @@ export const wallet = z.object({
   /** The part of `final` that only captures of its holds can spend. */
   held: exact,
   frozen: z.boolean(),
+  /** What it holds. Null is the default asset. */
+  asset: text.nullable(),
 });
 /** A wallet, now. Only `final` is money, since `pending` may be withdrawn. */
 export type Wallet = z.infer<typeof wallet>;
@@ -159,7 +163,22 @@ export type StreamEvent = z.infer<typeof streamEvent> & { cursor: string };
 
 export const history = z.object({ events: z.array(transferEvent), next: text.nullable() });
 
-const totals = { number: count, issued: exact, final: exact, escrow: exact, balanced: z.boolean() };
+const sums = z.object({
+  issued: exact,
+  final: exact,
+  escrow: exact,
+  pending: exact.nullish(),
+  backing: exact.nullish(),
+  unbacked: exact.nullish(),
+});
+
+const totals = {
+  number: count,
+  ...sums.shape,
+  /** The same sums for each asset but the default, by its code. */
+  assets: z.record(text, sums),
+  balanced: z.boolean(),
+};
 
 export const audit = z.object({
   ...totals,
@@ -222,15 +241,7 @@ export const clusterStatus = z.object({
   caps,
   shards: z.array(shard),
   cursor: text,
-  checkpoint: z
-    .object({
-      ...totals,
-      at_ms: count,
-      pending: exact.nullish(),
-      backing: exact.nullish(),
-      unbacked: exact.nullish(),
-    })
-    .nullish(),
+  checkpoint: z.object({ ...totals, at_ms: count }).nullish(),
 });
 /** Every shard's state. */
 export type ClusterStatus = z.infer<typeof clusterStatus>;

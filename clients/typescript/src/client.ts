@@ -53,6 +53,11 @@ export interface CallOptions {
   signal?: AbortSignal | undefined;
 }
 
+export interface OpenOptions extends CallOptions {
+  /** What they hold, for life, such as `EUR`. One that holds another gives `asset_mismatch`. */
+  asset?: string | undefined;
+}
+
 export interface LookupOptions extends CallOptions {
   /** With its ticket, a transfer that was lost is `reverted`. Without, it may be `not_found`. */
   ticket?: string | null | undefined;
@@ -88,13 +93,14 @@ export class Client {
    * Opens those that are not open yet, and says how many it made. No wallet is counted twice, and one
    * whose answer was lost is not counted at all. After `wallet_closed`, all the others are open.
    */
-  async openWallets(wallets: Iterable<Whole>, options?: CallOptions): Promise<number> {
+  async openWallets(wallets: Iterable<Whole>, options?: OpenOptions): Promise<number> {
+    const asset = encode(requests.asset, options?.asset, "asset");
     const ids = encode(requests.wholes, [...wallets], "wallets");
     const deadline = this.#deadline(options);
     let closed: TollgateError | undefined;
     let created = 0;
     for (let at = 0; at < ids.length; at += OPEN_CHUNK) {
-      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK) });
+      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK), asset });
       try {
         const opened = await this.#router.call(
           { method: "POST", path: "/v1/wallets", body, answer: answers.opened },

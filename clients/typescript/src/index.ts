@@ -15,7 +15,13 @@ export type {
   Wallet,
 } from "./answers.js";
 export { isTerminal } from "./answers.js";
-export { type CallOptions, Client, type ClientOptions, type LookupOptions } from "./client.js";
+export {
+  type CallOptions,
+  Client,
+  type ClientOptions,
+  type LookupOptions,
+  type OpenOptions,
+} from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
 export type { Authorization, Issue, Leg, Payment, Redemption, Split, Whole } from "./requests.js";

@@ -13,6 +13,8 @@ export interface Issue {
   key: string;
   to: Whole;
   amount: Whole;
+  /** It must be the wallet's. Without it the default asset is meant. */
+  asset?: string | undefined;
   /** Up to 128 bytes of your own text, which both sides see. A retry must repeat it. */
   reference?: string | undefined;
 }
@@ -22,18 +24,20 @@ export interface Redemption {
   key: string;
   from: Whole;
   amount: Whole;
+  /** It must be the wallet's. Without it the default asset is meant. */
+  asset?: string | undefined;
   /** Up to 128 bytes of your own text, which both sides see. A retry must repeat it. */
   reference?: string | undefined;
   /** Up to 8 IDs of transfers whose money it may need. */
   after?: readonly string[] | undefined;
 }
 
-export interface Authorization extends Redemption {
+export interface Authorization extends Omit<Redemption, "asset"> {
   /** How long the hold lasts: 7 days unless given, and at most 365. A retry must repeat it. */
   expires_in_ms?: number | undefined;
 }
 
-export interface Payment extends Redemption {
+export interface Payment extends Omit<Redemption, "asset"> {
   to: Whole;
   /** The ID of a hold to take the money from. Its rest is released, unless `keep` is true. */
   hold?: string | undefined;
@@ -75,18 +79,23 @@ const reference = z
   .refine((text) => !/\p{Surrogate}/u.test(text), "must not hold half of a character")
   .refine((text) => Buffer.byteLength(text) <= 128, "must be at most 128 bytes of UTF-8")
   .optional();
+export const asset = z
+  .string()
+  .regex(/^[A-Z0-9]{1,8}$/, "must be 1 to 8 of A-Z 0-9")
+  .optional();
 const leg = z.strictObject({ to: whole, amount: whole });
 
-export const issue = leg.extend({ key, reference });
-export const redemption = z.strictObject({
+export const issue = leg.extend({ key, asset, reference });
+const debit = z.strictObject({
   key,
   from: whole,
   amount: whole,
   reference,
   after: z.array(transferId).optional(),
 });
-export const authorization = redemption.extend({ expires_in_ms: z.int().positive().optional() });
-export const payment = redemption
+export const redemption = debit.extend({ asset });
+export const authorization = debit.extend({ expires_in_ms: z.int().positive().optional() });
+export const payment = debit
   .extend({
     to: whole.optional(),
     amount: whole.optional(),
@@ -118,8 +127,9 @@ export const clientOptions = z
   .partial();
 
 /** Any request that moves money, as it is sent. */
-export type Body = Pick<PaymentBody, "key" | "to" | "amount" | "legs" | "reference"> &
-  ({ from: string } | { from?: undefined; to: string });
+export type Body = Pick<PaymentBody, "key" | "to" | "amount" | "legs" | "reference"> & {
+  asset?: string | undefined;
+} & ({ from: string } | { from?: undefined; to: string });
 
 export function encode<T>(schema: z.ZodType<T>, value: unknown, name: string): T {
   const result = schema.safeParse(value);
@@ -144,6 +154,7 @@ export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
   return (
     outcome.id === idOf(body) &&
     outcome.from?.toString() === body.from &&
+    outcome.asset === body.asset &&
     (outcome.reference ?? "") === (body.reference ?? "") &&
     paid(outcome.legs ?? [outcome]) === paid(body.legs ?? [body])
   );

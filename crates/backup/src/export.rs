@@ -1,5 +1,5 @@
 //! A backup as CSV files that reconcile: each wallet's changes in `history.csv` add up to
-//! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued. What a
+//! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued, for each asset. What a
 //! retention has forgotten is brought forward, as one row for each wallet. `holds.csv` lists the active
 //! holds, whose money is part of the balances, and `frozen.csv` the frozen wallets.
 //!
@@ -44,13 +44,14 @@ const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
 impl Backup {
     /// Writes the files into `dir`.
     pub fn export(&self, dir: &Path) -> Result<Exported> {
-        let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
+        let mut balances =
+            Table::create(dir, "balances", format_args!("wallet,final,closed,asset"))?;
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,by_id,reference"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,by_id,asset,reference"
         );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
-        let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,reference");
+        let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,asset,reference");
         let mut holds = Table::create(dir, "holds", columns)?;
         let mut frozen = Table::create(dir, "frozen", format_args!("wallet"))?;
         for shard in 0..self.shard_count() {
@@ -80,9 +81,9 @@ impl Backup {
 fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
     let mut wallets: Vec<_> = books.wallets().collect();
     wallets.sort_unstable_by_key(|&(id, _)| id);
-    wallets
-        .into_iter()
-        .try_for_each(|(id, it)| table.row(format_args!("{id},{},{}", it.balance, it.closed)))
+    wallets.into_iter().try_for_each(|(id, it)| {
+        table.row(format_args!("{id},{},{},{}", it.balance, it.closed, it.asset))
+    })
 }
 
 fn write_holds(table: &mut Table, books: &Books) -> Result<()> {
@@ -91,8 +92,9 @@ fn write_holds(table: &mut Table, books: &Books) -> Result<()> {
             let Transfer { id, amount, .. } = authorization;
             let reference = Blank(authorization.reference().map(Quoted));
             table.row(format_args!(
-                "{id},{},{amount},{remaining},{expires_at_ms},{reference}",
-                id.wallet
+                "{id},{},{amount},{remaining},{expires_at_ms},{},{reference}",
+                id.wallet,
+                authorization.asset()
             ))
         },
     )
@@ -107,7 +109,7 @@ fn write_bare(
     number: u64,
 ) -> Result<()> {
     let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
-    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,{by},"))
+    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,{by},,"))
 }
 
 /// The balances before the first of `events`, which end at `books`.
@@ -145,6 +147,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
+    let asset = transfer.asset();
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
@@ -152,7 +155,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
             continue;
         }
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{by},{reference}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{by},{asset},{reference}"
         ))?;
     }
     Ok(())
@@ -195,14 +198,19 @@ impl Escrow {
     }
 
     fn write(self, dir: &Path) -> Result<Table> {
-        let mut table =
-            Table::create(dir, "escrow", format_args!("{TRANSFER_COLUMNS},returning,reference"))?;
+        let mut table = Table::create(
+            dir,
+            "escrow",
+            format_args!("{TRANSFER_COLUMNS},returning,asset,reference"),
+        )?;
         for (from, to, receipt) in self.unsettled {
             if receipt.head.sequence > self.received[usize::from(to)][usize::from(from)] {
-                let returning = receipt.returned.is_some();
+                let (returning, asset) = (receipt.returned.is_some(), receipt.transfer.asset());
                 let reference = Blank(receipt.transfer.reference().map(Quoted));
-                table
-                    .row(format_args!("{},{returning},{reference}", Columns(&receipt.transfer)))?;
+                table.row(format_args!(
+                    "{},{returning},{asset},{reference}",
+                    Columns(&receipt.transfer)
+                ))?;
             }
         }
         Ok(table)

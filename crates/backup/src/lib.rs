@@ -117,8 +117,7 @@ impl Backup {
 /// Why the cuts of a checkpoint do not add up, if they do not.
 pub fn flaw(cuts: &[Cut]) -> Option<String> {
     match Totals::of(cuts) {
-        Ok(totals) if totals.is_balanced() => None,
-        Ok(_) => Some("final + escrow is not what was issued".into()),
+        Ok(totals) => totals.findings().next(),
         Err(torn) => Some(torn.to_string()),
     }
 }

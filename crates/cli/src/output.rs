@@ -10,7 +10,7 @@ use anstyle::{AnsiColor, Style};
 use serde::Serialize;
 use tollgate_client::Outcome;
 use tollgate_gateway::api::{self, EventType};
-use tollgate_ledger::{HoldEnd, Leg, Status};
+use tollgate_ledger::{Asset, AssetTotals, HoldEnd, Leg, Status};
 
 use crate::exit::Exit;
 
@@ -156,7 +156,8 @@ fn quoted(text: &str) -> String {
 }
 
 fn movement(movement: &api::Movement) -> String {
-    let amount = movement.amount.0;
+    let asset = movement.asset.as_ref().map_or(Asset::DEFAULT, |text| text.0);
+    let amount = asset.with_amount(movement.amount.0);
     let money = match (movement.from, movement.to) {
         (Some(from), Some(to)) => format!("{amount} from {} to {}", from.0, to.0),
         (None, Some(to)) => format!("{amount} issued to {}", to.0),
@@ -167,7 +168,7 @@ fn movement(movement: &api::Movement) -> String {
             format!("a hold on {amount} in {}", from.0)
         }
         (Some(from), None) => format!("{amount} redeemed from {}", from.0),
-        (None, None) => amount.to_string(),
+        (None, None) => amount,
     };
     let money = match &movement.hold {
         Some(hold) => format!("{money}, out of the hold {}", hold.0),
@@ -185,6 +186,15 @@ pub fn time(at_ms: Option<u64>) -> String {
         humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at_ms)).to_string()
     });
     format!("{DIM}{time:24}{DIM:#}")
+}
+
+/// The equation of one asset other than the default.
+pub fn equation((asset, sums): (&Asset, &AssetTotals)) -> String {
+    let sign = if sums.is_balanced() { '=' } else { '≠' };
+    format!(
+        "  {asset:8}  final {} + escrow {} {sign} issued {}",
+        sums.balances, sums.escrow, sums.issued
+    )
 }
 
 /// "1 shard", "2 shards".

@@ -1,6 +1,8 @@
 //! The audit: at a fresh checkpoint, money is conserved and pending value is backed.
 
-use tollgate_ledger::{ShardId, Torn, Totals};
+use std::collections::BTreeMap;
+
+use tollgate_ledger::{Asset, AssetTotals, ShardId, Torn, Totals};
 
 use crate::{Backing, Client, Error, Missing};
 
@@ -10,17 +12,19 @@ use crate::{Backing, Client, Error, Missing};
 pub struct Audit {
     /// The number of the checkpoint.
     pub checkpoint: u64,
-    /// Issued less redeemed.
+    /// Issued less redeemed. This sum and the next two are those of the default asset.
     pub issued: i128,
     /// The sum of all final balances.
     pub r#final: u128,
     /// The sum of the receipts on their way.
     pub escrow: u128,
-    /// How many such receipts there were.
+    /// How many such receipts there were, of all assets.
     pub receipts: u64,
+    /// The sums of each other asset.
+    pub assets: BTreeMap<Asset, AssetTotals>,
     /// The pending value, which is no part of the equation, and what stood behind it.
     pub backing: Backing,
-    /// Whether it passed: every shard answered, final and escrow add up to issued, no unbacked lot
+    /// Whether it passed: every shard answered, final and escrow add up to issued in every asset, no unbacked lot
     /// is overdue, and no channel is torn or halted.
     pub balanced: bool,
     /// Two shards whose cuts contradict each other. The escrow of such channels is left out.
@@ -29,6 +33,14 @@ pub struct Audit {
     pub halted: Vec<(ShardId, ShardId)>,
     /// The shards that did not answer, and why.
     pub unreachable: Vec<(ShardId, Error)>,
+}
+
+impl Audit {
+    /// The sums that it found.
+    pub fn totals(&self) -> Totals {
+        let &Self { issued, r#final: balances, escrow, receipts, .. } = self;
+        Totals { issued, balances, escrow, receipts, assets: self.assets.clone() }
+    }
 }
 
 impl Client {
@@ -48,6 +60,7 @@ impl Client {
         (audit.checkpoint, audit.backing, audit.torn) = (checkpoint.number, backing, torn);
         (audit.issued, audit.r#final) = (totals.issued, totals.balances);
         (audit.escrow, audit.receipts) = (totals.escrow, totals.receipts);
+        audit.assets = totals.assets;
         for (shard, status) in (0..).zip(self.leaders().await?) {
             let peers = status.leader.into_iter().flat_map(|leader| leader.halted);
             audit.halted.extend(peers.map(|peer| (shard, peer)));

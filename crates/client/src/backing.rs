@@ -4,12 +4,12 @@
 //! is made from the other. Sums alone would let a busy shard's escrow hide a lot that has nothing
 //! behind it, so each lot must also find its very own debit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use tollgate_ledger::{Cut, ShardId, Totals};
+use tollgate_ledger::{Asset, Cut, ShardId, Totals};
 use tollgate_wire::{InstantDebit, Lot, PendingCut};
 
-/// The pending value at one checkpoint, and what backs it.
+/// The pending value at one checkpoint, and what backs it. Its own sums are those of the default asset.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Backing {
     /// The unspent part of all lots.
@@ -18,30 +18,44 @@ pub struct Backing {
     pub lots: u64,
     /// All escrow, and the acknowledged debits that had been shown as lots and had not committed.
     pub total: u128,
+    /// The `pending` and `total` of each other asset that has any.
+    pub assets: BTreeMap<Asset, AssetBacking>,
     /// The lots without a debit. After a revert there are some until the news arrives.
     pub unbacked: Vec<Lot>,
     /// Those of them that had been shown for longer than `pending_timeout_ms`, which breaks a promise.
     pub overdue: Vec<Lot>,
 }
 
+/// Two sums of one asset, which mean what those of [`Backing`] do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AssetBacking {
+    pub pending: u128,
+    pub total: u128,
+}
+
 impl Backing {
     /// Takes each shard's two sides of one checkpoint, in the order of shards.
     pub fn of(cuts: &[Cut], pending: &[PendingCut]) -> Self {
-        let escrow = Totals::without_torn(cuts).0.escrow;
-        let mut backing = Self { total: escrow, ..Self::default() };
+        let (totals, _) = Totals::without_torn(cuts);
+        let others = totals.assets.iter().map(|(&asset, sums)| (asset, sums.escrow));
+        let escrow = others.chain([(Asset::DEFAULT, totals.escrow)]).filter(|&(_, sum)| sum > 0);
+        let assets = escrow.map(|(asset, total)| (asset, AssetBacking { pending: 0, total }));
+        let mut backing = Self { assets: assets.collect(), ..Self::default() };
         let mut debits = HashMap::new();
         for (source, cut) in (0..).zip(pending) {
             for debit in &cut.debits {
                 debits.insert((source, debit.attempt), debit);
                 if debit.receipt.is_none() {
-                    backing.total += u128::from(debit.amount.0);
+                    backing.assets.entry(debit.asset).or_default().total +=
+                        u128::from(debit.amount.0);
                 }
             }
         }
         for (books, cut) in cuts.iter().zip(pending) {
             for lot in &cut.lots {
                 backing.lots += 1;
-                backing.pending += u128::from(lot.unspent.0);
+                backing.assets.entry(lot.transfer.asset()).or_default().pending +=
+                    u128::from(lot.unspent.0);
                 let source = lot.transfer.id.wallet.shard(cuts.len() as ShardId);
                 let credited = books.channels.get(usize::from(source)).map_or(0, |it| it.received);
                 let debit = debits.remove(&(source, lot.attempt));
@@ -54,12 +68,15 @@ impl Backing {
                 }
             }
         }
-        backing
+        let AssetBacking { pending, total } =
+            backing.assets.remove(&Asset::DEFAULT).unwrap_or_default();
+        Self { pending, total, ..backing }
     }
 
-    /// The whole value of the unbacked lots, whether or not it had been spent onward.
-    pub fn unbacked_value(&self) -> u128 {
-        self.unbacked.iter().map(|lot| u128::from(lot.transfer.amount.0)).sum()
+    /// The whole value of one asset's unbacked lots, whether or not it had been spent onward.
+    pub fn unbacked_value(&self, asset: Asset) -> u128 {
+        let lots = self.unbacked.iter().filter(|lot| lot.transfer.asset() == asset);
+        lots.map(|lot| u128::from(lot.transfer.amount.0)).sum()
     }
 }
 
@@ -67,6 +84,7 @@ impl Backing {
 fn backs(debit: &InstantDebit, lot: &Lot, credited: u64) -> bool {
     lot.transfer.payee() == Some(debit.payee)
         && lot.transfer.amount == debit.amount
+        && lot.transfer.asset() == debit.asset
         && lot.unspent <= debit.amount
         && debit.receipt.is_none_or(|sequence| sequence > credited)
 }
@@ -91,7 +109,8 @@ mod tests {
             (Attempt { term: 1, number: 1 }, "2".parse().unwrap(), Amount(80));
         let transfer = Transfer::new("1:k".parse().unwrap(), Kind::Payment(payee), amount);
         let mut lot = Lot { transfer, attempt, unspent: amount, age_ms: TIMEOUT_MS + 1 };
-        let mut debit = InstantDebit { attempt, payee, amount, receipt: None };
+        let mut debit =
+            InstantDebit { attempt, payee, amount, asset: Asset::DEFAULT, receipt: None };
         forge(&mut cuts, &mut lot, &mut debit);
         let side = |lots, debits| PendingCut { lots, timeout_ms: TIMEOUT_MS, debits };
         let backing = Backing::of(&cuts, &[side(vec![lot], vec![]), side(vec![], vec![debit])]);
@@ -117,6 +136,7 @@ mod tests {
         assert_eq!(check(|_, _, debit| debit.attempt.term = 2).2, [1, 1]);
         assert_eq!(check(|_, _, debit| debit.amount = Amount(79)).2, [1, 1]);
         assert_eq!(check(|_, _, debit| debit.payee = "4".parse().unwrap()).2, [1, 1]);
+        assert_eq!(check(|_, _, debit| debit.asset = "EUR".parse().unwrap()), (80, 1_000, [1, 1]));
         assert_eq!(check(|_, lot, _| lot.unspent = Amount(81)).2, [1, 1]);
     }
 

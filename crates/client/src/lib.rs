@@ -63,7 +63,7 @@ mod wallets;
 
 pub use acknowledgment::{Acknowledgment, AnswerSlot};
 pub use audit::Audit;
-pub use backing::Backing;
+pub use backing::{AssetBacking, Backing};
 pub use certificates::{Shown, inspect};
 pub use checkpoint::{Checkpoint, Missing};
 pub use client::{Client, Options, new_key};

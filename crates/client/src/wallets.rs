@@ -1,7 +1,7 @@
 //! Requests about wallets and their events.
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use tollgate_ledger::{Event, ShardId, TokenNames, WalletId};
+use tollgate_ledger::{Asset, Event, ShardId, TokenNames, WalletId};
 use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, ReplicaStatus, Reply, Request, Role};
 
 use crate::{Client, Effect, Error, admin::into_status};
@@ -34,7 +34,7 @@ pub struct Opened {
 type Batch = (ShardId, Vec<usize>, Vec<WalletId>);
 
 impl Client {
-    /// Opens wallets, any number on any shards. Gives those that had been closed, which stay so.
+    /// Opens wallets with the default asset, any number on any shards. Gives those that had been closed, which stay so.
     pub async fn open(
         &self,
         wallets: impl IntoIterator<Item = WalletId>,
@@ -47,15 +47,29 @@ impl Client {
         &self,
         wallets: impl IntoIterator<Item = WalletId>,
     ) -> Result<Opened, Error> {
+        self.open_as(wallets, Asset::DEFAULT).await
+    }
+
+    /// The same with any asset. If one of them is open with another, this is refused as
+    /// [`OtherAsset`](tollgate_wire::Refusal::OtherAsset), and only some of the rest may be open.
+    pub async fn open_as(
+        &self,
+        wallets: impl IntoIterator<Item = WalletId>,
+        asset: Asset,
+    ) -> Result<Opened, Error> {
         let batches = self.batches(wallets);
         let several = batches.len() > 1;
         let mut all = Opened::default();
-        let opened = self.in_bulk(batches, Request::Open, |_, reply| {
-            let Reply::Opened { closed, created } = reply else { return None };
-            all.closed.extend(closed);
-            all.created += created;
-            Some(())
-        });
+        let opened = self.in_bulk(
+            batches,
+            |ids| Request::open(ids, asset),
+            |_, reply| {
+                let Reply::Opened { closed, created } = reply else { return None };
+                all.closed.extend(closed);
+                all.created += created;
+                Some(())
+            },
+        );
         // One batch's refusal says nothing of the others.
         opened.await.map_err(|error| match several {
             true => Error { effect: Effect::Unknown, ..error },
@@ -169,7 +183,7 @@ impl Client {
     async fn in_bulk(
         &self,
         batches: Vec<Batch>,
-        request: fn(Vec<WalletId>) -> Request,
+        request: impl Fn(Vec<WalletId>) -> Request + Copy,
         mut take: impl FnMut(Vec<usize>, Reply) -> Option<()>,
     ) -> Result<(), Error> {
         let mut replies = stream::iter(batches)

@@ -292,7 +292,7 @@ impl Books {
         let (unspent, age_ms) = (Amount(self.unspent), self.age_ms);
         let debits = self.source.iter().map(|transfer| {
             let (payee, amount) = (transfer.payee().unwrap(), transfer.amount);
-            InstantDebit { attempt, payee, amount, receipt: None }
+            InstantDebit { attempt, payee, amount, asset: Default::default(), receipt: None }
         });
         let lots = vec![Lot { transfer: transfer(1), attempt, unspent, age_ms }];
         PendingCut { lots, timeout_ms: 5_000, debits: debits.collect() }
@@ -331,6 +331,8 @@ impl Books {
                     at_ms: 0,
                     issued: 100,
                     balances: self.balances,
+                    issued_by_asset: Default::default(),
+                    balances_by_asset: Default::default(),
                     last_event: 0,
                     channels: vec![ChannelCut::default()],
                     digest: Default::default(),
@@ -374,7 +376,13 @@ async fn a_cut_that_comes_in_parts_is_put_together() {
             let pending = PendingCut {
                 lots: vec![Lot { transfer, attempt, unspent: amount, age_ms: 0 }],
                 timeout_ms: 5_000,
-                debits: vec![InstantDebit { attempt, payee: theirs, amount, receipt: None }],
+                debits: vec![InstantDebit {
+                    attempt,
+                    payee: theirs,
+                    amount,
+                    asset: Default::default(),
+                    receipt: None,
+                }],
             };
             let mut cut = Cut { number: 7, ..tollgate_ledger::Books::new(shard, 2).cut() };
             cut.channels[1 - usize::from(shard)].outbox = vec![Amount(1); 150_000];
@@ -437,7 +445,7 @@ async fn the_audit_passes_sound_books_and_no_others() {
     assert_eq!(found, [0, 0, 0, 1, 1, 1].map(|overdue| (false, overdue)));
 
     let young = Books { source: None, age_ms: 5_000, ..Books::sound() }.audit().await;
-    assert!(young.balanced && young.backing.unbacked_value() == 5);
+    assert!(young.balanced && young.backing.unbacked_value(Default::default()) == 5);
 }
 
 #[tokio::test]

@@ -54,11 +54,12 @@ async function wallet(id) {
   return [
     h("h3", `Wallet ${found.id} `, found.closed && pill("closed"), found.frozen && pill("frozen")),
     table(null, [
+      found.asset && ["Asset", found.asset],
       ["Final", h("b", whole(found.final))],
       ["Held", whole(found.held)],
       ["Reserved", whole(found.reserved)],
       ["Pending", h(found.pending ? "b.pending" : "span", whole(found.pending))],
-    ]),
+    ].filter(Boolean)),
     dependencies(found.depends_on),
     events.length > 0 && [
       h("h3", "Latest events"),
@@ -82,6 +83,7 @@ async function transfer(id) {
       found.from && ["From", link(found.from)],
       found.to && ["To", link(found.to)],
       [`Amount (${found.kind})`, h("b", whole(found.amount))],
+      steps[0]?.asset && ["Asset", steps[0].asset],
       found.reference && ["Reference", reference(found)],
       found.hold && ["Captures", link(found.hold)],
       found.part_of && ["Part of", link(found.part_of)],
@@ -106,12 +108,14 @@ async function hold(id) {
   const found = await get(`holds/${encodeURIComponent(id)}`);
   const events = await history(found.from, HISTORY_SEARCHED).catch(() => []);
   const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
+  const asset = events.find((each) => each.id === found.id)?.asset;
   if (found.status !== "active") settled = id;
   return [
     h("h3", `Hold ${found.id} `, pill(found.status)),
     table(null, [
       ["In", link(found.from)],
       ["Amount", h("b", whole(found.amount))],
+      asset && ["Asset", asset],
       found.reference && ["Reference", reference(found)],
       found.reason && ["Reason", words(found.reason)],
       ["Remaining", whole(found.remaining)],

@@ -85,12 +85,14 @@ function escrow(shards) {
 function checkpoint(last) {
   if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
   const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
-  const addsUp = BigInt(last.final) + BigInt(last.escrow) === BigInt(last.issued);
+  const sign = (sums) => (BigInt(sums.final) + BigInt(sums.escrow) === BigInt(sums.issued) ? "=" : "≠");
   return [
     term("final", last.final),
     term("+ escrow", last.escrow),
-    term(addsUp ? "= issued" : "≠ issued", last.issued),
+    term(`${sign(last)} issued`, last.issued),
     backing(last),
+    Object.entries(last.assets).map(([asset, sums]) =>
+      h("p.quiet", `${asset}: ${whole(sums.final)} + ${whole(sums.escrow)} ${sign(sums)} ${whole(sums.issued)}`)),
     h("p.quiet",
       last.balanced ? h("b.good", "balanced") : h("b.bad", "NOT BALANCED"),
       ` · #${last.number} · ${clock(last.at_ms).slice(0, 8)}`),

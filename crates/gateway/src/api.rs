@@ -19,9 +19,10 @@ pub use hold::{Hold, HoldRequest, HoldStatus};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use scalar::{Object, Positive, Sum, Text};
-pub(crate) use scalar::{TierName, TransferIdText};
+pub(crate) use scalar::{TierName, TransferIdText, asset_or_default};
 pub use status::{
-    Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble, VersionRange,
+    Activity, AssetSums, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble,
+    VersionRange,
 };
 pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,

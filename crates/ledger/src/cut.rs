@@ -3,9 +3,11 @@
 //! Nothing here is a running counter. A cut adds up the real balances and lists the real receipts,
 //! so the equation can fail.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Books, Digest, ShardId, Term};
+use crate::{Amount, Asset, Books, Digest, ShardId, Term};
 
 /// The most receipts in a [part](Cut::part) of several channels.
 const PART_RECEIPTS_MAX: usize = 100_000;
@@ -17,10 +19,13 @@ pub struct Cut {
     pub number: u64,
     /// When it was cut, in Unix time.
     pub at_ms: u64,
-    /// Issued less redeemed on this shard.
+    /// Issued less redeemed on this shard, of the default asset.
     pub issued: i128,
-    /// The sum of its wallets' balances.
+    /// The sum of its wallets' balances in that asset.
     pub balances: u128,
+    /// The same two for the other assets, wherever they are not zero.
+    pub issued_by_asset: BTreeMap<Asset, i128>,
+    pub balances_by_asset: BTreeMap<Asset, u128>,
     /// The number of its last event.
     pub last_event: u64,
     /// The events through this number had been forgotten.
@@ -42,6 +47,8 @@ pub struct ChannelCut {
     pub settled: u64,
     /// The amounts of the receipts after that.
     pub outbox: Vec<Amount>,
+    /// The assets of those that are not in the default one, by their places in `outbox`.
+    pub assets: BTreeMap<usize, Asset>,
     /// The running hash at each of them.
     pub hashes: Vec<u64>,
     /// The sequence number of the last receipt applied from the peer.
@@ -59,30 +66,45 @@ impl Cut {
             receipts += channel.outbox.len();
             *place == 0 || receipts <= PART_RECEIPTS_MAX
         });
-        Self { channels: fitting.map(|(_, channel)| channel.clone()).collect(), ..*self }
+        Self {
+            channels: fitting.map(|(_, channel)| channel.clone()).collect(),
+            issued_by_asset: self.issued_by_asset.clone(),
+            balances_by_asset: self.balances_by_asset.clone(),
+            ..*self
+        }
     }
 }
 
 impl ChannelCut {
     /// The amounts that the destination has yet to apply, or none if it contradicts this source.
-    fn in_flight(&self, destination: &Self) -> Option<&[Amount]> {
+    fn in_flight(&self, destination: &Self) -> Option<impl Iterator<Item = (Amount, Asset)>> {
         let applied = destination.received.checked_sub(self.settled)? as usize;
         // A source that has lost receipts writes others under their numbers.
         let hash = applied.checked_sub(1).and_then(|last| self.hashes.get(last));
         let agrees = hash.is_none_or(|&hash| hash == destination.received_hash);
-        self.outbox.get(applied..).filter(|_| agrees)
+        let amounts = self.outbox.get(applied..).filter(|_| agrees)?;
+        let assets = (applied..).map(|place| self.assets.get(&place).copied().unwrap_or_default());
+        Some(amounts.iter().copied().zip(assets))
     }
 }
 
 impl Books {
     /// Adds up books that have just been cut. It reads every wallet.
     pub fn cut(&self) -> Cut {
-        let mut balances = 0;
-        let digest = self.digest(|wallet| balances += u128::from(wallet.balance.0));
+        let (mut balances, mut balances_by_asset) = (0, BTreeMap::new());
+        let digest =
+            self.digest(|wallet| match (wallet.asset.named(), u128::from(wallet.balance.0)) {
+                (None, balance) => balances += balance,
+                (Some(_), 0) => {}
+                (Some(asset), balance) => *balances_by_asset.entry(asset).or_default() += balance,
+            });
         let front = &self.front;
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),
             outbox: channel.amounts().collect(),
+            assets: (channel.outbox.iter().enumerate())
+                .filter_map(|(place, it)| Some((place, it.receipt.transfer.asset().named()?)))
+                .collect(),
             hashes: channel.outbox.iter().map(|it| it.receipt.head.hash).collect(),
             received: channel.received.sequence,
             received_hash: channel.received.hash,
@@ -92,6 +114,8 @@ impl Books {
             at_ms: front.clock_ms,
             issued: front.issued,
             balances,
+            issued_by_asset: front.assets.issued.clone(),
+            balances_by_asset,
             last_event: front.last_event,
             forgotten: front.horizon.forgotten(),
             term: front.term,
@@ -102,8 +126,8 @@ impl Books {
     }
 }
 
-/// The whole cluster at one checkpoint.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// The whole cluster at one checkpoint. Its own sums are those of the default asset.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     /// Issued less redeemed.
     pub issued: i128,
@@ -111,8 +135,25 @@ pub struct Totals {
     pub balances: u128,
     /// The sum of the receipts that had been written and not applied.
     pub escrow: u128,
-    /// How many such receipts there were.
+    /// How many such receipts there were, of all assets.
     pub receipts: u64,
+    /// Each other asset that has a sum on some shard.
+    pub assets: BTreeMap<Asset, AssetTotals>,
+}
+
+/// The sums of one asset, which mean what those of [`Totals`] do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AssetTotals {
+    pub issued: i128,
+    pub balances: u128,
+    pub escrow: u128,
+}
+
+impl AssetTotals {
+    /// Whether final balances and escrow add up to what was issued.
+    pub fn is_balanced(&self) -> bool {
+        u128::try_from(self.issued) == Ok(self.balances + self.escrow)
+    }
 }
 
 /// Two cuts that cannot both be true: one end of a channel has lost what the other has seen.
@@ -134,25 +175,47 @@ impl Totals {
 
     /// The same without the escrow of channels that are torn, and the first of those.
     pub fn without_torn(cuts: &[Cut]) -> (Self, Option<Torn>) {
-        let (mut totals, mut torn) = (Self::default(), None);
+        let (mut assets, mut receipts, mut torn) = (BTreeMap::<_, AssetTotals>::new(), 0, None);
         for (from, source) in cuts.iter().enumerate() {
-            totals.issued += source.issued;
-            totals.balances += source.balances;
+            for (&asset, issued) in
+                source.issued_by_asset.iter().chain([(&Asset::DEFAULT, &source.issued)])
+            {
+                assets.entry(asset).or_default().issued += issued;
+            }
+            for (&asset, sum) in
+                source.balances_by_asset.iter().chain([(&Asset::DEFAULT, &source.balances)])
+            {
+                assets.entry(asset).or_default().balances += sum;
+            }
             for (to, channel) in source.channels.iter().enumerate() {
                 let theirs = cuts.get(to).and_then(|cut| cut.channels.get(from));
                 let Some(in_flight) = theirs.and_then(|theirs| channel.in_flight(theirs)) else {
                     torn.get_or_insert(Torn { from: from as ShardId, to: to as ShardId });
                     continue;
                 };
-                totals.escrow += in_flight.iter().map(|amount| u128::from(amount.0)).sum::<u128>();
-                totals.receipts += in_flight.len() as u64;
+                for (amount, asset) in in_flight {
+                    assets.entry(asset).or_default().escrow += u128::from(amount.0);
+                    receipts += 1;
+                }
             }
         }
-        (totals, torn)
+        let AssetTotals { issued, balances, escrow } =
+            assets.remove(&Asset::DEFAULT).unwrap_or_default();
+        (Self { issued, balances, escrow, receipts, assets }, torn)
     }
 
-    /// Whether final balances and escrow add up to what was issued.
+    /// Whether, in every asset, final balances and escrow add up to what was issued.
     pub fn is_balanced(&self) -> bool {
-        u128::try_from(self.issued) == Ok(self.balances + self.escrow)
+        self.findings().next().is_none()
+    }
+
+    /// A sentence for each asset in which they do not.
+    pub fn findings(&self) -> impl Iterator<Item = String> {
+        let &Self { issued, balances, escrow, .. } = self;
+        let is_balanced = AssetTotals { issued, balances, escrow }.is_balanced();
+        let others = self.assets.iter().filter(|(_, sums)| !sums.is_balanced());
+        let whose = others.map(|(asset, _)| format!(" in {asset}"));
+        let whose = (!is_balanced).then(String::new).into_iter().chain(whose);
+        whose.map(|whose| format!("final + escrow is not what was issued{whose}"))
     }
 }

@@ -87,13 +87,14 @@ impl Transfer {
     }
 
     fn leg_payment(&self, fields: &Fields, index: usize) -> Self {
-        let Fields { reference, legs, leg: _, capture } = fields;
+        let Fields { reference, legs, leg: _, capture, asset } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
             reference: reference.clone(),
             legs: Vec::new(),
             leg: Some(LegPlace { index: index as u8, count: legs.len() as u8 }),
             capture: capture.clone(),
+            asset: *asset,
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -13,6 +13,7 @@
 mod access;
 mod anticipate;
 mod archive;
+mod asset;
 mod books;
 mod cap;
 mod channel;
@@ -41,10 +42,11 @@ pub use access::{
 };
 pub use anticipate::{ANTICIPATED_MAX, prefetch, prefetch_whole};
 pub use archive::{Archive, EventOrigin, Mark, MemoryArchive, PendingRead, Query};
+pub use asset::Asset;
 pub use books::{Books, Breach, Outcome, PartOutcome};
 pub use cap::Cap;
 pub use channel::{Channel, Escrowed, Head, Receipt, Report, Return};
-pub use cut::{ChannelCut, Cut, Torn, Totals};
+pub use cut::{AssetTotals, ChannelCut, Cut, Torn, Totals};
 pub use details::{Capture, Details, Reference};
 pub use event::{Event, Fact, Step};
 pub use format::{BadPage, Binder, Digest, PAGES, encode, plain, with_encoding};

@@ -34,6 +34,8 @@ pub enum BadName {
     Leg,
     #[error("a reference is at most 128 bytes of UTF-8")]
     Reference,
+    #[error("an asset is 1 to 8 of the characters A-Z 0-9")]
+    Asset,
     #[error("a tier is instant, fast or safe")]
     Tier,
     #[error("a scope is read, transfer, issue or admin")]

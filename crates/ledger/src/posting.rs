@@ -4,7 +4,7 @@
 //! says what each [`Kind`] means, and what each [`Step`] does to a posting. All other code that moves,
 //! shows or adds up money works from the postings.
 
-use crate::{Amount, Books, Kind, Leg, Reason, Receipt, ShardId, Step, Transfer, WalletId};
+use crate::{Amount, Asset, Books, Kind, Leg, Reason, Receipt, ShardId, Step, Transfer, WalletId};
 
 /// Where money can be taken from or put.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -164,12 +164,13 @@ impl Step {
 }
 
 impl Books {
-    /// Why a wallet of this shard cannot be credited.
+    /// Why a wallet of this shard cannot be credited with this asset.
     #[inline]
-    pub fn unpayable(&self, id: WalletId) -> Option<Reason> {
+    pub fn unpayable(&self, id: WalletId, asset: Asset) -> Option<Reason> {
         match self.wallet(id) {
             None => Some(Reason::UnknownPayee),
-            Some(wallet) => wallet.closed.then_some(Reason::PayeeClosed),
+            Some(wallet) if wallet.closed => Some(Reason::PayeeClosed),
+            Some(wallet) => (wallet.asset != asset).then_some(Reason::AssetMismatch),
         }
     }
 
@@ -177,7 +178,11 @@ impl Books {
     /// split's can: any other transfer to such a wallet is rejected.
     #[inline]
     pub fn returns_leg(&self, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
-        if transfer.kind == Kind::Split { self.unpayable(payee) } else { None }
+        if transfer.kind == Kind::Split {
+            self.unpayable(payee, self.asset_of(transfer))
+        } else {
+            None
+        }
     }
 
     /// Where `posting` takes its money, seen from this shard.

@@ -77,7 +77,9 @@ impl Transfer {
     /// What makes this no transfer at all, whatever the books hold.
     #[inline]
     pub fn flaw(&self) -> Option<&'static str> {
-        if let Some(flaw) = self.legs_flaw().or_else(|| self.hold_flaw()) {
+        if let Some(flaw) =
+            self.legs_flaw().or_else(|| self.hold_flaw()).or_else(|| self.asset_flaw())
+        {
             return Some(flaw);
         }
         self.postings().find_map(|Posting { from, to, amount }| {
@@ -248,6 +250,10 @@ pub enum Reason {
     HoldLimit,
     /// The payer's wallet is frozen.
     PayerFrozen,
+    /// A wallet that it would debit or credit holds another asset.
+    AssetMismatch,
+    /// The issue is of a new asset, and the shard has issued as many as its settings allow.
+    AssetLimit,
 }
 
 impl Reason {
@@ -268,6 +274,8 @@ impl Reason {
             Self::ExceedsHold => "exceeds_hold",
             Self::HoldLimit => "hold_limit",
             Self::PayerFrozen => "payer_frozen",
+            Self::AssetMismatch => "asset_mismatch",
+            Self::AssetLimit => "asset_limit",
         }
     }
 }

@@ -106,7 +106,10 @@ impl Machine {
     fn transfers_and_wallets(&self) -> (u64, u64) {
         // Each transfer issues one unit.
         let books = self.replica.books();
-        (Books::new(0, 1).issuable().0 - books.issuable().0, books.wallet_count())
+        (
+            Books::new(0, 1).issuable(Default::default()).0 - books.issuable(Default::default()).0,
+            books.wallet_count(),
+        )
     }
 }
 

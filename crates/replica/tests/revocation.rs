@@ -196,6 +196,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Cancel(_)
         | Request::Lookup { .. }
         | Request::Open(_)
+        | Request::OpenAs(..)
         | Request::Close(_)
         | Request::Void(_)
         | Request::Freeze(..)

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tollgate_ledger::{Books, Op, WalletId};
+use tollgate_ledger::{Asset, Books, Op, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request};
 
@@ -121,6 +121,25 @@ pub(crate) fn describe_set(changes: &[(String, Option<u64>)]) -> String {
         None => format!(" {name}=default"),
     };
     format!("set{}", String::from_iter(changes.iter().map(describe)))
+}
+
+/// Refuses to open wallets with one asset if any of them is open with another.
+pub(crate) fn check_assets(
+    books: &Books,
+    speculation: &Speculation,
+    ids: &[WalletId],
+    asset: Asset,
+) -> Result<(), Refusal> {
+    if ids.iter().any(|&id| speculation.opening_asset(id).is_some_and(|other| other != asset)) {
+        return Err(Refusal::Undecided);
+    }
+    if asset.is_default() && !books.has_assets() {
+        return Ok(());
+    }
+    books.anticipating(ids).try_for_each(|id| match books.wallet(id) {
+        Some(it) if it.asset != asset && !it.closed => Err(Refusal::OtherAsset(id, it.asset)),
+        Some(_) | None => Ok(()),
+    })
 }
 
 /// Whether a wallet that a client wants closed or frozen is closed already.

@@ -16,7 +16,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Attempt, Books, Cut, Op, Posting, ShardId};
+use tollgate_ledger::{Asset, Attempt, Books, Cut, Op, Posting, ShardId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{InstantDebit, Lot, PendingCut, REPLY_LOTS_MAX, Refusal, Reply, Settings};
 
@@ -72,7 +72,8 @@ impl Cuts {
         }
         // A payment within the shard has both of its sides here, so they are noted together.
         let held = speculation.dependents_within_shard(cx.books);
-        let debits = held.map(|(attempt, posting)| debit(attempt, posting, None)).collect();
+        let debits =
+            held.map(|(attempt, (posting, asset))| debit(attempt, posting, asset, None)).collect();
         let timeout_ms = speculation.pending_timeout().as_millis() as u64;
         let cut = PendingCut { lots: lots(cx.now, speculation), timeout_ms, debits };
         self.cuts.push_back((self.last + 1..=number, cut));
@@ -88,11 +89,20 @@ impl Cuts {
         for peer in peers.iter() {
             let offers = peer.offers.live();
             let offers = offers.filter(|_| !planted::bug("backing-is-only-escrow"));
-            cut.debits.extend(offers.map(|offer| debit(offer.attempt, offer.posting(), None)));
+            cut.debits.extend(
+                offers.map(|offer| {
+                    debit(offer.attempt, offer.posting(), offer.transfer.asset(), None)
+                }),
+            );
             let receipts =
                 books.channel(peer.shard).outbox.iter().map(|escrowed| &escrowed.receipt);
             cut.debits.extend(receipts.filter_map(|receipt| {
-                Some(debit(receipt.attempt?, receipt.posting(), Some(receipt.head.sequence)))
+                Some(debit(
+                    receipt.attempt?,
+                    receipt.posting(),
+                    receipt.transfer.asset(),
+                    Some(receipt.head.sequence),
+                ))
             }));
         }
     }
@@ -167,7 +177,7 @@ pub(crate) fn lots(now: Instant, speculation: &Speculation) -> Vec<Lot> {
     lots.collect()
 }
 
-fn debit(attempt: Attempt, posting: Posting, receipt: Option<u64>) -> InstantDebit {
+fn debit(attempt: Attempt, posting: Posting, asset: Asset, receipt: Option<u64>) -> InstantDebit {
     let payee = posting.to.wallet().expect("only payments go instant");
-    InstantDebit { attempt, payee, amount: posting.amount, receipt }
+    InstantDebit { attempt, payee, amount: posting.amount, asset, receipt }
 }

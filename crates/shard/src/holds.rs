@@ -31,7 +31,8 @@ impl HoldRequests {
             && let Some(release) = step.release()
         {
             for permit in self.voids.remove(&transfer.id).into_iter().flatten() {
-                let reply = reply(transfer.clone(), Status::Completed, Some(release.into()));
+                let reply =
+                    reply(transfer.as_sent().into_owned(), Status::Completed, Some(release.into()));
                 cx.answer(permit.caller, Ok(reply));
             }
         }

@@ -283,7 +283,7 @@ impl InFlightTable {
         payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch(&it.id));
         payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch_entry(&it.id));
         for transfer in payments() {
-            self.tell(cx, transfer, status.clone());
+            self.tell(cx, &transfer.as_sent(), status.clone());
         }
     }
 

@@ -9,7 +9,7 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Amount, Archive, Batch, Books, Destination, Grant, Op, Reason, ShardId,
+    ANTICIPATED_MAX, Amount, Archive, Asset, Batch, Books, Destination, Grant, Op, Reason, ShardId,
     Status, Term, Tier, TokenHash, TokenLimits, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::{Limits, Speculation};
@@ -20,7 +20,7 @@ use tollgate_wire::{
 
 use crate::{
     Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Sums,
-    admin::{self, Admin, OPENING_BYTES, Opening},
+    admin::{self, Admin, OPENING_BYTES, Opening, check_assets},
     admission::{Admission, Decision, Delay, Review},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     cuts::{self, Cuts},
@@ -315,7 +315,8 @@ impl Leader {
                 check_wallets(cx.books, &[wallet])?;
                 self.read(cx, caller, (Class::Wallets, 0), request)?;
             }
-            Request::Open(wallets) => self.open(cx, caller, wallets)?,
+            Request::Open(wallets) => self.open(cx, caller, wallets, Asset::DEFAULT)?,
+            Request::OpenAs(wallets, asset) => self.open(cx, caller, wallets, asset)?,
             Request::Set(changes) => {
                 check_overrides(&self.settings, &changes).map_err(Refusal::Invalid)?;
                 let permit = self.budgets.admit(caller, Class::Admin, 0)?;
@@ -583,11 +584,19 @@ impl Leader {
         }
     }
 
-    fn open(&mut self, cx: &Context, caller: Caller, ids: Vec<WalletId>) -> Result<(), Refusal> {
+    fn open(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        ids: Vec<WalletId>,
+        asset: Asset,
+    ) -> Result<(), Refusal> {
         check_wallets(cx.books, &ids)?;
         self.check_load(cx)?;
         let permit = self.budgets.admit(caller, Class::Wallets, ids.len() * OPENING_BYTES)?;
-        let created = self.speculation.open(cx.books, ids.clone(), self.settings.wallets_max);
+        check_assets(cx.books, &self.speculation, &ids, asset)?;
+        let created =
+            self.speculation.open(cx.books, ids.clone(), asset, self.settings.wallets_max);
         let created = created.ok_or(Refusal::WalletLimit(self.settings.wallets_max))?;
         self.begin_admin_request(cx.now, permit, Some(Opening { ids, created }));
         Ok(())
@@ -940,7 +949,11 @@ impl Leader {
             Op::Credit { source, receipt, .. } => {
                 if let Some(returned) = receipt.returned {
                     cx.counters.refunded += 1;
-                    self.inflight.tell(cx, &receipt.transfer, Status::Refunded(returned.reason));
+                    self.inflight.tell(
+                        cx,
+                        &receipt.transfer.as_sent(),
+                        Status::Refunded(returned.reason),
+                    );
                 }
                 self.peers.get_mut(*source).credited(cx, receipt);
                 self.settle(cx, *source);
@@ -954,7 +967,9 @@ impl Leader {
             Op::Supersede(transfer) => self.inflight.superseded(cx, transfer),
             Op::Release(..) => self.holds.applied(cx),
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.speculation, *wallet),
-            Op::Open(_) | Op::Close(_) | Op::Set(_) | Op::Upgrade(_) => self.admin.finish(cx),
+            Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Set(_) | Op::Upgrade(_) => {
+                self.admin.finish(cx)
+            }
             Op::Grant(_) => {
                 self.admin.finish(cx);
                 self.subscriptions.dismiss();
@@ -1293,5 +1308,7 @@ fn limits(settings: &Settings) -> Limits {
         caps: settings.caps,
         pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
         holds_max: settings.holds_max,
+        assets_max: settings.assets_max,
+        weights: settings.cap_weights.clone(),
     }
 }

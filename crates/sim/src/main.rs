@@ -33,6 +33,9 @@ struct Args {
     /// Have the clients follow the feeds of some wallets.
     #[arg(long)]
     streams: bool,
+    /// Give the wallets several assets.
+    #[arg(long)]
+    assets: bool,
     /// Run only clusters that lose machines.
     #[arg(long, conflicts_with = "fuzz")]
     lost: bool,
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         fuzz,
         cancels,
         streams,
+        assets,
         lost,
         rollbacks,
         forks,
@@ -82,6 +86,7 @@ fn main() -> ExitCode {
         fuzz,
         cancels,
         streams,
+        assets,
         lost,
         rollbacks,
         forks,

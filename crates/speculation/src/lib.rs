@@ -12,6 +12,7 @@
 
 mod admit;
 mod anticipate;
+mod assets;
 mod caps;
 mod freezes;
 mod holds;
@@ -30,17 +31,19 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Acceptance, Account, Amount, Attempt, Books, Destination, Kind, Op, Posting, Reason, Receipt,
-    ShardId, Term, TokenId, Transfer, TransferId, WalletId,
+    Acceptance, Account, Amount, Asset, Attempt, Books, Destination, Kind, Op, Posting, Reason,
+    Receipt, ShardId, Term, TokenId, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::RingMap;
 
 pub use self::{
     admit::{Mode, Obstacle, Verdict},
+    assets::Weights,
     caps::Caps,
     overlay::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
+    assets::Issuing,
     freezes::Freezes,
     holds::Holds,
     lots::{Dependent, Lot, LotId},
@@ -52,7 +55,7 @@ use self::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
     pub attempt: Attempt,
-    /// A payment, or one leg of a split.
+    /// A payment, or one leg of a split. It is labelled with its asset.
     pub transfer: Transfer,
     /// The length of the longest chain of tentative transfers that ends with this one.
     pub depth: u8,
@@ -70,8 +73,8 @@ impl Offer {
 pub enum PeerUpdate {
     /// Its debit has been proposed without an offer.
     Debit,
-    /// It has been accepted as instant, and is to be shown as pending.
-    Offer(Offer),
+    /// It has been accepted as instant, and is to be shown as pending. It takes this much of the allowance.
+    Offer(Offer, Amount),
     /// That attempt will never commit.
     Withdrawal(Attempt),
 }
@@ -115,7 +118,7 @@ impl Effects {
 }
 
 /// The limits that a speculation works within.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Limits {
     /// On instant transfers.
     pub caps: Caps,
@@ -123,9 +126,12 @@ pub struct Limits {
     pub pending_timeout: Duration,
     /// The most active holds.
     pub holds_max: u64,
+    /// The most assets that the shard issues, beside the default.
+    pub assets_max: u64,
+    pub weights: Weights,
 }
 
-/// What a revert could take back, now.
+/// What a revert could take back, now. Values are [weighed](Weights).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Exposure {
     /// The value acknowledged as instant and not committed.
@@ -161,11 +167,13 @@ pub struct Speculation {
     exposure: Exposure,
 
     overlays: WalletOverlays,
-    opening: HashSet<WalletId>,
+    opening: HashMap<WalletId, Asset>,
     closing: HashSet<WalletId>,
     holds: Holds,
     freezes: Freezes,
-    issuing: Amount,
+    issuing: Issuing,
+    /// What each exposed transfer was counted for, if that is not its amount. Weights can change.
+    weighed: HashMap<TransferId, Amount>,
     /// When each uncommitted instant debit was proposed, in log order.
     proposed_at: VecDeque<Instant>,
 
@@ -194,11 +202,12 @@ impl Speculation {
             attempts: 0,
             exposure: Exposure::default(),
             overlays: WalletOverlays::default(),
-            opening: HashSet::default(),
+            opening: HashMap::default(),
             closing: HashSet::default(),
             holds: Holds::default(),
             freezes: Freezes::new(),
-            issuing: Amount::ZERO,
+            issuing: Issuing::default(),
+            weighed: HashMap::default(),
             proposed_at: VecDeque::new(),
             lots: RingMap::default(),
             shown: VecDeque::new(),
@@ -279,14 +288,18 @@ impl Speculation {
 
     /// Proposes to open those of `wallets` that never existed, unless the shard would then have
     /// more than `wallets_max`. If it did, says how many. With no new wallet among them it always does.
+    /// None of them may be [opening](Self::opening_asset) with another asset.
     #[must_use]
     pub fn open(
         &mut self,
         books: &Books,
         wallets: Vec<WalletId>,
+        asset: Asset,
         wallets_max: u64,
     ) -> Option<usize> {
-        let is_new = |id: &WalletId| books.wallet(*id).is_none() && self.opening.insert(*id);
+        let is_new = |id: &WalletId| {
+            books.wallet(*id).is_none() && self.opening.insert(*id, asset).is_none()
+        };
         let wallets: Vec<_> = books.anticipating(&wallets).filter(is_new).collect();
         let opening = if planted::bug("uncommitted-wallets-are-free") {
             wallets.len()
@@ -299,7 +312,7 @@ impl Speculation {
             return None;
         }
         let created = wallets.len();
-        self.effects.ops.push(Op::Open(wallets));
+        self.effects.ops.push(Op::opening(wallets, asset));
         Some(created)
     }
 
@@ -337,7 +350,7 @@ impl Speculation {
         let wallet = receipt.beneficiary().expect("the caller has checked the receipt");
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         lot.inspect(|&lot| self.unshown.remove(lot));
-        let payable = self.standing(books, wallet) == Standing::Open;
+        let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset());
         if payable {
             self.overlays.credit(books, wallet, &receipt.transfer.id, receipt.posting().amount, 0);
         }
@@ -358,11 +371,13 @@ impl Speculation {
             Op::Post(transfer, acceptance) => self.posted(books, transfer, acceptance.attempt()),
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
-                if books.wallet(wallet).is_some_and(|wallet| !wallet.closed) {
+                if books.unpayable(wallet, receipt.transfer.asset()).is_none() {
                     self.overlays.credited(wallet);
                 }
             }
-            Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
+            Op::Open(wallets) | Op::OpenAs(wallets, _) => {
+                wallets.iter().for_each(|id| _ = self.opening.remove(id))
+            }
             Op::Close(id) => _ = self.closing.remove(id),
             Op::Release(id, end) => self.released(books, id, *end),
             Op::Freeze(id, _) => _ = self.freezes.remove(id),
@@ -394,7 +409,7 @@ impl Speculation {
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.source() {
             Account::Wallet(_) => self.took_funds(books, transfer),
-            Account::Supply => self.issuing -= transfer.amount,
+            Account::Supply => self.issuing.commit(transfer),
         }
         for posting in transfer.postings() {
             match books.destination(posting) {
@@ -412,7 +427,8 @@ impl Speculation {
     }
 
     fn release_exposure(&mut self, transfer: &Transfer) {
-        self.exposure.total -= transfer.amount;
+        let value = if self.weighed.is_empty() { None } else { self.weighed.remove(&transfer.id) };
+        self.exposure.total -= value.unwrap_or(transfer.amount);
         self.exposure.count -= 1;
     }
 
@@ -428,7 +444,7 @@ impl Speculation {
     ) {
         match transfer.source() {
             Account::Wallet(_) => self.take_funds(books, transfer),
-            Account::Supply => self.issuing += transfer.amount,
+            Account::Supply => self.issuing.propose(transfer),
         }
         let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
         for posting in transfer.postings() {
@@ -457,16 +473,16 @@ impl Speculation {
     fn standing(&self, books: &Books, id: WalletId) -> Standing {
         match books.wallet(id) {
             Some(wallet) if wallet.closed || self.closing.contains(&id) => Standing::Closed,
-            None if !self.opening.contains(&id) => Standing::Unknown,
-            Some(_) | None => Standing::Open,
+            Some(wallet) => Standing::Open(wallet.asset),
+            None => self.opening_asset(id).map_or(Standing::Unknown, Standing::Open),
         }
     }
 
-    /// Why a transfer cannot be paid, as far as this shard can tell. A split always can.
-    fn unpayable(&self, books: &Books, transfer: &Transfer) -> Option<Reason> {
+    /// Why a transfer of this asset cannot be paid, as far as this shard can tell. A split always can.
+    fn unpayable(&self, books: &Books, transfer: &Transfer, asset: Asset) -> Option<Reason> {
         let payee = transfer.payee().filter(|&payee| books.remote(payee).is_none())?;
         match self.standing(books, payee) {
-            Standing::Open => None,
+            Standing::Open(held) => (held != asset).then_some(Reason::AssetMismatch),
             Standing::Closed => Some(Reason::PayeeClosed),
             Standing::Unknown => Some(Reason::UnknownPayee),
         }
@@ -474,13 +490,14 @@ impl Speculation {
 
     /// What [`Books::returns_leg`] will say once everything proposed has committed.
     fn returns_leg(&self, books: &Books, transfer: &Transfer, payee: WalletId) -> bool {
-        transfer.kind == Kind::Split && self.standing(books, payee) != Standing::Open
+        transfer.kind == Kind::Split
+            && self.standing(books, payee) != Standing::Open(self.asset_of(books, transfer))
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
     Unknown,
-    Open,
+    Open(Asset),
     Closed,
 }

@@ -13,8 +13,8 @@ use std::{
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Acceptance, Amount, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term, TokenId,
-    Transfer, TransferId, WalletId,
+    Acceptance, Amount, Asset, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term,
+    TokenId, Transfer, TransferId, WalletId,
 };
 
 use crate::{
@@ -51,6 +51,8 @@ pub(crate) struct Lot {
     pub unspent: Pending,
     payee: WalletId,
     amount: Amount,
+    /// What it counts for in the cap on incoming value.
+    value: Amount,
     since: Instant,
     /// The dependent debits that drew on it. Some may have been reverted since.
     spenders: SmallVec<[u64; 2]>,
@@ -122,11 +124,15 @@ impl Speculation {
     pub fn dependents_within_shard(
         &self,
         books: &Books,
-    ) -> impl Iterator<Item = (Attempt, Posting)> {
+    ) -> impl Iterator<Item = (Attempt, (Posting, Asset))> {
         let is_here = |posting| matches!(books.destination(posting), Destination::Local(_));
         let all = self.dependents.iter();
-        let all = all.flat_map(|(&number, it)| it.postings(Attempt { term: self.term, number }));
-        BTreeMap::from_iter(all.filter(|&(_, posting)| is_here(posting))).into_iter()
+        let all = all.flat_map(|(&number, it)| {
+            let asset = self.asset_of(books, &it.transfer);
+            it.postings(Attempt { term: self.term, number })
+                .map(move |(attempt, posting)| (attempt, (posting, asset)))
+        });
+        BTreeMap::from_iter(all.filter(|&(_, (posting, _))| is_here(posting))).into_iter()
     }
 
     /// How long a lot is shown without its receipt.
@@ -139,12 +145,24 @@ impl Speculation {
     pub fn show(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
         let id = LotId { source, attempt: offer.attempt };
         let Posting { to, amount, .. } = offer.posting();
-        if to.wallet().is_some_and(|payee| self.standing(books, payee) == Standing::Open)
+        let asset = offer.transfer.asset();
+        let value = self.limits.weights.weigh(amount, asset);
+        let is_open = match to.wallet().map(|payee| self.standing(books, payee)) {
+            // Its receipt is sure to go back, so nothing needs to wait for it.
+            Some(Standing::Open(held))
+                if held != asset && !planted::bug("any-asset-is-pending") =>
+            {
+                return;
+            }
+            Some(Standing::Open(_)) => true,
+            Some(Standing::Closed | Standing::Unknown) | None => false,
+        };
+        if is_open
             && !amount.is_zero()
-            && amount <= self.limits.caps.incoming.beyond(self.exposure.incoming)
+            && value <= self.limits.caps.incoming.beyond(self.exposure.incoming)
             && !self.lots.contains_key(&id)
         {
-            self.exposure.incoming += amount;
+            self.exposure.incoming += value;
             if !planted::bug("ghost-pending") {
                 self.shown.push_back((now, id));
             }
@@ -234,6 +252,7 @@ impl Speculation {
         let (id, whole) = (LotId { source, attempt }, Pending(amount));
         let payee = to.wallet().expect("only payments are offered");
         self.effects.notice(Notice::Pending, &transfer);
+        let value = self.limits.weights.weigh(amount, transfer.asset());
         let (unspent, spenders) = (Pending::default(), SmallVec::new());
         self.lots.slot_or_insert_with(id, || Lot {
             transfer,
@@ -241,6 +260,7 @@ impl Speculation {
             unspent,
             payee,
             amount,
+            value,
             since: now,
             spenders,
         });
@@ -293,7 +313,7 @@ impl Speculation {
     fn take_lot(&mut self, books: &Books, id: LotId) -> Option<Lot> {
         let lot = self.lots.remove(&id)?;
         if id.source != books.shard() {
-            self.exposure.incoming -= lot.amount;
+            self.exposure.incoming -= lot.value;
         }
         if lot.unspent != Pending::default() {
             self.overlays.change(books, lot.payee, |overlay| {
@@ -330,7 +350,8 @@ impl Speculation {
         number: u64,
         dependent: Dependent,
     ) {
-        if let Some(reason) = self.unpayable(books, &dependent.transfer) {
+        let asset = self.asset_of(books, &dependent.transfer);
+        if let Some(reason) = self.unpayable(books, &dependent.transfer, asset) {
             return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };

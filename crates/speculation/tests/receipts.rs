@@ -6,7 +6,7 @@ use tollgate_ledger::{
     Amount, Archive, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt, ShardId, TokenId,
     Transfer,
 };
-use tollgate_speculation::{Caps, Limits, Mode, Offer, OtherShards, Speculation};
+use tollgate_speculation::{Limits, Mode, Offer, OtherShards, Speculation};
 
 /// Shard 0 of two, with the wallets 2 and 4.
 fn shard() -> (Books, Speculation) {
@@ -18,8 +18,7 @@ fn shard() -> (Books, Speculation) {
 }
 
 fn speculation() -> Speculation {
-    let limits =
-        Limits { holds_max: 0, caps: Caps::default(), pending_timeout: Duration::from_secs(5) };
+    let limits = Limits { pending_timeout: Duration::from_secs(5), ..Limits::default() };
     Speculation::new(1, limits)
 }
 

@@ -41,5 +41,5 @@ pub use status::{
 };
 pub use ticket::{BadTicket, Seal, Ticket};
 pub use token::Token;
-pub use tollgate_speculation::{Cap, Caps, Notice};
+pub use tollgate_speculation::{Cap, Caps, Notice, Weights};
 pub use trouble::{DiskEvidence, Trouble};

@@ -32,7 +32,7 @@ impl Request {
             Self::Lookup { id, ticket: Some(_), .. } | Self::Void(id) => {
                 check(changed, &[id.wallet])
             }
-            Self::Open(wallets) => check(changed, wallets),
+            Self::Open(wallets) | Self::OpenAs(wallets, _) => check(changed, wallets),
             Self::Close(wallet) | Self::Freeze(wallet, _) => check(changed, &[*wallet]),
             Self::Lookup { id, ticket: None, .. } => check(read, &[id.wallet]),
             Self::Balances(wallets) => check(read, wallets),

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    AdminAct, Amount, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status, Term,
-    TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
+    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status,
+    Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
@@ -121,6 +121,7 @@ pub struct Balance {
     pub held: Amount,
     /// Whether the wallet is frozen.
     pub frozen: bool,
+    pub asset: Asset,
 }
 
 /// Pending value from one tentative transfer.
@@ -180,6 +181,7 @@ pub struct InstantDebit {
     pub payee: WalletId,
     /// How much.
     pub amount: Amount,
+    pub asset: Asset,
     /// The sequence number of its receipt, if it has committed.
     pub receipt: Option<u64>,
 }
@@ -306,4 +308,9 @@ pub enum Refusal {
         .0.map_or("so it must name one of them".into(), |id| format!("and may not do that with wallet {id}"))
     )]
     OutOfRange(Option<WalletId>),
+    #[error(
+        "wallet {} holds {}, and a wallet keeps its asset for life; use another number",
+        .0, .1.named().map_or("the default asset".into(), |asset| asset.to_string())
+    )]
+    OtherAsset(WalletId, Asset),
 }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use tollgate_ledger::Asset;
 use toml::{Table, Value};
 
-use crate::Caps;
+use crate::{Caps, Weights};
 
 /// A cluster's settings. Replicas read them when they start, and [some](Self::CHANGEABLE) can be
 /// overridden while they run.
@@ -34,6 +35,8 @@ pub struct Settings {
     pub wallets_max: u64,
     /// The most active holds that one shard may have.
     pub holds_max: u64,
+    /// The most assets that one shard may issue, beside the default.
+    pub assets_max: u64,
     /// How often a checkpoint is cut.
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
@@ -68,6 +71,8 @@ pub struct Settings {
     pub simulated_rtt_us: u64,
     /// The limits on instant transfers.
     pub caps: Caps,
+    /// What other assets than the default count for in those.
+    pub cap_weights: Weights,
 }
 
 impl Default for Settings {
@@ -83,6 +88,7 @@ impl Default for Settings {
             window: None,
             wallets_max: 10_000_000,
             holds_max: 2_000_000,
+            assets_max: 256,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
             copy_mib_per_s: 8,
@@ -100,6 +106,7 @@ impl Default for Settings {
             strain_limit_percent: 160,
             simulated_rtt_us: 0,
             caps: Caps::default(),
+            cap_weights: Weights::default(),
         }
     }
 }
@@ -123,6 +130,7 @@ impl Settings {
         "window",
         "wallets_max",
         "holds_max",
+        "assets_max",
         "checkpoint_interval_ms",
     ];
 
@@ -131,8 +139,11 @@ impl Settings {
         if Self::CHANGEABLE.contains(&name) {
             return Ok(());
         }
+        if let Some(code) = name.strip_prefix("cap_weights.") {
+            return code.parse::<Asset>().map(drop).map_err(|bad| bad.to_string());
+        }
         Err(format!(
-            "only these can change while the cluster runs: {}; any other setting takes a new \
+            "only these can change while the cluster runs: {}, cap_weights.ASSET; any other setting takes a new \
              revision of the cluster file, and a restart",
             Self::CHANGEABLE.join(", ")
         ))
@@ -219,6 +230,12 @@ impl Settings {
             // A page of the books then has 3 MB at most, which any frame can carry.
             (self.wallets_max <= 100_000_000, "wallets_max must be at most 100000000"),
             (self.holds_max <= 20_000_000, "holds_max must be at most 20000000"),
+            (self.assets_max <= 1_000, "assets_max must be at most 1000"),
+            (self.cap_weights.0.len() <= 1_000, "cap_weights may name at most 1000 assets"),
+            (
+                self.cap_weights.0.iter().all(|(asset, &weight)| !asset.is_default() && weight > 0),
+                "each of cap_weights needs an asset's code, and must be at least 1",
+            ),
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
             (

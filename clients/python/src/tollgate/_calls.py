@@ -42,15 +42,17 @@ class Calls:
     def __init__(self, sender: Sender):
         self._sender = sender
 
-    async def open_wallets(self, ids: Iterable[int]) -> int:
+    async def open_wallets(self, ids: Iterable[int], *, asset: str | None = None) -> int:
         """Opens those that are not open yet, and says how many it made.
 
         No wallet is counted twice, and one whose answer was lost is not counted at all. After
         `wallet_closed`, all the others are open.
+
+        They hold `asset` for life, such as "EUR". One that holds another raises `asset_mismatch`.
         """
         ids, closed, created = list(ids), None, 0
         for at in range(0, len(ids), _OPEN_SIZE):
-            body = {"ids": ids[at : at + _OPEN_SIZE]}
+            body = _with_asset({"ids": ids[at : at + _OPEN_SIZE]}, asset)
             request = Request("POST", "wallets", matching.is_for_opening, body)
             try:
                 created += (await self._sender.call(request))["created_count"]
@@ -86,10 +88,16 @@ class Calls:
         return wallets
 
     async def issue(
-        self, *, key: str, to: int, amount: int, reference: str | None = None
+        self,
+        *,
+        key: str,
+        to: int,
+        amount: int,
+        asset: str | None = None,
+        reference: str | None = None,
     ) -> Outcome:
-        """Makes new money."""
-        body = {"key": key, "to": to, "amount": amount}
+        """Makes new money. It is rejected unless `asset` is the wallet's."""
+        body = _with_asset({"key": key, "to": to, "amount": amount}, asset)
         return await self._submit("issues", to, with_reference(body, reference))
 
     async def redeem(
@@ -98,11 +106,16 @@ class Calls:
         key: str,
         payer: int,
         amount: int,
+        asset: str | None = None,
         reference: str | None = None,
         after: Sequence[str] = (),
     ) -> Outcome:
-        """Takes final money out of the ledger. `after` is as for a transfer."""
+        """Takes final money out of the ledger. It must name the wallet's `asset`.
+
+        `after` is as for a transfer.
+        """
         body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
+        body = _with_asset(body, asset)
         return await self._submit("redemptions", payer, with_reference(body, reference))
 
     async def transfer(
@@ -314,6 +327,10 @@ def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) ->
     timeout_ms = max(1, int(1000 * wait_s)) if wait_s < _LOOKUP_WAIT_S else None
     path = f"transfers/{quote(id, safe='')}"
     return with_query(path, wait=wait, ticket=ticket or None, timeout_ms=timeout_ms)
+
+
+def _with_asset(body: Json, asset: str | None) -> Json:
+    return body if asset is None else body | {"asset": asset}
 
 
 def _hold_path(id: str) -> str:

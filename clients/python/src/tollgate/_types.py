@@ -134,6 +134,8 @@ class Outcome:
     keep: bool = False
     legs: tuple[LegOutcome, ...] = ()
     """If it has any, `payee` is None and `amount` is their sum."""
+    asset: str | None = None
+    """The one that an issue or a redemption named. A payment names none."""
 
     @property
     def terminal(self) -> bool:
@@ -161,6 +163,8 @@ class Outcome:
         )
         if "hold" in json:
             outcome.__dict__.update(hold=json["hold"], keep=json["keep"])
+        if "asset" in json:
+            outcome.__dict__["asset"] = json["asset"]
         if "legs" in json:
             outcome.__dict__["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
         return outcome
@@ -179,6 +183,8 @@ class Wallet:
     held: int = 0
     """The part of `final` that only captures of its holds can spend."""
     frozen: bool = False
+    asset: str | None = None
+    """What it holds. None is the default asset."""
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
@@ -188,6 +194,7 @@ class Wallet:
             closed=json["closed"],
             held=int(json["held"]),
             frozen=json["frozen"],
+            asset=json.get("asset"),
         )
 
 
@@ -236,13 +243,14 @@ class Event:
     by: str | None = None
     """The name of the token whose request caused it."""
     by_id: str | None = None
+    asset: str | None = None
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
         return cls(
             **{
                 name: json.get(name)
-                for name in ("id", "reason", "caused_by", "reference", "hold", "part_of")
+                for name in ("id", "reason", "caused_by", "reference", "hold", "part_of", "asset")
             },
             by=json.get("by"),
             by_id=json.get("by_id"),

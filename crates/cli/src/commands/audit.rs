@@ -6,7 +6,7 @@ use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
-    output::{DIM, Format, GREEN, RED, counted},
+    output::{DIM, Format, GREEN, RED, counted, equation},
 };
 
 #[derive(clap::Args)]
@@ -54,9 +54,12 @@ fn figures(audit: &tollgate_client::Audit) -> Vec<String> {
             backing.total
         ),
     ];
+    lines.extend(audit.assets.iter().map(equation));
     if let Some(oldest) = backing.unbacked.iter().max_by_key(|lot| lot.age_ms) {
+        let asset = oldest.transfer.asset();
+        let count = backing.unbacked.iter().filter(|lot| lot.transfer.asset() == asset).count();
         let (value, lots) =
-            (backing.unbacked_value(), counted(backing.unbacked.len() as u64, "lot"));
+            (asset.with_amount(backing.unbacked_value(asset)), counted(count as u64, "lot"));
         let (id, age_ms) = (oldest.transfer.part_id(), oldest.age_ms);
         lines.push(format!(
             "    unbacked{value:>14}  in {lots}; the oldest is {id}, at {age_ms} ms"

@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use tollgate_backup::Backup;
-use tollgate_gateway::api::Sum;
+use tollgate_gateway::api::{AssetSums, Sum};
 use tollgate_ledger::Totals;
 use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
-    output::{Format, GREEN, RED, counted, note, time},
+    output::{Format, GREEN, RED, counted, equation, note, time},
 };
 
 #[derive(clap::Args)]
@@ -65,6 +65,7 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         totals.escrow,
         totals.issued,
     );
+    let text = totals.assets.iter().map(equation).fold(text, |text, line| text + "\n" + &line);
     let report = json!({
         "id": id,
         "checkpoint": manifest.checkpoint,
@@ -74,6 +75,7 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         "issued": Sum(totals.issued),
         "final": Sum::from(totals.balances),
         "escrow": Sum::from(totals.escrow),
+        "assets": AssetSums::all(&totals, None),
         "balanced": is_balanced,
     });
     format.report(&report, text);

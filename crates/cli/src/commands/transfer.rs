@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{
-    Amount, BadName, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    Amount, Asset, BadName, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
     WalletId,
 };
 use tollgate_local::Remote;
@@ -75,6 +75,9 @@ pub struct IssueArgs {
     /// In the currency's smallest unit
     #[arg(long, value_parser = amount, allow_negative_numbers = true)]
     amount: Amount,
+    /// It must be the wallet's. Without it the default asset is meant
+    #[arg(long)]
+    asset: Option<Asset>,
     #[command(flatten)]
     common: Common,
 }
@@ -87,6 +90,9 @@ pub struct RedeemArgs {
     /// In the currency's smallest unit
     #[arg(long, value_parser = amount, allow_negative_numbers = true)]
     amount: Amount,
+    /// It must be the wallet's. Without it the default asset is meant
+    #[arg(long)]
+    asset: Option<Asset>,
     #[command(flatten)]
     funding: Funding,
     #[command(flatten)]
@@ -152,13 +158,17 @@ pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Res
     args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
 }
 
-pub async fn issue(IssueArgs { to, amount, common }: IssueArgs) -> Result<Exit> {
+pub async fn issue(IssueArgs { to, amount, asset, common }: IssueArgs) -> Result<Exit> {
     let transfer = common.transfer(to, |id| Transfer::new(id, Kind::Issue, amount));
+    let transfer = transfer.with_asset(asset.unwrap_or_default());
     common.send(transfer, Tier::Safe, false, Vec::new(), false).await
 }
 
-pub async fn redeem(RedeemArgs { from, amount, funding, common }: RedeemArgs) -> Result<Exit> {
+pub async fn redeem(
+    RedeemArgs { from, amount, asset, funding, common }: RedeemArgs,
+) -> Result<Exit> {
     let transfer = common.transfer(from, |id| Transfer::new(id, Kind::Redemption, amount));
+    let transfer = transfer.with_asset(asset.unwrap_or_default());
     common.send(transfer, Tier::Safe, false, funding.after, false).await
 }
 

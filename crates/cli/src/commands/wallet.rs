@@ -5,7 +5,7 @@ use std::{io::ErrorKind, ops::RangeInclusive, str::FromStr};
 use anyhow::{Context, Result, ensure};
 use tollgate_client::Client;
 use tollgate_gateway::api::{self, Place};
-use tollgate_ledger::{Fact, WalletId};
+use tollgate_ledger::{Asset, Fact, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Balance, Refusal, Request};
 
@@ -31,7 +31,13 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Open wallets. Opening one twice changes nothing
-    Open(Wallets),
+    Open {
+        #[command(flatten)]
+        wallets: Wallets,
+        /// What they hold, for life, such as EUR. Without it they have the default asset
+        #[arg(long)]
+        asset: Option<Asset>,
+    },
     /// Show final, reserved, pending and held value
     Show(Wallets),
     /// Close empty wallets, for good
@@ -82,7 +88,9 @@ impl Wallets {
 pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     match command {
-        Command::Open(wallets) => open(&client, wallets, format).await,
+        Command::Open { wallets, asset } => {
+            open(&client, wallets, asset.unwrap_or_default(), format).await
+        }
         Command::Show(wallets) => show(&client, wallets, format).await,
         Command::Close(wallets) => close(&client, wallets, format).await,
         Command::Freeze(wallets) => freeze(&client, wallets, true, format).await,
@@ -91,10 +99,10 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
     }
 }
 
-async fn open(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
+async fn open(client: &Client, wallets: Wallets, asset: Asset, format: Format) -> Result<Exit> {
     let (mut count, mut created, mut id, mut exit) = (0, 0, None, Exit::Done);
     for chunk in wallets.chunks() {
-        let opened = client.open_and_count(chunk.iter().copied()).await?;
+        let opened = client.open_as(chunk.iter().copied(), asset).await?;
         for wallet in &opened.closed {
             warn(format_args!("wallet {wallet} was closed, which is for good"));
             exit = Exit::No;
@@ -129,7 +137,9 @@ async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
 }
 
 fn describe(wallet: WalletId, balance: &Balance) -> String {
-    let Balance { r#final: total, reserved, pending, depends_on, closed, held, frozen } = balance;
+    let Balance { r#final: total, reserved, pending, depends_on, closed, held, frozen, asset } =
+        balance;
+    let total = asset.with_amount(total);
     if *closed {
         return format!("wallet {wallet}  closed");
     }

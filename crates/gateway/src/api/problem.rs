@@ -57,6 +57,8 @@ pub enum Code {
     WalletNotEmpty,
     /// The wallet was closed, which is for good.
     WalletClosed,
+    /// The wallet is open already, with another asset.
+    AssetMismatch,
     /// A shard would have more wallets than the setting `wallets_max` allows.
     WalletLimit,
     /// A cap on instant transfers is reached, and the request forbade a downgrade.
@@ -89,9 +91,11 @@ impl Code {
             Self::NotFound | Self::UnknownPath => StatusCode::NOT_FOUND,
             Self::Expired | Self::CursorExpired => StatusCode::GONE,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed | Self::WalletLimit => {
-                StatusCode::CONFLICT
-            }
+            Self::Conflict
+            | Self::WalletNotEmpty
+            | Self::WalletClosed
+            | Self::AssetMismatch
+            | Self::WalletLimit => StatusCode::CONFLICT,
             Self::Capped
             | Self::WindowFull
             | Self::FundsReserved
@@ -247,6 +251,7 @@ impl From<Refusal> for Problem {
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
             Refusal::WalletLimit(_) => Code::WalletLimit,
+            Refusal::OtherAsset(..) => Code::AssetMismatch,
             Refusal::ForgedTicket => Code::InvalidTicket,
             Refusal::Expired => Code::Expired,
             Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,

@@ -6,7 +6,7 @@
 use std::{fmt, marker::PhantomData, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tollgate_ledger::{Amount, Tier, WalletId};
+use tollgate_ledger::{Amount, Asset, Tier, WalletId};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
@@ -148,6 +148,11 @@ impl<'de, T: FromStr<Err: fmt::Display>> Deserialize<'de> for Text<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         from.deserialize_str(Parser(PhantomData)).map(Self)
     }
+}
+
+/// The asset that a request means by its field `asset`.
+pub(crate) fn asset_or_default(field: Option<Text<Asset>>) -> Asset {
+    field.map_or(Asset::DEFAULT, |text| text.0)
 }
 
 /// Parses a string where it lies.

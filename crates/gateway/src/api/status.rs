@@ -1,7 +1,10 @@
 //! The cluster's health, and its checkpoints.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{PartId, ShardId, Totals, Versions};
+use tollgate_client::Backing;
+use tollgate_ledger::{Asset, PartId, ShardId, Totals, Versions};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
@@ -203,6 +206,35 @@ impl From<&Counters> for Activity {
     }
 }
 
+/// One asset at a checkpoint. Each sum means what that of the `Checkpoint` does.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AssetSums {
+    pub issued: Sum,
+    pub r#final: Sum,
+    pub escrow: Sum,
+    pub pending: Option<Sum>,
+    pub backing: Option<Sum>,
+    pub unbacked: Option<Sum>,
+}
+
+impl AssetSums {
+    /// Those of each asset but the default, by its code.
+    pub fn all(totals: &Totals, backing: Option<&Backing>) -> BTreeMap<String, Self> {
+        BTreeMap::from_iter(totals.assets.iter().map(|(&asset, sums)| {
+            let shown = backing.map(|it| it.assets.get(&asset).copied().unwrap_or_default());
+            let sums = Self {
+                issued: Sum(sums.issued),
+                r#final: sums.balances.into(),
+                escrow: sums.escrow.into(),
+                pending: shown.map(|it| it.pending.into()),
+                backing: shown.map(|it| it.total.into()),
+                unbacked: backing.map(|it| it.unbacked_value(asset).into()),
+            };
+            (asset.to_string(), sums)
+        }))
+    }
+}
+
 /// The equation at one checkpoint: `final + escrow = issued`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Checkpoint {
@@ -223,23 +255,27 @@ pub struct Checkpoint {
     pub backing: Option<Sum>,
     /// The value of the payments that were shown as pending, and had no debit behind them.
     pub unbacked: Option<Sum>,
-    /// Whether the equation holds, both ends of every channel agree, and nothing unbacked is older
+    /// The same sums for each other asset that has any, by its code. Those above are the default asset's.
+    pub assets: BTreeMap<String, AssetSums>,
+    /// Whether the equation holds for every asset, both ends of every channel agree, and nothing unbacked is older
     /// than `pending_timeout_ms`.
     pub balanced: bool,
 }
 
 impl From<tollgate_client::Checkpoint> for Checkpoint {
     fn from(checkpoint: tollgate_client::Checkpoint) -> Self {
-        let (cuts, backing) = (&checkpoint.cuts, checkpoint.backing.as_ref());
+        let (totals, backing) =
+            (Totals::without_torn(&checkpoint.cuts).0, checkpoint.backing.as_ref());
         Self {
             number: checkpoint.number,
             at_ms: checkpoint.at_ms(),
-            issued: Sum(cuts.iter().map(|cut| cut.issued).sum()),
-            r#final: cuts.iter().map(|cut| cut.balances).sum::<u128>().into(),
-            escrow: Totals::without_torn(cuts).0.escrow.into(),
+            issued: Sum(totals.issued),
+            r#final: totals.balances.into(),
+            escrow: totals.escrow.into(),
             pending: backing.map(|backing| backing.pending.into()),
             backing: backing.map(|backing| backing.total.into()),
-            unbacked: backing.map(|backing| backing.unbacked_value().into()),
+            unbacked: backing.map(|backing| backing.unbacked_value(Asset::DEFAULT).into()),
+            assets: AssetSums::all(&totals, backing),
             balanced: checkpoint.is_balanced(),
         }
     }
@@ -266,7 +302,9 @@ pub struct Audit {
     /// The first 100 of those payments.
     #[schema(value_type = Vec<String>)]
     pub unbacked_ids: Vec<Text<PartId>>,
-    /// Whether `final + escrow = issued`, and nothing unbacked is older than `pending_timeout_ms`.
+    /// The same sums for each other asset that has any, by its code. Those above are the default asset's.
+    pub assets: BTreeMap<String, AssetSums>,
+    /// Whether `final + escrow = issued` for every asset, and nothing unbacked is older than `pending_timeout_ms`.
     pub balanced: bool,
     /// What is wrong, if it is not balanced.
     pub findings: Vec<String>,
@@ -276,8 +314,8 @@ impl From<tollgate_client::Audit> for Audit {
     fn from(audit: tollgate_client::Audit) -> Self {
         const FINDINGS_MAX: usize = 100;
         let torn = audit.torn.iter().map(ToString::to_string);
-        let is_equal = u128::try_from(audit.issued) == Ok(audit.r#final + audit.escrow);
-        let unequal = (!is_equal).then(|| "final + escrow is not what was issued".into());
+        let totals = audit.totals();
+        let unequal = totals.findings();
         let halted = (audit.halted.iter())
             .map(|(shard, peer)| format!("shard {shard} has halted its channel with {peer}"));
         let overdue = audit.backing.overdue.iter().map(|lot| {
@@ -292,8 +330,9 @@ impl From<tollgate_client::Audit> for Audit {
             escrow: audit.escrow.into(),
             pending: audit.backing.pending.into(),
             backing: audit.backing.total.into(),
-            unbacked: audit.backing.unbacked_value().into(),
+            unbacked: audit.backing.unbacked_value(Asset::DEFAULT).into(),
             unbacked_ids: unbacked.map(|lot| Text(lot.transfer.part_id())).collect(),
+            assets: AssetSums::all(&totals, Some(&audit.backing)),
             balanced: audit.balanced,
             findings: torn.chain(unequal).chain(halted).chain(overdue).take(FINDINGS_MAX).collect(),
         }

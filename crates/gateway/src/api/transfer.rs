@@ -7,12 +7,14 @@ use std::{borrow::Cow, io::Write};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    self as ledger, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    self as ledger, Asset, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
 };
 use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
-use super::{Code, Object, Positive, Problem, Sum, Text, TierName, TransferIdText};
+use super::{
+    Code, Object, Positive, Problem, Sum, Text, TierName, TransferIdText, asset_or_default,
+};
 use crate::idempotency::IdempotencyKey;
 
 /// A payment from one wallet to another, or to several.
@@ -78,6 +80,10 @@ pub struct IssueRequest {
     pub to: Positive,
     /// In the currency's smallest unit.
     pub amount: Positive,
+    /// It must be the wallet's, or this is rejected. It is the default asset unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
     /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
     #[schema(value_type = Option<String>, max_length = 128)]
     pub reference: Option<Text<Reference>>,
@@ -98,6 +104,10 @@ pub struct RedemptionRequest {
     pub from: Positive,
     /// In the currency's smallest unit.
     pub amount: Positive,
+    /// It must be the wallet's, or this is rejected. It is the default asset unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
     /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it.
     #[schema(value_type = Option<String>, max_length = 128)]
     pub reference: Option<Text<Reference>>,
@@ -146,7 +156,9 @@ impl IssueRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
         let issue =
             Transfer::new(id(self.to, header.merge(self.key)?), Kind::Issue, self.amount.into());
-        Ok(issue.with_reference(self.reference.map(|text| text.0)))
+        Ok(issue
+            .with_asset(asset_or_default(self.asset))
+            .with_reference(self.reference.map(|text| text.0)))
     }
 }
 
@@ -154,7 +166,9 @@ impl RedemptionRequest {
     pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
         let id = id(self.from, header.merge(self.key)?);
         let redemption = Transfer::new(id, Kind::Redemption, self.amount.into());
-        Ok(redemption.with_reference(self.reference.map(|text| text.0)))
+        Ok(redemption
+            .with_asset(asset_or_default(self.asset))
+            .with_reference(self.reference.map(|text| text.0)))
     }
 }
 
@@ -217,6 +231,11 @@ pub struct Movement {
     pub to: Option<Positive>,
     /// In the currency's smallest unit.
     pub amount: Sum,
+    /// Its asset, unless that is the default. Every event has it. An answer has it only for an issue or a
+    /// redemption, since only those name one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
     /// The sender's own text, if it gave any.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -252,6 +271,7 @@ impl From<Transfer> for Movement {
             from: transfer.payer().map(Positive::from),
             to: transfer.payee().map(Positive::from),
             amount: transfer.amount.into(),
+            asset: transfer.asset().named().map(Text),
             key: Text(transfer.id.key.clone()),
             id: Text(transfer.part_id()),
             reference: transfer.reference().cloned().map(Text),
@@ -401,6 +421,7 @@ impl Outcome {
             reference,
             hold,
             keep,
+            asset: None,
             leg: None,
             leg_count: None,
             part_of: None,

@@ -1,13 +1,13 @@
 //! Wallets.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{TransferId, WalletId};
+use tollgate_ledger::{Asset, TransferId, WalletId};
 use tollgate_wire::Balance;
 use utoipa::ToSchema;
 
 use super::{Positive, Sum, Text};
 
-/// The wallets to open. Give exactly one of the three fields.
+/// The wallets to open. Give exactly one of `id`, `ids` and `range`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"id": 7}))]
@@ -18,6 +18,10 @@ pub struct OpenRequest {
     pub ids: Option<Vec<Positive>>,
     /// Up to 100,000 wallets in a row.
     pub range: Option<Range>,
+    /// What they hold, for life, such as `EUR`. It is the default asset unless given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
 }
 
 /// Wallets in a row, both ends included.
@@ -89,6 +93,9 @@ pub struct Wallet {
     pub held: Sum,
     /// Whether it is frozen.
     pub frozen: bool,
+    /// What it holds. Null for the default asset.
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
 }
 
 /// Many wallets, each as it was at some moment during the request.
@@ -110,6 +117,7 @@ impl Wallet {
             closed: balance.closed,
             held: balance.held.into(),
             frozen: balance.frozen,
+            asset: balance.asset.named().map(Text),
         }
     }
 }

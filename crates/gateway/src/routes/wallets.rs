@@ -15,7 +15,7 @@ use crate::{
     Gateway,
     api::{
         Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
-        Wallet, WalletChange, Wallets,
+        Wallet, WalletChange, Wallets, asset_or_default,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
@@ -35,7 +35,8 @@ const PAGE_MAX: u16 = 1_000;
 ///
 /// Opening one that is open changes nothing. One that was closed stays closed: the answer is then
 /// `wallet_closed`, and the others are open. If a shard would have too many wallets, the answer is
-/// `wallet_limit`, and only some may be open. Needs the `transfer` scope.
+/// `wallet_limit`, and if one is open with another asset it is `asset_mismatch`. Only some may then be
+/// open. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(
@@ -47,7 +48,7 @@ pub async fn open(
     let count = wallets.len();
     let _charge =
         gateway.budgets.writes.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
-    let opened = client.open_and_count(wallets).await?;
+    let opened = client.open_as(wallets, asset_or_default(request.asset)).await?;
     match opened.closed.as_slice() {
         [] => Ok(Json(Opened::new(request.id, count, opened.created))),
         closed => {

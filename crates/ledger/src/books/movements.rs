@@ -4,11 +4,12 @@
 
 use super::{Books, Breach, require};
 use crate::{
-    Acceptance, Account, Amount, Archive, Attempt, Destination, Kind, Receipt, Report, Return,
-    ShardId, Step, Term, Transfer, Wallet, WalletId,
+    Acceptance, Account, Amount, Archive, Asset, Attempt, Destination, Kind, Receipt, Report,
+    Return, ShardId, Step, Term, Transfer, Wallet, WalletId,
 };
 
 const NOT_OPEN: Breach = Breach("no such open wallet");
+const OTHER_ASSET: Breach = Breach("a wallet of another asset");
 const OVERFLOW: Breach = Breach("money from nowhere");
 
 impl Books {
@@ -20,6 +21,8 @@ impl Books {
         at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
+        let asset = self.asset_of(transfer);
+        let transfer = &*transfer.labelled(asset);
         if let Kind::Hold { expires_in_ms } = transfer.kind {
             return self.authorize(transfer, expires_in_ms, archive);
         }
@@ -27,11 +30,12 @@ impl Books {
         for payee in transfer.payees() {
             if self.remote(payee).is_none() && self.returns_leg(transfer, payee).is_none() {
                 let wallet = self.wallet(payee).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
+                require(wallet.asset == asset, OTHER_ASSET.0)?;
                 // All the legs may pay one wallet.
                 wallet.balance.checked_add(transfer.amount).ok_or(OVERFLOW)?;
             }
         }
-        self.withdraw(transfer.source(), transfer.amount)?;
+        self.withdraw(transfer.source(), transfer.amount, asset)?;
         self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
         transfer.for_each_part(|index, part| {
             let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
@@ -41,10 +45,10 @@ impl Books {
         // These come last, because the events that decide a split must stand in a row.
         for (index, leg) in transfer.legs().iter().enumerate() {
             if self.remote(leg.to).is_none()
-                && let Some(reason) = self.unpayable(leg.to)
+                && let Some(reason) = self.unpayable(leg.to, asset)
             {
                 if !planted::bug("returned-leg-vanishes") {
-                    self.deposit(transfer.id.wallet, leg.amount).expect("it was just taken");
+                    self.deposit(transfer.id.wallet, leg.amount, asset).expect("it was just taken");
                 }
                 self.record(&transfer.part(index), Step::Refunded(reason), None, archive);
             }
@@ -59,15 +63,18 @@ impl Books {
     fn deliver(&mut self, part: &Transfer, attempt: Option<Attempt>, at_ms: u64) -> Step {
         match self.destination(part.carried()) {
             // Only a leg that comes back can fail here.
-            Destination::Local(id) => {
-                self.deposit(id, part.amount).map_or(Step::Debited(0), |()| Step::Completed)
-            }
+            Destination::Local(id) => self
+                .deposit(id, part.amount, part.asset())
+                .map_or(Step::Debited(0), |()| Step::Completed),
             Destination::Remote(peer, _) => {
                 let channel = &mut self.front.channels[usize::from(peer)];
+                if planted::bug("receipt-without-asset") {
+                    return Step::Debited(channel.emit(&part.as_sent(), attempt, None, at_ms));
+                }
                 Step::Debited(channel.emit(part, attempt, None, at_ms))
             }
             Destination::Supply => {
-                self.front.issued -= i128::from(part.amount.0);
+                self.change_supply(part.asset(), -i128::from(part.amount.0));
                 Step::Completed
             }
         }
@@ -84,7 +91,7 @@ impl Books {
         let (peer, transfer) = (usize::from(source), &receipt.transfer);
         require(source < self.shards() && source != self.shard(), "no such channel")?;
         require(receipt.follows(self.channel(source).received), "a receipt out of sequence")?;
-        let posting = receipt.posting();
+        let (posting, asset) = (receipt.posting(), transfer.asset());
         let wallet = match self.destination(posting) {
             Destination::Local(wallet) => wallet,
             Destination::Remote(..) | Destination::Supply => {
@@ -96,14 +103,14 @@ impl Books {
             let slot = self.channel(source).slot(of).ok_or(Breach("a refund of no receipt"))?;
             let sent = &self.channel(source).outbox[slot];
             require(sent.receipt.transfer == *transfer && !sent.refunded, "a false refund")?;
-            self.deposit(wallet, posting.amount)?;
+            self.deposit(wallet, posting.amount, asset)?;
             self.front.channels[peer].outbox[slot].refunded = true;
             self.record(transfer, Step::Refunded(reason), None, archive);
-        } else if let Some(reason) = self.unpayable(wallet) {
+        } else if let Some(reason) = self.unpayable(wallet, asset) {
             let returned = Return { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);
         } else {
-            self.deposit(wallet, posting.amount)?;
+            self.deposit(wallet, posting.amount, asset)?;
             self.record(transfer, Step::Credited, None, archive);
         }
         let channel = &mut self.front.channels[peer];
@@ -136,23 +143,28 @@ impl Books {
         self.wallets.get_mut(id).filter(|wallet| !wallet.closed).ok_or(NOT_OPEN)
     }
 
-    fn withdraw(&mut self, source: Account, amount: Amount) -> Result<(), Breach> {
+    #[inline]
+    fn wallet_of(&mut self, id: WalletId, asset: Asset) -> Result<&mut Wallet, Breach> {
+        Some(self.open_wallet(id)?).filter(|wallet| wallet.asset == asset).ok_or(OTHER_ASSET)
+    }
+
+    fn withdraw(&mut self, source: Account, amount: Amount, asset: Asset) -> Result<(), Breach> {
         match source {
             Account::Wallet(id) => {
-                let wallet = self.open_wallet(id)?;
+                let wallet = self.wallet_of(id, asset)?;
                 wallet.balance =
                     wallet.balance.checked_sub(amount).ok_or(Breach("an overdraft"))?;
             }
             Account::Supply => {
-                require(amount <= self.issuable(), "an issue beyond the supply limit")?;
-                self.front.issued += i128::from(amount.0);
+                require(amount <= self.issuable(asset), "an issue beyond the supply limit")?;
+                self.change_supply(asset, amount.0.into());
             }
         }
         Ok(())
     }
 
-    fn deposit(&mut self, id: WalletId, amount: Amount) -> Result<(), Breach> {
-        let wallet = self.open_wallet(id)?;
+    fn deposit(&mut self, id: WalletId, amount: Amount, asset: Asset) -> Result<(), Breach> {
+        let wallet = self.wallet_of(id, asset)?;
         wallet.balance = wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
         Ok(())
     }

@@ -3,6 +3,8 @@
 //! The op that decides a transfer writes one event for each of its parts, in a row. The index leads to
 //! the first, so a split is put together again from that run.
 
+use std::borrow::Cow;
+
 use smallvec::SmallVec;
 
 use super::Books;
@@ -29,7 +31,7 @@ impl Books {
     pub fn outcome(&self, id: &TransferId, archive: &dyn Archive) -> Option<Outcome> {
         let Some(first) = self.find(Mark::Decision, id, archive) else {
             // A hold may outlast the retention.
-            let authorization = self.hold(id)?.authorization.clone();
+            let authorization = self.hold(id)?.authorization.as_sent().into_owned();
             let part = PartOutcome { status: Status::Completed, receipt: None };
             return Some((authorization, Status::Completed, [part].into()));
         };
@@ -44,6 +46,9 @@ impl Books {
                 parts.push(self.part_outcome(&leg, step, archive));
             }
             transfer = transfer.into_split(legs);
+        }
+        if let Cow::Owned(sent) = transfer.as_sent() {
+            transfer = sent;
         }
         Some((transfer, Status::of_parts(parts.iter().map(|part| &part.status)), parts))
     }

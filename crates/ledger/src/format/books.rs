@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Channel, Escrowed, Head, Horizon, Receipt, TermStart, TransferId, Wallet,
+    Amount, Asset, Channel, Escrowed, Head, Horizon, Receipt, TermStart, TransferId, Wallet,
     horizon::Milestone, terms::Terms,
 };
 
@@ -27,6 +27,9 @@ struct StoredWallet {
     /// It follows from the holds and the frozen wallets, which have sections of their own.
     #[serde(skip)]
     restrained: bool,
+    /// It has a section of its own.
+    #[serde(skip)]
+    asset: Asset,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -35,8 +35,8 @@ impl Books {
     pub(super) fn hash_wallets(&self, bucket: usize, mut visit: impl FnMut(&Wallet)) -> u64 {
         self.wallets.bucket(bucket).iter().fold(0, |sum: u64, (id, wallet)| {
             visit(wallet);
-            let Wallet { balance, last_event, closed, restrained: _ } = *wallet;
-            let words = [id.get(), balance.0, last_event, closed.into()];
+            let Wallet { balance, last_event, closed, restrained: _, asset } = *wallet;
+            let words = [id.get(), balance.0, last_event, u64::from(closed) | asset.number() << 1];
             sum.wrapping_add(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
         })
     }

@@ -29,6 +29,7 @@ macro_rules! stored_as {
 }
 
 mod access;
+mod asset;
 mod books;
 mod digest;
 mod encode;

@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope, Stage,
-    Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
+    Acceptance, Asset, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope,
+    Stage, Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -54,6 +54,7 @@ enum StoredOp {
     By(TokenId),
     Limit([u8; 32], Box<TokenLimits>),
     Act(String),
+    OpenAs(Vec<WalletId>, Asset),
 }
 
 #[derive(Serialize, Deserialize)]

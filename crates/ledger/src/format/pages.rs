@@ -10,7 +10,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Digest, released,
+    Digest,
+    asset::WalletAssets,
+    released,
     sections::{Reader, Writer},
 };
 use crate::{
@@ -42,6 +44,7 @@ mod tag {
     pub const TERM_STARTS: Tag = 8;
     pub const LINEAGES: Tag = 9;
     pub const TERMS: Tag = 10;
+    pub const ASSETS: Tag = 11;
     pub const STAGE: Tag = 30;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
@@ -52,6 +55,7 @@ mod tag {
     pub const RECEIPTS: Tag = 65;
     pub const HOLDS: Tag = 66;
     pub const FROZEN: Tag = 67;
+    pub const WALLET_ASSETS: Tag = 68;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -91,7 +95,9 @@ impl Books {
         let Some(bucket) = number.checked_sub(1) else { return write_front(&self.front) };
         let mut page = self.beside_wallets(bucket);
         // The order of the table differs from one process to the next.
-        page.put(tag::WALLETS, &self.wallets.bucket(bucket).sorted());
+        let wallets = self.wallets.bucket(bucket).sorted();
+        page.put(tag::WALLETS, &wallets);
+        page.put(tag::WALLET_ASSETS, &WalletAssets::of(&wallets));
         page.finish(&[])
     }
 
@@ -138,6 +144,7 @@ fn write_front(front: &Front) -> Vec<u8> {
         ref term_starts,
         ref lineages,
         ref terms,
+        ref assets,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -157,6 +164,7 @@ fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::TERM_STARTS, term_starts);
     page.put(tag::LINEAGES, lineages);
     page.put(tag::TERMS, terms);
+    page.put(tag::ASSETS, assets);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -184,18 +192,20 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         term_starts: page.take(tag::TERM_STARTS)?,
         lineages: page.take(tag::LINEAGES)?,
         terms: page.take(tag::TERMS)?,
+        assets: page.take(tag::ASSETS)?,
     };
     page.finish().map(|()| front)
 }
 
 fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
     let mut page = Reader::new(sections)?;
-    let share = Share {
+    let mut share = Share {
         wallets: page.take(tag::WALLETS)?,
         receipts: page.take_each(tag::RECEIPTS)?,
         holds: page.take_each(tag::HOLDS)?,
         frozen: page.take_each(tag::FROZEN)?,
     };
+    page.take::<WalletAssets>(tag::WALLET_ASSETS)?.apply(&mut share.wallets)?;
     page.finish().map(|()| share)
 }
 

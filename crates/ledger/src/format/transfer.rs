@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use crate::{
-    Amount, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, Reason, Reference,
-    Transfer, TransferId, WalletId, details::Fields, names::Spelling,
+    Amount, Asset, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, Reason,
+    Reference, Transfer, TransferId, WalletId, details::Fields, names::Spelling,
 };
 
 stored_as! {
@@ -52,6 +52,7 @@ enum StoredDetail<'a> {
     Legs(Cow<'a, [Leg]>),
     Leg(LegPlace),
     Capture(Cow<'a, Capture>),
+    Asset(Asset),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -85,11 +86,12 @@ impl<'de> Deserialize<'de> for Transfer {
 impl Serialize for Details {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut list = StoredDetails::new();
-        if let Some(Fields { reference, legs, leg, capture }) = self.fields() {
+        if let Some(Fields { reference, legs, leg, capture, asset }) = self.fields() {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
             list.extend((!legs.is_empty()).then(|| StoredDetail::Legs(legs.into())));
             list.extend(leg.map(StoredDetail::Leg));
             list.extend(capture.as_ref().map(Cow::Borrowed).map(StoredDetail::Capture));
+            list.extend(asset.named().map(StoredDetail::Asset));
         }
         list.serialize(to)
     }
@@ -104,6 +106,7 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Legs(legs) => fields.legs = legs.into_owned(),
                 StoredDetail::Leg(place) => fields.leg = Some(place),
                 StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
+                StoredDetail::Asset(asset) => fields.asset = asset,
             }
         }
         Ok(fields.into())
@@ -185,6 +188,8 @@ enum StoredReason {
     ExceedsHold,
     HoldLimit,
     PayerFrozen,
+    AssetMismatch,
+    AssetLimit,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -93,6 +93,21 @@ fn rejections_for_restraints() -> Vec<Op> {
     [HoldNotActive, ExceedsHold, HoldLimit, PayerFrozen].map(reject).into()
 }
 
+/// Euros are issued, paid here and into escrow, and come straight back from a wallet of the default asset.
+fn assets() -> Vec<Op> {
+    let euro = "EUR".parse().unwrap();
+    let id = |name| TransferId { wallet: wallet(12), ..hold_id(name) };
+    let issue = |name| Transfer::new(id(name), Kind::Issue, Amount(6_100)).with_asset(euro);
+    let legs = [14, 1, 2].map(|to| Leg { to: wallet(to), amount: Amount(620) });
+    vec![
+        Op::OpenAs([12, 14].map(wallet).into(), euro),
+        post(issue("a")),
+        post(Transfer::split(id("b"), legs.into())),
+        Op::Reject(issue("c"), Reason::AssetMismatch, None),
+        Op::Reject(issue("d"), Reason::AssetLimit, None),
+    ]
+}
+
 fn grant(token: u8, scopes: &[Scope]) -> Op {
     let (name, scopes) = (format!("token {token}"), scopes.into());
     Op::Grant(Grant { token: [token; 32], name, scopes }.into())
@@ -166,6 +181,7 @@ pub fn log() -> Vec<Batch> {
             Op::Freeze(wallet(4), false),
             Op::By(TokenId::default()),
         ],
+        assets(),
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

@@ -172,9 +172,9 @@ impl Peer {
     pub fn update(&mut self, now: Instant, update: PeerUpdate) {
         match update {
             PeerUpdate::Debit => self.channel.expect_receipt(),
-            PeerUpdate::Offer(offer) => {
+            PeerUpdate::Offer(offer, value) => {
                 self.channel.expect_receipt();
-                self.offers.add(now, offer.clone());
+                self.offers.add(now, offer.clone(), value);
                 self.link.send(now, Priority::Visible, OfferItem::Fresh(offer));
                 if let Some(ask) = self.offers.ask_for_more(now) {
                     self.link.send(now, Priority::Awaited, ask);

@@ -22,13 +22,16 @@ const ASK_PAUSE: Duration = Duration::from_millis(20);
 /// Room for this many offers is never given back.
 const ROOM_KEPT: usize = 64;
 
+/// An offer, when it was made, and what it takes of the allowance.
+type Made = (Offer, Instant, Amount);
+
 /// What this shard has offered to one other, and how much more it may.
 pub(crate) struct Offers {
-    /// The offers whose debits have not committed and when each was made, in the order of their
-    /// attempts' numbers. One that ends out of turn leaves a gap.
-    live: VecDeque<(u64, Option<(Offer, Instant)>)>,
+    /// The offers whose debits have not committed, in the order of their attempts' numbers.
+    /// One that ends out of turn leaves a gap.
+    live: VecDeque<(u64, Option<Made>)>,
     gaps: usize,
-    /// The offers whose receipts have not been reported: sequence number and amount.
+    /// The offers whose receipts have not been reported: sequence number and value.
     unreported: VecDeque<(u64, Amount)>,
     /// It is zero without a live link.
     allowance: Amount,
@@ -52,17 +55,17 @@ impl Offers {
 
     /// The offers whose debits have not committed.
     pub fn live(&self) -> impl Iterator<Item = &Offer> {
-        self.made().map(|(offer, _)| offer)
+        self.made().map(|(offer, ..)| offer)
     }
 
-    fn made(&self) -> impl Iterator<Item = &(Offer, Instant)> {
+    fn made(&self) -> impl Iterator<Item = &Made> {
         self.live.iter().filter_map(|(_, made)| made.as_ref())
     }
 
     /// What a new link must say of them: first the list, and then each offer.
     pub(super) fn opening(&self, now: Instant) -> impl Iterator<Item = OfferItem> {
         let list = OfferItem::Live(self.live().map(|offer| offer.attempt).collect());
-        let each = self.made().cloned().map(move |(offer, made_at)| {
+        let each = self.made().cloned().map(move |(offer, made_at, _)| {
             if now < made_at + OFFER_FRESH {
                 OfferItem::Fresh(offer)
             } else {
@@ -72,10 +75,10 @@ impl Offers {
         [list].into_iter().chain(each)
     }
 
-    pub(super) fn add(&mut self, now: Instant, offer: Offer) {
-        self.used += offer.transfer.amount;
+    pub(super) fn add(&mut self, now: Instant, offer: Offer, value: Amount) {
+        self.used += value;
         self.used_peak = self.used_peak.max(self.used);
-        self.live.push_back((offer.attempt.number, Some((offer, now))));
+        self.live.push_back((offer.attempt.number, Some((offer, now, value))));
     }
 
     /// An offer's debit has committed, as the receipt with this sequence number.
@@ -94,7 +97,7 @@ impl Offers {
             Some(&(first, _)) if first == attempt.number => Ok(0),
             _ => self.live.binary_search_by_key(&attempt.number, |&(number, _)| number),
         };
-        let (offer, _) =
+        let (.., value) =
             place.ok().and_then(|it| self.live[it].1.take()).expect("an offer ends once");
         self.gaps += 1;
         while self.live.pop_front_if(|(_, made)| made.is_none()).is_some() {
@@ -104,7 +107,7 @@ impl Offers {
             self.live.retain(|(_, made)| made.is_some());
             self.gaps = 0;
         }
-        offer.transfer.amount
+        value
     }
 
     /// The peer has reported our receipts through this one, which frees their allowance.

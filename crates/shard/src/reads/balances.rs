@@ -100,6 +100,7 @@ pub(crate) fn read_balance(
         closed: wallet.closed,
         held,
         frozen,
+        asset: wallet.asset,
     })
 }
 

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Transfer, TransferId,
+    Archive, Asset, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Transfer, TransferId,
     WalletId,
 };
 use tollgate_replica::Session;
@@ -103,6 +103,8 @@ impl Oracle {
                 ensure!(ours.as_ref() == Some(cut), "P1", "{holder} gave {cut:?}, not {ours:?}");
                 Ok(())
             }
+            (Request::Open(ids), Ok(_)) => self.check_opened(ids, Asset::DEFAULT),
+            (Request::OpenAs(ids, asset), Ok(_)) => self.check_opened(ids, *asset),
             (&Request::Close(id), Ok(_)) => {
                 let closed =
                     self.truth.looked_so(shard, asked, |at| at(id).is_some_and(|it| it.closed));
@@ -111,6 +113,15 @@ impl Oracle {
             }
             _ => Ok(()),
         }
+    }
+
+    fn check_opened(&self, ids: &[WalletId], asset: Asset) -> Check {
+        for &id in ids {
+            let wallet = self.truth.books(id.shard(self.logs.len() as u16)).wallet(id);
+            let is_right = wallet.is_some_and(|it| it.closed) || self.asset_of(id) == Some(asset);
+            ensure!(is_right, "assets", "wallet {id} was said to be open with {asset:?}");
+        }
+        Ok(())
     }
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
@@ -131,6 +142,9 @@ impl Oracle {
             (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
             // The old release may have been put back since the operator looked.
             (Refusal::Invalid(_), Request::Upgrade(_)) => {}
+            (&Refusal::OtherAsset(id, asset), _) => {
+                ensure!(self.asset_of(id) == Some(asset), "assets", "falsely refused: {refusal}");
+            }
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
@@ -214,9 +228,10 @@ impl Oracle {
         wallets: &[WalletId],
         balances: &[Option<Balance>],
     ) -> Check {
-        let said = || balances.iter().map(|it| it.as_ref().map(|it| (it.r#final, it.closed)));
+        let said =
+            || balances.iter().map(|it| it.as_ref().map(|it| (it.r#final, it.closed, it.asset)));
         let linearizable = self.truth.looked_so(shard, asked, |at| {
-            wallets.iter().map(|&id| at(id).map(|it| (it.balance, it.closed))).eq(said())
+            wallets.iter().map(|&id| at(id).map(|it| (it.balance, it.closed, it.asset))).eq(said())
         });
         ensure!(linearizable, "linearizable", "wallets {wallets:?} never had {balances:?}");
         let covered = balances.iter().flatten().all(|it| it.reserved <= it.r#final);

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
+use tollgate_ledger::{
+    Amount, Asset, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId,
+};
 use tollgate_wire::{Answer, Caps, Lot, Refusal, Reply, Seat, Settings};
 
 use super::{
@@ -132,7 +134,10 @@ impl Oracle {
         answer: &Answer,
     ) -> Check {
         let (caps, replica) = (self.caps(holder), holder.replica);
-        ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
+        let weigh = |it: &Transfer| {
+            self.settings.cap_weights.weigh(it.amount, replica.books().asset_of(it))
+        };
+        ensure!(weigh(new) <= caps.amount, "P9", "{new:?} is too large to go instant");
         let (attempts, observed) = (&self.attempts, self.holders.get_mut(&holder.id));
         let Some(Leadership { exposed, draining, lots, .. }) =
             observed.and_then(|it| it.leadership.as_mut())
@@ -158,7 +163,7 @@ impl Oracle {
         let undrained = exposed.iter().find(|(it, _)| draining.contains(&it.id));
         ensure!(undrained.is_none(), "handover", "{holder} is handing over, and took {new:?}");
 
-        let total: Amount = exposed.iter().map(|(transfer, _)| transfer.amount).sum();
+        let total: Amount = exposed.iter().map(|(transfer, _)| weigh(transfer)).sum();
         let oldest = exposed.iter().find_map(|(_, proposed_at)| *proposed_at);
         let (count, age) = (exposed.len(), now - oldest.unwrap_or(now));
         let capped = total <= caps.total
@@ -236,7 +241,8 @@ impl Oracle {
         for lot in shown {
             self.check_backing(holder, &lot)?;
             let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
-            incoming += if remote { lot.transfer.amount } else { Amount::ZERO };
+            let value = self.settings.cap_weights.weigh(lot.transfer.amount, lot.transfer.asset());
+            incoming += if remote { value } else { Amount::ZERO };
             match leadership.lots.iter().find(|(old, _)| is_same(old, &lot)) {
                 Some(&(_, since)) => {
                     ensure!(!remote || now < since + timeout, "P2", "{holder} still shows {lot:?}");
@@ -256,9 +262,12 @@ impl Oracle {
     fn check_backing(&self, holder: Running, lot: &Lot) -> Check {
         let mut attempts = self.attempts.of(&lot.transfer.id).iter();
         let backed = attempts
-            .any(|it| it.term == lot.attempt.term && it.parts.contains(&lot.transfer))
+            .any(|it| it.term == lot.attempt.term && it.parts.contains(&lot.transfer.as_sent()))
             && lot.unspent <= lot.transfer.amount;
         ensure!(backed, "P2", "{holder} shows {lot:?}, which no debit backs");
+        let held = lot.transfer.payee().and_then(|id| holder.replica.books().wallet(id));
+        let fits = held.is_none_or(|wallet| wallet.asset == lot.transfer.asset());
+        ensure!(fits, "assets", "{holder} shows {lot:?} in a wallet of another asset");
         let credited_at = self.truth.part(&lot.transfer).and_then(|(_, part)| part.credited_at);
         let applied = holder.replica.applied().index;
         let twice = credited_at.is_some_and(|index| index <= applied);
@@ -279,7 +288,11 @@ impl Oracle {
         }
         self.attempts.unbacked.extend(backing.unbacked.iter().cloned());
         self.check(|_| {
-            let covered = backing.pending <= backing.total + backing.unbacked_value();
+            let covered = backing.pending <= backing.total + backing.unbacked_value(Asset::DEFAULT)
+                && backing
+                    .assets
+                    .iter()
+                    .all(|(&asset, it)| it.pending <= it.total + backing.unbacked_value(asset));
             ensure!(covered && backing.overdue.is_empty(), "P2", "a checkpoint has {backing:?}");
             Ok(())
         });

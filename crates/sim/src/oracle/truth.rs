@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use tollgate_consensus::Position;
 use tollgate_ledger::{
-    Amount, Archive, Attempt, Batch, Books, Cap, Cut, Fact, Head, MemoryArchive, Op, Reason,
+    Amount, Archive, Asset, Attempt, Batch, Books, Cap, Cut, Fact, Head, MemoryArchive, Op, Reason,
     ShardId, Status, Step, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 use tollgate_wire::Answer;
 
 use super::{
-    Check, Oracle, Tick, ensure,
+    Check, Oracle, Tick,
+    assets::Assets,
+    ensure,
     holds::Holds,
     legs::{self, Part},
     sources::Sources,
@@ -29,6 +31,7 @@ pub struct Truth {
     /// The transfers that a replica has been asked to cancel.
     pub cancels: HashSet<Transfer>,
     pub holds: Holds,
+    pub assets: Assets,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     sources: Sources,
@@ -98,6 +101,7 @@ impl Truth {
             superseded: HashSet::default(),
             cancels: HashSet::default(),
             holds: Holds::default(),
+            assets: Assets::default(),
             balances: BTreeMap::new(),
             issued: 0,
             sources: Sources::default(),
@@ -131,7 +135,7 @@ impl Truth {
     /// The fate of the transfer that this is a part of, and that of the part.
     pub fn part(&self, part: &Transfer) -> Option<(&Fate, &Part)> {
         let fate = self.fate(&part.id)?;
-        Some((fate, fate.parts.iter().find(|it| it.transfer == *part)?))
+        Some((fate, fate.parts.iter().find(|it| it.transfer == *part.as_sent())?))
     }
 
     /// The fate of the transfer that this is a part of, if the part has been credited.
@@ -269,7 +273,13 @@ impl Truth {
             Reason::UnknownPayee => payee.is_none(),
             Reason::PayeeClosed => payee.is_some_and(|wallet| wallet.closed),
             // A leader does not count on the redemptions that it has only proposed.
-            Reason::SupplyLimit => transfer.amount > books.issuable().beyond(Amount(1 << 40)),
+            Reason::SupplyLimit => {
+                transfer.amount > books.issuable(transfer.asset()).beyond(Amount(1 << 40))
+            }
+            Reason::AssetMismatch => {
+                transfer.legs().is_empty() && self.assets.is_mismatched(transfer)
+            }
+            Reason::AssetLimit => transfer.payer().is_none() && !transfer.asset().is_default(),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
             Reason::Cancelled => self.cancels.contains(transfer),
         };
@@ -363,7 +373,8 @@ impl Oracle {
         }
         for event in &events {
             if let Fact::Transfer { transfer, step, .. } = &event.fact {
-                self.truth.account(transfer, step, index)?;
+                self.truth.assets.check_event(transfer, step)?;
+                self.truth.account(&transfer.as_sent(), step, index)?;
                 touched.push(&transfer.id);
                 match step {
                     Step::Completed | Step::Credited => self.paths.hit(Path::Completed),
@@ -385,7 +396,8 @@ impl Oracle {
         if let Some(payee) = part.payee().filter(|&payee| books.remote(payee).is_none()) {
             let due = books
                 .wallet(payee)
-                .map_or(Some(Reason::UnknownPayee), |it| it.closed.then_some(Reason::PayeeClosed));
+                .map_or(Some(Reason::UnknownPayee), |it| it.closed.then_some(Reason::PayeeClosed))
+                .or(self.truth.assets.is_mismatched(part).then_some(Reason::AssetMismatch));
             ensure!(due == Some(reason), "P5", "{part:?} came back for {reason:?}");
             self.paths.hit(Path::LegReturnedWithinShard);
         }
@@ -415,7 +427,9 @@ impl Oracle {
                 );
             }
             Op::Supersede(transfer) => return self.check_was_acknowledged(transfer),
-            Op::Open(opened) => {
+            Op::Open(opened) | Op::OpenAs(opened, _) => {
+                let asset = if let Op::OpenAs(_, asset) = *op { asset } else { Asset::DEFAULT };
+                self.truth.assets.open(opened, asset);
                 wallets.extend(opened);
                 let count = wallets.len() as u64;
                 let fits = opened.is_empty() || count <= self.settings.wallets_max;
@@ -444,7 +458,7 @@ impl Oracle {
             let Some(cuts) = cuts.collect::<Option<Vec<_>>>() else { return Ok(()) };
             let totals = Totals::of(&cuts);
             ensure!(
-                totals.is_ok_and(|it| it.is_balanced()),
+                totals.as_ref().is_ok_and(|it| it.is_balanced()),
                 "P1",
                 "checkpoint {number}: {totals:?}"
             );

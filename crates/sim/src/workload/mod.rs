@@ -1,5 +1,6 @@
 //! What clients ask. There are few wallets and little money, so that everything collides.
 
+mod assets;
 mod calls;
 mod holds;
 mod keys;
@@ -10,10 +11,11 @@ mod streams;
 use foldhash::HashMap;
 use strum::EnumIter;
 use tollgate_client::{PendingTracker, router::Tag};
-use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Asset, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_verify::history::Record;
 use tollgate_wire::{Request, Ticket};
 
+pub use self::assets::draw_assets;
 use self::{
     calls::{Audit, Call, Purpose},
     probes::ProbeState,
@@ -116,6 +118,8 @@ pub struct Workload {
     pub cancels: bool,
     /// Whether some wallets' feeds are followed.
     pub streams: bool,
+    /// How likely a new wallet is to hold each asset. With none, all have the default.
+    pub assets: Vec<(Asset, u32)>,
     mix: Mix,
     dice: Dice,
     agenda: Agenda<Chore>,
@@ -147,6 +151,7 @@ impl Workload {
             dated: false,
             cancels: false,
             streams: false,
+            assets: Vec::new(),
             wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
             mix,
             dice,
@@ -169,7 +174,7 @@ impl Workload {
     pub fn open_wallets(&mut self, world: &mut World) {
         for shard in 0..world.shape.shards {
             let own = self.wallets.iter().copied().filter(|&id| world.shard_of(id) == shard);
-            self.ask(world, shard, Request::Open(own.collect()), Purpose::Errand);
+            self.open(world, own.collect());
         }
     }
 
@@ -385,7 +390,9 @@ impl Workload {
             true => keys::dated(&mut self.dice, world.now),
             false => self.sent.len().to_string().parse().expect("a number is a key"),
         };
-        self.embellish(world, Transfer::new(TransferId { wallet, key }, kind, Amount(amount)))
+        let transfer =
+            self.name_asset(world, Transfer::new(TransferId { wallet, key }, kind, Amount(amount)));
+        self.embellish(world, transfer)
     }
 
     fn spend_soon(&mut self, world: &World, funding: Transfer) {
@@ -410,7 +417,7 @@ impl Workload {
         }
         let id = wallet(id.get() + 1);
         self.wallets.push(id);
-        self.ask(world, world.shard_of(id), Request::Open(vec![id]), Purpose::Errand);
+        self.open(world, vec![id]);
         self.agenda.add(world.now + self.dice.scale(100..100 * MS), Chore::Close(id));
         id
     }

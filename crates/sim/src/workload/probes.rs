@@ -21,7 +21,9 @@ impl Workload {
             Some(ProbeState::Committed) => self.probes.remove(&shard).is_some(),
             None => {
                 self.probes.insert(shard, ProbeState::Sent);
-                let request = Request::Open(vec![self.wallet_on(shard)]);
+                let id = self.wallet_on(shard);
+                let request =
+                    Request::open(vec![id], world.oracle.asset_of(id).unwrap_or_default());
                 self.ask(world, shard, request, Purpose::Probe);
                 false
             }

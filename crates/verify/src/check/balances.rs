@@ -198,11 +198,13 @@ fn movements(header: &Header, story: &Story) -> [Option<Movement>; 2] {
         Some(Stage::Refunded) | None => movement(account, Flow::Loop, story.terminal_us),
         Some(_) => None,
     };
+    // Audits are recorded with the sums of the default asset.
+    let supply = transfer.asset().is_default().then_some(SUPPLY);
     match transfer.kind {
         Kind::Payment(payee) => [debit(wallet), credit(payee.get())],
         Kind::Hold { .. } => [movement(wallet, Flow::Hold, NEVER).filter(|_| !dead), None],
-        Kind::Issue => [credit(SUPPLY), credit(wallet)],
-        Kind::Redemption => [debit(wallet), debit(SUPPLY)],
+        Kind::Issue => [supply.and_then(credit), credit(wallet)],
+        Kind::Redemption => [debit(wallet), supply.and_then(debit)],
         Kind::Split => unreachable!("each leg has a story of its own"),
     }
 }

@@ -263,7 +263,7 @@ impl From<&ledger::Event> for News {
             ledger::Step::Reverted(..) => Step::Reverted,
             ledger::Step::Rejected(_) => Step::Rejected,
         };
-        Self::Step(step, transfer.clone())
+        Self::Step(step, transfer.as_sent().into_owned())
     }
 }
 

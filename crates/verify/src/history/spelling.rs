@@ -1,7 +1,9 @@
 //! IDs and transfers spelt as users spell them, since people read histories.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tollgate_ledger::{Amount, Capture, Kind, Leg, LegPlace, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, Asset, Capture, Kind, Leg, LegPlace, Transfer, TransferId, WalletId,
+};
 
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
@@ -70,6 +72,8 @@ pub mod transfer {
         /// The key of the hold that it captures, and whether the rest is kept.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         captures: Option<(String, bool)>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        asset: Option<Asset>,
     }
 
     pub fn serialize<S: Serializer>(transfer: &Transfer, to: S) -> Result<S::Ok, S::Error> {
@@ -88,13 +92,24 @@ pub mod transfer {
                 None
             },
             captures: transfer.capture().map(|it| (it.hold.to_string(), it.keep)),
+            asset: transfer.asset().named(),
         }
         .serialize(to)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Transfer, D::Error> {
-        let Spelt { id: Id(id), issue, to, amount, reference, legs, leg, expires_in_ms, captures } =
-            Spelt::deserialize(from)?;
+        let Spelt {
+            id: Id(id),
+            issue,
+            to,
+            amount,
+            reference,
+            legs,
+            leg,
+            expires_in_ms,
+            captures,
+            asset,
+        } = Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
         let transfer = if let Some(expires_in_ms) = expires_in_ms {
             Transfer::new(id, Kind::Hold { expires_in_ms }, amount)
@@ -108,6 +123,7 @@ pub mod transfer {
         Ok(transfer
             .with_reference(reference.map_err(D::Error::custom)?)
             .with_capture(capture.transpose().map_err(D::Error::custom)?)
+            .with_asset(asset.unwrap_or_default())
             .with_leg(leg.map(|(index, count)| LegPlace { index, count })))
     }
 }

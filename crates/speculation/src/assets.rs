@@ -1,0 +1,76 @@
+//! Assets as they will stand once everything proposed has committed, and what they count for in the caps.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Amount, Asset, Books, Reason, Transfer, WalletId};
+
+use crate::{Speculation, Standing};
+
+/// What a million units of an asset count for in the caps on value. A unit of any other counts for one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Weights(pub BTreeMap<Asset, u64>);
+
+impl Weights {
+    /// What an amount counts for, rounded up.
+    #[inline]
+    pub fn weigh(&self, amount: Amount, asset: Asset) -> Amount {
+        let Some(&weight) = asset.named().and_then(|it| self.0.get(&it)) else { return amount };
+        let value = (u128::from(amount.0) * u128::from(weight)).div_ceil(1_000_000);
+        Amount(value.try_into().unwrap_or(u64::MAX))
+    }
+}
+
+/// The sum of the proposed issues of each asset that has any.
+#[derive(Debug, Default)]
+pub(crate) struct Issuing(HashMap<Asset, Amount>);
+
+impl Issuing {
+    /// Why the supply of its asset cannot grow by this issue. Proposed redemptions make no room.
+    pub fn refusal(&self, books: &Books, issue: &Transfer, assets_max: u64) -> Option<Reason> {
+        let (asset, issued) = (issue.asset(), books.issued_assets());
+        let proposed = self.0.get(&asset).copied();
+        let is_new = |it: &&Asset| !it.is_default() && !issued.contains_key(it);
+        let count = || issued.len() + self.0.keys().filter(is_new).count();
+        if issue.amount > books.issuable(asset).beyond(proposed.unwrap_or_default()) {
+            Some(Reason::SupplyLimit)
+        } else if is_new(&&asset) && proposed.is_none() && count() as u64 >= assets_max {
+            Some(Reason::AssetLimit)
+        } else {
+            None
+        }
+    }
+
+    pub fn propose(&mut self, issue: &Transfer) {
+        *self.0.entry(issue.asset()).or_default() += issue.amount;
+    }
+
+    pub fn commit(&mut self, issue: &Transfer) {
+        let proposed = self.0.get_mut(&issue.asset()).expect("it was proposed");
+        *proposed -= issue.amount;
+        if proposed.is_zero() {
+            self.0.remove(&issue.asset());
+        }
+    }
+}
+
+impl Speculation {
+    /// The asset with which this wallet is being opened, if that has been proposed and has not committed.
+    pub fn opening_asset(&self, id: WalletId) -> Option<Asset> {
+        self.opening.get(&id).copied()
+    }
+
+    /// What [`Books::asset_of`] will say once everything proposed has committed.
+    #[inline]
+    pub(crate) fn asset_of(&self, books: &Books, transfer: &Transfer) -> Asset {
+        if (books.has_assets() || !self.opening.is_empty())
+            && !transfer.names_asset()
+            && let Standing::Open(asset) = self.standing(books, transfer.id.wallet)
+        {
+            return asset;
+        }
+        transfer.asset()
+    }
+}
