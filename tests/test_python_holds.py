@@ -7,18 +7,19 @@ import sys
 
 import httpx
 import pytest
-from conftest import PATIENCE_S, ROOT
+from conftest import BINARY, PATIENCE_S, ROOT
 
 from tollgate import AsyncClient, Client, TollgateError
 
 
-@pytest.mark.parametrize("page", ["holds", "marketplace"])
+@pytest.mark.parametrize("page", ["holds", "marketplace", "assets"])
 def test_a_pages_commands_give_the_answers_shown(dev, page):
     text = (ROOT / f"docs/{page}.md").read_text().replace("127.0.0.1:7400", dev.url)
     blocks = re.findall(r"```sh\n(.*?)```(?:\n```json\n(.*?)```)?", text, re.S)
     assert len(blocks) >= 4
     for commands, shown in blocks:
         script = commands.replace("curl -s", "curl -s --fail-with-body -w '\\n'")
+        script = re.sub("^tollgate (.*)", rf"{BINARY} \1 --json", script)
         answer = json.loads(dev.run("bash", "-ec", script).splitlines()[-1])
         undated = {"expires_at_ms": None}
         assert answer | undated == answer | json.loads(shown or "{}") | undated

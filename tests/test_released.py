@@ -10,7 +10,11 @@ from released.record import assert_same, check
 from released.save import BACKUPS, FOLDERS, unpack
 from released.write import INIT, rows
 
-ADDED_COLUMNS = {"history.csv": ["hold", "reference"], "escrow.csv": ["reference"]}
+ADDED_COLUMNS = {
+    "balances.csv": ["asset"],
+    "history.csv": ["hold", "by_id", "asset", "reference"],
+    "escrow.csv": ["asset", "reference"],
+}
 
 
 def launch(cluster):

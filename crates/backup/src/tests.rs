@@ -82,22 +82,25 @@ async fn an_export_reconciles() {
         Exported { balances: 3, history: 8, escrow: 2, holds: 0, frozen: 0 }
     );
     let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
-    assert_eq!(read("balances.csv"), "wallet,final,closed\n2,85,false\n4,1,false\n1,2,false\n");
+    assert_eq!(
+        read("balances.csv"),
+        "wallet,final,closed,asset\n2,85,false,\n4,1,false,\n1,2,false,\n"
+    );
     assert_eq!(
         read("escrow.csv"),
-        "id,kind,from,to,amount,returning,reference\n2:e,payment,2,1,8,false,\n2:d,payment,2,9,4,true,\n"
+        "id,kind,from,to,amount,returning,asset,reference\n2:e,payment,2,1,8,false,,\n2:d,payment,2,9,4,true,,\n"
     );
     assert_eq!(
         read("history.csv"),
-        "wallet,change,step,id,kind,from,to,amount,reason,cause,at_ms,event,hold,by_id,reference\n\
-         2,100,completed,2:a,issue,,2,100,,,9,1,,,\n\
-         2,-1,completed,2:b,payment,2,4,1,,,9,2,,,\n\
-         4,1,completed,2:b,payment,2,4,1,,,9,2,,,\n\
-         2,-2,debited,2:c,payment,2,1,2,,,9,3,,,\n\
-         2,-4,debited,2:d,payment,2,9,4,,,9,4,,,\n\
-         2,-8,debited,2:e,payment,2,1,8,,,9,5,,,\n\
-         4,0,rejected,4:f,payment,4,2,50,insufficient_funds,,9,6,,,\n\
-         1,2,credited,2:c,payment,2,1,2,,,9,1,,,\n"
+        "wallet,change,step,id,kind,from,to,amount,reason,cause,at_ms,event,hold,by_id,asset,reference\n\
+         2,100,completed,2:a,issue,,2,100,,,9,1,,,,\n\
+         2,-1,completed,2:b,payment,2,4,1,,,9,2,,,,\n\
+         4,1,completed,2:b,payment,2,4,1,,,9,2,,,,\n\
+         2,-2,debited,2:c,payment,2,1,2,,,9,3,,,,\n\
+         2,-4,debited,2:d,payment,2,9,4,,,9,4,,,,\n\
+         2,-8,debited,2:e,payment,2,1,8,,,9,5,,,,\n\
+         4,0,rejected,4:f,payment,4,2,50,insufficient_funds,,9,6,,,,\n\
+         1,2,credited,2:c,payment,2,1,2,,,9,1,,,,\n"
     );
 }
 
