@@ -47,7 +47,7 @@ impl Backup {
         let mut balances =
             Table::create(dir, "balances", format_args!("wallet,final,closed,asset"))?;
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,by_id,asset,reference"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
         );
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
@@ -109,7 +109,7 @@ fn write_bare(
     number: u64,
 ) -> Result<()> {
     let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
-    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,{by},,"))
+    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},,"))
 }
 
 /// The balances before the first of `events`, which end at `books`.
@@ -147,7 +147,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
-    let asset = transfer.asset();
+    let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
     for wallet in step.histories(transfer).into_iter().flatten() {
         let changes = step.changes(transfer).flat_map(Change::signed);
         let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
@@ -155,7 +155,7 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
             continue;
         }
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{by},{asset},{reference}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference}"
         ))?;
     }
     Ok(())
@@ -176,6 +176,7 @@ fn name(step: &Step) -> &'static str {
         Step::Rejected(_) => "rejected",
         Step::Held(_) => "held",
         Step::Released(_) => "released",
+        Step::Counted(_) => "counted",
     }
 }
 

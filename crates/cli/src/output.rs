@@ -10,7 +10,7 @@ use anstyle::{AnsiColor, Style};
 use serde::Serialize;
 use tollgate_client::Outcome;
 use tollgate_gateway::api::{self, EventType};
-use tollgate_ledger::{Asset, AssetTotals, HoldEnd, Leg, Status};
+use tollgate_ledger::{Asset, AssetTotals, HoldEnd, Leg, PartId, Status};
 
 use crate::exit::Exit;
 
@@ -68,13 +68,15 @@ impl Format {
             EventType::Tentative | EventType::Pending | EventType::Debited | EventType::Held => {
                 YELLOW
             }
-            EventType::Released => DIM,
+            EventType::Released | EventType::Counted => DIM,
             _ => RED,
         };
         let why = match (&event.caused_by, &event.reason) {
             (Some(cause), _) => format!(", because of {}", cause.0),
             (None, Some(reason)) => format!(", {reason}"),
-            (None, None) => String::new(),
+            (None, None) => {
+                event.refundable.map(|it| format!(", {} left to refund", it.0)).unwrap_or_default()
+            }
         };
         let (time, name, id) = (time(event.at_ms), event.r#type.name(), &event.transfer.id.0);
         let movement = movement(&event.transfer);
@@ -172,6 +174,13 @@ fn movement(movement: &api::Movement) -> String {
     };
     let money = match &movement.hold {
         Some(hold) => format!("{money}, out of the hold {}", hold.0),
+        None => money,
+    };
+    let money = match &movement.refund_of {
+        Some(payment) => format!(
+            "{money}, refunding {}",
+            PartId { transfer: payment.0.clone(), leg: movement.leg }
+        ),
         None => money,
     };
     match &movement.reference {

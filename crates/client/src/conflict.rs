@@ -41,6 +41,10 @@ impl fmt::Display for Conflict {
             Kind::Hold { .. } => format!("a hold on {amount}"),
             Kind::Redemption => format!("a redemption of {amount}"),
         };
+        let what = match transfer.refund_of() {
+            Some(payment) => format!("{what} that refunds {payment}"),
+            None => what,
+        };
         let what = match transfer.reference() {
             Some(reference) => format!("{what} with the reference {:?}", reference.as_str()),
             None => what,

@@ -66,7 +66,8 @@ fn ends_pending(step: &Step) -> bool {
         | Step::Refunded(_)
         | Step::Rejected(_)
         | Step::Held(_)
-        | Step::Released(_) => false,
+        | Step::Released(_)
+        | Step::Counted(_) => false,
     }
 }
 

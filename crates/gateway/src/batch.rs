@@ -1,7 +1,7 @@
 //! Sends the rows of a batch, each as soon as it may go.
 //!
 //! A shard waits only for a funding that has been accepted, and rejects for good a payment whose
-//! funding it cannot find. So a row that names an earlier row in `after`, and is paid by it, stays
+//! funding it cannot find. So a row that names an earlier row in `after` or `refund_of`, and is paid by it, stays
 //! in the gateway until that row is answered. Its payer's later rows stay behind it, so that they
 //! cannot take its money. If it is not sent after all, neither are they. Every other row goes at once.
 //!
@@ -85,7 +85,7 @@ pub async fn answer(
 /// Ends once each row has been sent or answered.
 async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<Stage> {
     let deadline = Instant::now() + client.deadline();
-    let named: HashSet<_> = rows.iter().flatten().flat_map(|row| &row.after).cloned().collect();
+    let named: HashSet<_> = rows.iter().flatten().flat_map(Submission::fundings).cloned().collect();
     let (mut stages, mut slots) = (Vec::with_capacity(rows.len()), AnswerSlot::many(rows.len()));
     let mut waiting: HashMap<WalletId, VecDeque<Row>> = HashMap::new();
     let mut unsent: HashMap<WalletId, Problem> = HashMap::new();
@@ -127,7 +127,7 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
         };
         stages.push(Stage::Waiting);
         let (transfer, payer) = (&submission.transfer, submission.transfer.id.wallet);
-        let earlier = submission.after.iter().map(|id| indexes.get(&(id.clone(), payer)));
+        let earlier = submission.fundings().map(|id| indexes.get(&(id.clone(), payer)));
         let fundings: Vec<usize> = earlier.flatten().copied().collect();
         if named.contains(&transfer.id) {
             indexes.extend(transfer.payees().map(|payee| ((transfer.id.clone(), payee), index)));
@@ -227,7 +227,7 @@ impl Row {
         let problem = if let Some(denial) = problems().chain(unsent).find(|it| it.refuses_token()) {
             denial.clone()
         } else if problems().any(|it| it.is_transient() || it.refuses_early_key()) {
-            pending("an earlier row that it names in `after` is not decided; send both again")
+            pending("an earlier row that it names is not decided; send both again")
         } else if time_left < TIME_LEFT_MIN {
             pending("the batch ran out of time while it waited for earlier rows; send it again")
         } else if unsent.is_some() {

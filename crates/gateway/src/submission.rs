@@ -44,6 +44,11 @@ impl Submission {
         Self::new(request.into_transfer(header)?, tier, downgrade, after)
     }
 
+    /// The transfers that it names as paying its payer.
+    pub fn fundings(&self) -> impl Iterator<Item = &TransferId> {
+        self.after.iter().chain(self.transfer.refund_of().map(|it| &it.transfer))
+    }
+
     /// Sends it at once. The client library follows a ticket by itself, so a revert is committed and
     /// told even if nobody asks.
     pub fn send(self, client: &Client, slot: AnswerSlot) -> Sent {

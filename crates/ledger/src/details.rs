@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use smol_str::SmolStr;
 
-use crate::{Asset, BadName, Key, Leg, LegPlace, Transfer, TransferId, WalletId};
+use crate::{Asset, BadName, Key, Leg, LegPlace, PartId, Transfer, TransferId, WalletId};
 
 /// The rare parts of a [`Transfer`], which its methods read and set. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,6 +20,7 @@ pub(crate) struct Fields {
     pub leg: Option<LegPlace>,
     pub capture: Option<Capture>,
     pub asset: Asset,
+    pub refund_of: Option<Box<PartId>>,
 }
 
 impl Details {

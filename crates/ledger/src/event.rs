@@ -9,7 +9,8 @@
 //! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
 use crate::{
-    Cap, Mark, Nonce, Reason, Release, Term, TermStart, TokenId, Transfer, TransferId, WalletId,
+    Cap, Mark, Nonce, Reason, Release, Tally, Term, TermStart, TokenId, Transfer, TransferId,
+    WalletId,
 };
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
@@ -79,6 +80,8 @@ pub enum Step {
     Held(u64),
     /// Of an authorisation: the hold has ended.
     Released(Box<Release>),
+    /// Of a refund that has just been debited: what is left of its payment.
+    Counted(Box<Tally>),
 }
 
 impl Fact {
@@ -87,7 +90,11 @@ impl Fact {
     pub(crate) fn is_requested(&self) -> bool {
         match self {
             Self::Transfer { step, .. } => match step {
-                Step::Completed | Step::Debited(_) | Step::Rejected(_) | Step::Held(_) => true,
+                Step::Completed
+                | Step::Debited(_)
+                | Step::Rejected(_)
+                | Step::Held(_)
+                | Step::Counted(_) => true,
                 Step::Released(release) => release.end != crate::HoldEnd::Expired,
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
@@ -117,7 +124,8 @@ impl Step {
             | Self::Credited
             | Self::Settled
             | Self::Held(_)
-            | Self::Released(_) => (None, None),
+            | Self::Released(_)
+            | Self::Counted(_) => (None, None),
         }
     }
 
@@ -131,6 +139,11 @@ impl Step {
         if let Self::Released(release) = self { Some(**release) } else { None }
     }
 
+    /// The tally after a refund, if it is that.
+    pub fn tally(&self) -> Option<Tally> {
+        if let Self::Counted(tally) = self { Some(**tally) } else { None }
+    }
+
     /// Whether the step belongs in the payer's history.
     pub fn concerns_payer(&self) -> bool {
         match self {
@@ -142,7 +155,8 @@ impl Step {
             | Self::Reverted(..)
             | Self::Rejected(_)
             | Self::Held(_)
-            | Self::Released(_) => true,
+            | Self::Released(_)
+            | Self::Counted(_) => true,
         }
     }
 
@@ -157,7 +171,8 @@ impl Step {
             | Self::Refunded(_)
             | Self::Rejected(_)
             | Self::Held(_)
-            | Self::Released(_) => false,
+            | Self::Released(_)
+            | Self::Counted(_) => false,
         }
     }
 }
@@ -168,6 +183,10 @@ impl Event {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,
+            Step::Counted(tally) => {
+                let payment = transfer.refund_of()?;
+                Some((Mark::Refund(payment.index(), tally.number), &payment.transfer))
+            }
             Step::Refunded(_) | Step::Released(_) => Some((Mark::returned(transfer), &transfer.id)),
             Step::Reverted(Reason::Superseded, _) => {
                 Some((Mark::superseded(transfer), &transfer.id))

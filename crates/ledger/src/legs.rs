@@ -87,7 +87,7 @@ impl Transfer {
     }
 
     fn leg_payment(&self, fields: &Fields, index: usize) -> Self {
-        let Fields { reference, legs, leg: _, capture, asset } = fields;
+        let Fields { reference, legs, leg: _, capture, asset, refund_of: _ } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
             reference: reference.clone(),
@@ -95,6 +95,7 @@ impl Transfer {
             leg: Some(LegPlace { index: index as u8, count: legs.len() as u8 }),
             capture: capture.clone(),
             asset: *asset,
+            refund_of: None,
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -156,7 +156,8 @@ impl Step {
                 | Self::Reverted(..)
                 | Self::Rejected(_)
                 | Self::Held(_)
-                | Self::Released(_) => (None, None),
+                | Self::Released(_)
+                | Self::Counted(_) => (None, None),
             };
             Change { debit, credit, amount }
         })

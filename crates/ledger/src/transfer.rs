@@ -77,8 +77,11 @@ impl Transfer {
     /// What makes this no transfer at all, whatever the books hold.
     #[inline]
     pub fn flaw(&self) -> Option<&'static str> {
-        if let Some(flaw) =
-            self.legs_flaw().or_else(|| self.hold_flaw()).or_else(|| self.asset_flaw())
+        if let Some(flaw) = self
+            .legs_flaw()
+            .or_else(|| self.hold_flaw())
+            .or_else(|| self.asset_flaw())
+            .or_else(|| self.refund_flaw())
         {
             return Some(flaw);
         }
@@ -254,6 +257,16 @@ pub enum Reason {
     AssetMismatch,
     /// The issue is of a new asset, and the shard has issued as many as its settings allow.
     AssetLimit,
+    /// It refunds a payment that was never made to its payer.
+    UnknownPayment,
+    /// It refunds a payment that had several legs, and does not say which.
+    LegRequired,
+    /// It refunds a payment that failed, or another refund.
+    NotRefundable,
+    /// It refunds more than the earlier refunds have left of its payment.
+    ExceedsPayment,
+    /// It refunds a payment whose ID is beyond the retention.
+    PaymentExpired,
 }
 
 impl Reason {
@@ -276,6 +289,11 @@ impl Reason {
             Self::PayerFrozen => "payer_frozen",
             Self::AssetMismatch => "asset_mismatch",
             Self::AssetLimit => "asset_limit",
+            Self::UnknownPayment => "unknown_payment",
+            Self::LegRequired => "leg_required",
+            Self::NotRefundable => "not_refundable",
+            Self::ExceedsPayment => "exceeds_payment",
+            Self::PaymentExpired => "payment_expired",
         }
     }
 }

@@ -467,7 +467,7 @@ impl InFlightTable {
 }
 
 /// The status of a part that the books record, or else the shard that must be heard from first.
-fn known_status(peers: &Peers, part: &PartOutcome) -> Result<Status, ShardId> {
+pub(crate) fn known_status(peers: &Peers, part: &PartOutcome) -> Result<Status, ShardId> {
     match part.receipt.filter(|_| !part.status.is_terminal()) {
         None => Ok(part.status.clone()),
         Some((peer, sequence)) => peers.get(peer).channel.status(sequence).ok_or(peer),

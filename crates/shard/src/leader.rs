@@ -29,11 +29,12 @@ use crate::{
     inflight::{InFlightTable, Need},
     peer::{
         Disagreement, Frame, LinkMessage, Peers, Priority,
-        message::{ChannelItem, FundingItem, FundingQuery, Item, OfferItem},
+        message::{ChannelItem, FundingItem, FundingQuery, Item, OfferItem, RefundItem},
     },
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
     reads::{BalancesRead, HistoryRead, Reads, Step, Task},
+    refunds::Refunds,
     request::{check_overrides, check_transfer, check_wallets, follow_up_bytes, needs_to_confirm},
     retention::Retention,
     roll::{self, RollCalls},
@@ -66,6 +67,7 @@ pub struct Leader {
     retention: Retention,
     admin: Admin,
     holds: HoldRequests,
+    refunds: Refunds,
     tokens: Tokens,
     handover: Handover,
     budgets: Budgets,
@@ -117,6 +119,7 @@ impl Leader {
             retention,
             admin: Admin::default(),
             holds: HoldRequests::default(),
+            refunds: Refunds::new(now, term),
             tokens: Tokens::default(),
             handover: Handover::new(seat, seats),
             budgets,
@@ -437,7 +440,25 @@ impl Leader {
         if let Err(refusal) = self.tokens.check_unrevoked(submission.sender.caller) {
             return Ok(Decision::Refused(refusal));
         }
+        let Submission { transfer, sender, .. } = &*submission;
+        let mut tally = None;
+        if let Some(payment) = transfer.refund_of() {
+            match self.refunds.check(cx, &mut self.peers, transfer, sender.since) {
+                None => {
+                    return Err(Delay::Payment(payment.transfer.wallet.shard(cx.books.shards())));
+                }
+                Some(Err(reason)) => {
+                    self.proposer.extend([Op::Reject(transfer.clone(), reason, sender.downgraded)]);
+                    return Ok(Decision::Rejected);
+                }
+                Some(Ok(next)) => tally = Some(next),
+            }
+        }
         let decision = self.admission.decide(cx, &mut self.speculation, &self.peers, submission)?;
+        if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
+            self.speculation.count_refund(tally);
+            self.refunds.accept(&submission.transfer, tally);
+        }
         self.collect(cx.now);
         Ok(decision)
     }
@@ -806,6 +827,10 @@ impl Leader {
                 self.proposer.mark_urgent();
                 self.admission.take_reply(now, &query, coming);
             }
+            Item::Refund(RefundItem::Query(query)) => {
+                self.read_index.defer(now, Deferred::Refund(peer, query));
+            }
+            Item::Refund(RefundItem::Reply(query, paid)) => self.refunds.take_reply(query, paid),
             Item::Witness(item) => {
                 self.peers.take_witness_item(books, peer, item, |op| self.proposer.extend([op]))
             }
@@ -1005,6 +1030,7 @@ impl Leader {
                 Deferred::Balance(permit, wallet) => self.reads.add_balance(permit, wallet),
                 Deferred::Payment(permit, request) => self.serve_deferred(cx, permit, request),
                 Deferred::Suspicion(peer) => self.peers.halt(peer),
+                Deferred::Refund(peer, query) => self.refunds.take_query(peer, query),
                 Deferred::Roll(question) => question.answer(cx, &mut self.peers),
                 Deferred::Queries(peer, through) => {
                     let queries = self.peers.get_mut(peer).queries.take(through);
@@ -1199,6 +1225,11 @@ impl Leader {
         self.speculation.expire_holds(cx.now, cx.books);
         self.speculation.resume_freezes();
         self.collect(cx.now);
+        for wallet in self.refunds.poll(cx, &self.inflight, &mut self.peers) {
+            if self.admission.has_line(wallet) {
+                self.admission.wake(cx.now, wallet);
+            }
+        }
         self.review_waiting(cx);
         if planted::bug("read-without-barrier") {
             self.handle_read_index(cx, u64::MAX);
@@ -1232,7 +1263,7 @@ impl Leader {
             self.roll.next_hub_work(),
             self.proposer.next_wake(),
             self.peers.next_wake(),
-            (!self.reads.is_idle()).then_some(self.polled_at),
+            (!self.reads.is_idle() || !self.refunds.is_idle()).then_some(self.polled_at),
             self.subscriptions.next_wake(),
         ];
         timers.into_iter().flatten().fold(self.tick_at, Instant::min)
@@ -1275,6 +1306,7 @@ impl Leader {
         self.speculation.trim();
         self.budgets.trim();
         self.tokens.trim(now);
+        self.refunds.trim(now, &self.inflight);
         for peer in self.peers.ids() {
             if let Some(receipts) = self.peers.get_mut(peer).tick(cx) {
                 self.inflight.tell_all(cx, peer, receipts, &Status::Debited);

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `admission` | Decides a new transfer, or keeps it waiting in its wallet's line |
 //! | `inflight` | Knows the transfers under way, and answers the clients that wait for each |
+//! | `refunds` | Holds each refund to the payment that it names |
 //! | `proposer` | Gathers ops into log entries |
 //! | `peer` | Speaks to one other shard's leader: receipts, offers and reports |
 //! | `roll` | Gets every other shard's word before a payment is declined |
@@ -37,6 +38,7 @@ mod peer;
 mod proposer;
 mod read_index;
 mod reads;
+mod refunds;
 mod request;
 mod retention;
 mod roll;

@@ -9,7 +9,8 @@ use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Refusal, Request};
 
 use crate::{
-    Caller, Context, Log, budgets::Permit, reads::Task, request::PATIENCE, roll::Question,
+    Caller, Context, Log, budgets::Permit, peer::message::PaymentQuery, reads::Task,
+    request::PATIENCE, roll::Question,
 };
 
 pub(crate) enum Deferred {
@@ -22,6 +23,8 @@ pub(crate) enum Deferred {
     /// This peer's queries through this number are to be confirmed.
     Queries(ShardId, u64),
     Roll(Question),
+    /// This peer has a refund of one of our payments.
+    Refund(ShardId, PaymentQuery),
 }
 
 impl Deferred {
@@ -30,7 +33,7 @@ impl Deferred {
             Self::Client(permit, _) | Self::Balance(permit, _) | Self::Payment(permit, _) => {
                 Some(permit.caller)
             }
-            Self::Suspicion(_) | Self::Queries(..) | Self::Roll(_) => None,
+            Self::Suspicion(_) | Self::Queries(..) | Self::Roll(_) | Self::Refund(..) => None,
         }
     }
 }

@@ -19,6 +19,7 @@ mod holds;
 mod lot_set;
 mod lots;
 mod overlay;
+mod refunds;
 mod unshown;
 
 use std::{

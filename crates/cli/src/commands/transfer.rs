@@ -36,7 +36,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct Payment {
     /// The payee
-    #[arg(long, value_name = "WALLET", required_unless_present = "legs")]
+    #[arg(long, value_name = "WALLET", required_unless_present_any = ["legs", "refund_of"])]
     to: Option<WalletId>,
     /// In the currency's smallest unit
     #[arg(long, value_parser = amount, allow_negative_numbers = true, required_unless_present = "legs")]
@@ -45,6 +45,10 @@ pub struct Payment {
     /// and a leg whose payee is unknown or closed comes back alone
     #[arg(long = "leg", value_name = "WALLET:AMOUNT", value_parser = leg, conflicts_with_all = ["to", "amount"])]
     legs: Vec<Leg>,
+    /// Pay this payment back, in whole or in part. Name one of several legs as ID~INDEX. It is
+    /// rejected if the refunds would add up to more than was paid
+    #[arg(long, value_name = "ID", conflicts_with_all = ["legs", "hold"])]
+    refund_of: Option<PartId>,
     /// Leave the rest of the hold held
     #[arg(long, requires = "hold")]
     keep: bool,
@@ -146,12 +150,14 @@ pub async fn run(args: Args) -> Result<Exit> {
 }
 
 pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Result<Exit> {
-    let transfer = args.common.transfer(from, |id| match args.to.zip(args.amount) {
+    let to = args.to.or(args.refund_of.as_ref().map(|it| it.transfer.wallet));
+    let transfer = args.common.transfer(from, |id| match to.zip(args.amount) {
         Some((to, amount)) => Transfer::new(id, Kind::Payment(to), amount),
         None => Transfer::split(id, args.legs),
     });
     let capture = hold.map(|hold| Capture::new(from, hold, args.keep));
     let transfer = transfer.with_capture(capture.transpose().map_err(anyhow::Error::msg)?);
+    let transfer = transfer.with_refund_of(args.refund_of);
     if args.cancel {
         return args.common.cancel(transfer).await;
     }

@@ -38,6 +38,8 @@ pub enum EventType {
     Held,
     /// A hold has ended.
     Released,
+    /// For the payer of a refund: it has been counted against the payment that it names.
+    Counted,
     /// A wallet was frozen. This is the type of a `Freeze`, and of no `Event`.
     Frozen,
     /// The same for a wallet that was unfrozen.
@@ -59,6 +61,7 @@ impl EventType {
             Self::Withdrawn => "withdrawn",
             Self::Held => "held",
             Self::Released => "released",
+            Self::Counted => "counted",
             Self::Frozen => "frozen",
             Self::Unfrozen => "unfrozen",
         }
@@ -73,7 +76,12 @@ impl EventType {
             Self::Refunded => Some(Status::Refunded),
             Self::Reverted => Some(Status::Reverted),
             Self::Rejected => Some(Status::Rejected),
-            Self::Withdrawn | Self::Held | Self::Released | Self::Frozen | Self::Unfrozen => None,
+            Self::Withdrawn
+            | Self::Held
+            | Self::Released
+            | Self::Counted
+            | Self::Frozen
+            | Self::Unfrozen => None,
         }
     }
 }
@@ -86,7 +94,7 @@ pub struct Event {
     /// To which transfer.
     #[serde(flatten)]
     pub transfer: Movement,
-    /// Its status after this step. Null for `withdrawn`, which proves none, and for `held` and `released`.
+    /// Its status after this step. Null for `withdrawn`, which proves none, and for `held`, `released` and `counted`.
     pub status: Option<Status>,
     /// Why it was rejected, refunded or reverted. For `released`: `captured`, `voided` or `expired`.
     #[schema(value_type = Option<String>)]
@@ -104,6 +112,9 @@ pub struct Event {
     /// For `released`: the part of `amount` that was not captured.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub released: Option<Sum>,
+    /// For `counted`: what this refund and the earlier ones have left of their payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refundable: Option<Sum>,
     /// Where it happened.
     #[schema(value_type = u16)]
     pub shard: ShardId,
@@ -173,12 +184,14 @@ impl Event {
             Step::Rejected(_) => EventType::Rejected,
             Step::Held(_) => EventType::Held,
             Step::Released(_) => EventType::Released,
+            Step::Counted(_) => EventType::Counted,
         };
         let (_, cause) = step.failure();
         Self {
             reason: step.reason_name().map(Cow::from),
             expires_at_ms: if let Step::Held(at_ms) = step { Some(at_ms) } else { None },
             released: step.release().map(|it| it.amount.into()),
+            refundable: step.tally().map(|it| it.refundable.into()),
             caused_by: cause.cloned().map(Text),
             debit: debit.map(Positive::from),
             credit: credit.map(Positive::from),
@@ -210,6 +223,7 @@ impl Event {
             credit: None,
             expires_at_ms: None,
             released: None,
+            refundable: None,
             shard,
             number: None,
             at_ms: None,

@@ -67,7 +67,7 @@ pub enum Code {
     WindowFull,
     /// The funds are reserved by an instant transfer that is not decided.
     FundsReserved,
-    /// The money for it may still arrive. Its key is unused, so send it again as it is.
+    /// The money for it may still arrive, or the payment that it refunds is not confirmed. Its key is unused, so send it again as it is.
     FundsPending,
     /// The gateway or a shard has too much to do.
     Overloaded,

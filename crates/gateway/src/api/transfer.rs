@@ -28,7 +28,7 @@ pub struct TransferRequest {
     pub key: Option<Text<Key>>,
     /// The payer.
     pub from: Positive,
-    /// The payee. **Required**, unless there are `legs`.
+    /// The payee. **Required**, unless there are `legs` or it is a refund.
     pub to: Option<Positive>,
     /// In the currency's smallest unit. **Required**, unless there are `legs`.
     pub amount: Option<Positive>,
@@ -44,6 +44,14 @@ pub struct TransferRequest {
     pub hold: Option<Text<TransferId>>,
     /// With `hold`: whether the rest stays held. It is released unless this is true.
     pub keep: Option<bool>,
+    /// The ID of a payment to the payer, which this one pays back in whole or in part. It is rejected
+    /// if that payment's refunds would add up to more than it paid.
+    #[schema(value_type = Option<String>, pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}(~([0-9]|1[0-5]))?$")]
+    pub refund_of: Option<Box<Text<PartId>>>,
+    /// With `refund_of`: the index of the leg to pay back, from 0, if the payment had several. The
+    /// leg's own ID in `refund_of` says the same.
+    #[schema(maximum = 15)]
+    pub leg: Option<u8>,
     /// `safe` unless given.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -133,7 +141,14 @@ impl TransferRequest {
                 Err(flaw) => return invalid(flaw),
             },
         };
-        let transfer = match (self.to, self.amount, self.legs) {
+        let refund_of = match self.refund_of.map(|id| id.0.with_leg(self.leg)).transpose() {
+            Ok(None) if self.leg.is_some() => return invalid("`leg` needs a `refund_of`"),
+            Ok(Some(_)) if self.legs.is_some() => return invalid("a refund cannot have `legs`"),
+            Ok(payment) => payment,
+            Err(flaw) => return invalid(flaw),
+        };
+        let to = self.to.or(refund_of.as_ref().map(|it| it.transfer.wallet.into()));
+        let transfer = match (to, self.amount, self.legs) {
             (Some(to), Some(amount), None) => {
                 Transfer::new(id, Kind::Payment(to.into()), amount.into())
             }
@@ -148,7 +163,8 @@ impl TransferRequest {
             (None, _, None) => return invalid("missing field `to`"),
             (_, None, None) => return invalid("missing field `amount`"),
         };
-        Ok(transfer.with_capture(capture).with_reference(self.reference.map(|text| text.0)))
+        let transfer = transfer.with_capture(capture).with_refund_of(refund_of);
+        Ok(transfer.with_reference(self.reference.map(|text| text.0)))
     }
 }
 
@@ -247,7 +263,11 @@ pub struct Movement {
     /// With `hold`: whether the rest stays held.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep: Option<bool>,
-    /// For one leg of a payment: its index, from 0.
+    /// The payment that it pays back, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub refund_of: Option<Box<Text<TransferId>>>,
+    /// For one leg of a payment: its index, from 0. For a refund: that of the leg which it names.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leg: Option<u8>,
     /// For one leg of a payment: how many legs that has.
@@ -277,7 +297,8 @@ impl From<Transfer> for Movement {
             reference: transfer.reference().cloned().map(Text),
             hold: transfer.captured_hold().map(|id| Box::new(Text(id))),
             keep: transfer.capture().map(|capture| capture.keep),
-            leg: transfer.leg().map(|place| place.index),
+            refund_of: transfer.refund_of().map(|it| Box::new(Text(it.transfer.clone()))),
+            leg: transfer.refund_of().map_or(transfer.leg().map(|place| place.index), |it| it.leg),
             leg_count: transfer.leg().map(|place| place.count),
             part_of: transfer.leg().map(|_| Box::new(Text(transfer.id))),
         }
@@ -422,6 +443,7 @@ impl Outcome {
             hold,
             keep,
             asset: None,
+            refund_of: None,
             leg: None,
             leg_count: None,
             part_of: None,

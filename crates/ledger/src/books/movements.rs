@@ -56,6 +56,9 @@ impl Books {
         if let Some(hold) = &hold {
             self.capture(hold, transfer, archive);
         }
+        if let Acceptance::Refund { tally, .. } = acceptance {
+            self.count(transfer, tally, archive);
+        }
         Ok(())
     }
 

@@ -59,7 +59,11 @@ impl Books {
             Step::Reverted(reason, cause) => Status::Reverted { reason, cause },
             Step::Debited(sequence) => return self.debit_outcome(part, sequence, archive),
             Step::Completed | Step::Held(_) => Status::Completed,
-            Step::Credited | Step::Settled | Step::Refunded(_) | Step::Released(_) => {
+            Step::Credited
+            | Step::Settled
+            | Step::Refunded(_)
+            | Step::Released(_)
+            | Step::Counted(_) => {
                 panic!("the archive leads from {} to {decision:?}, which decides nothing", part.id)
             }
         };
@@ -96,7 +100,7 @@ impl Books {
         transfer.parts().all(|it| self.find(Mark::superseded(&it), &it.id, archive).is_some())
     }
 
-    fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
+    pub(super) fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         let (last, horizon) = (self.last_event(), self.horizon());
         archive.find(mark, id).filter(|&number| number <= last && horizon.keeps(id, number))
     }

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Cap, Event, Fact, Reason, Release, Step, TermStart, TokenId, Transfer, TransferId, WalletId,
+    Cap, Event, Fact, Reason, Release, Step, Tally, TermStart, TokenId, Transfer, TransferId,
+    WalletId,
 };
 
 stored_as! {
@@ -47,6 +48,7 @@ enum StoredStep {
     Rejected(Reason),
     Held(u64),
     Released(Box<Release>),
+    Counted(Box<Tally>),
 }
 
 #[derive(Serialize, Deserialize)]

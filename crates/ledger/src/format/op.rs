@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acceptance, Asset, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope,
-    Stage, Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
+    Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -63,6 +63,7 @@ enum StoredAcceptance {
     Durable,
     Instant(Attempt),
     Downgraded(Cap),
+    Refund { tally: Tally, attempt: Option<Attempt>, downgraded: Option<Cap> },
 }
 
 #[derive(Serialize, Deserialize)]

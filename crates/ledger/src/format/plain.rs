@@ -106,7 +106,7 @@ impl Writer<'_> {
             match acceptance {
                 Acceptance::Durable => _ = self.tag(tag::DURABLE),
                 Acceptance::Instant(attempt) => _ = self.tag(tag::INSTANT).attempt(attempt),
-                Acceptance::Downgraded(_) => encode(acceptance, self.0),
+                Acceptance::Downgraded(_) | Acceptance::Refund { .. } => encode(acceptance, self.0),
             }
         } else if let Op::Credit { source, term, receipt } = op
             && let Receipt { head, transfer, attempt, returned: None } = receipt

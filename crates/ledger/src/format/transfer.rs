@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use crate::{
-    Amount, Asset, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, Reason,
-    Reference, Transfer, TransferId, WalletId, details::Fields, names::Spelling,
+    Amount, Asset, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, PartId,
+    Reason, Reference, Tally, Transfer, TransferId, WalletId, details::Fields, names::Spelling,
 };
 
 stored_as! {
@@ -18,6 +18,8 @@ stored_as! {
     LegPlace => StoredLegPlace,
     Capture => StoredCapture,
     TransferId => StoredId,
+    PartId => StoredPartId,
+    Tally => StoredTally,
     Key => StoredKey,
     Attempt => StoredAttempt,
     Reason => StoredReason,
@@ -53,6 +55,7 @@ enum StoredDetail<'a> {
     Leg(LegPlace),
     Capture(Cow<'a, Capture>),
     Asset(Asset),
+    RefundOf(Cow<'a, PartId>),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -86,12 +89,13 @@ impl<'de> Deserialize<'de> for Transfer {
 impl Serialize for Details {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut list = StoredDetails::new();
-        if let Some(Fields { reference, legs, leg, capture, asset }) = self.fields() {
+        if let Some(Fields { reference, legs, leg, capture, asset, refund_of }) = self.fields() {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
             list.extend((!legs.is_empty()).then(|| StoredDetail::Legs(legs.into())));
             list.extend(leg.map(StoredDetail::Leg));
             list.extend(capture.as_ref().map(Cow::Borrowed).map(StoredDetail::Capture));
             list.extend(asset.named().map(StoredDetail::Asset));
+            list.extend(refund_of.as_deref().map(Cow::Borrowed).map(StoredDetail::RefundOf));
         }
         list.serialize(to)
     }
@@ -107,6 +111,7 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Leg(place) => fields.leg = Some(place),
                 StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
                 StoredDetail::Asset(asset) => fields.asset = asset,
+                StoredDetail::RefundOf(id) => fields.refund_of = Some(id.into_owned().into()),
             }
         }
         Ok(fields.into())
@@ -154,6 +159,20 @@ struct StoredId {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "PartId")]
+struct StoredPartId {
+    transfer: TransferId,
+    leg: Option<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Tally")]
+struct StoredTally {
+    number: u64,
+    refundable: Amount,
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(remote = "Key")]
 struct StoredKey(#[serde(with = "StoredSpelling")] Spelling);
 
@@ -190,6 +209,11 @@ enum StoredReason {
     PayerFrozen,
     AssetMismatch,
     AssetLimit,
+    UnknownPayment,
+    LegRequired,
+    NotRefundable,
+    ExceedsPayment,
+    PaymentExpired,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 use tollgate_ledger::{
     Acceptance, Amount, Attempt, Batch, Cap, Capture, Grant, Head, HoldEnd, Kind, Leg, Op, Reason,
-    Receipt, Report, Return, Scope, Stretch, TokenId, TokenLimits, Transfer, TransferId, WalletId,
+    Receipt, Report, Return, Scope, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId,
+    WalletId,
 };
 
 const START_MS: u64 = 1_800_000_000_000;
@@ -108,6 +109,28 @@ fn assets() -> Vec<Op> {
     ]
 }
 
+/// Refunds of a payment and of a leg, one of a payment that the horizon bars, and their rejections.
+fn refunds(attempt: Attempt) -> Vec<Op> {
+    use Reason::*;
+    let refund = |number, payment: &str| {
+        pay(&dated(START_MS + 3 * DAY_MS + number), 1, 600).with_refund_of(payment.parse().ok())
+    };
+    let post = |number, payment, attempt, downgraded| {
+        let tally = Tally { number, refundable: Amount(6_100) };
+        Op::Post(refund(number, payment), Acceptance::Refund { tally, attempt, downgraded })
+    };
+    let payment = dated(START_MS + DAY_MS).replace("2:", "1:");
+    let leg = format!("{payment}~2");
+    let posts = [
+        post(1, &payment, Some(attempt), None),
+        post(2, &leg, None, Some(Cap::Age)),
+        post(3, "1:in", None, None),
+    ];
+    let reasons = [UnknownPayment, LegRequired, NotRefundable, ExceedsPayment, PaymentExpired];
+    let reject = |(number, reason)| Op::Reject(refund(number, &payment), reason, None);
+    posts.into_iter().chain((4..).zip(reasons).map(reject)).collect()
+}
+
 fn grant(token: u8, scopes: &[Scope]) -> Op {
     let (name, scopes) = (format!("token {token}"), scopes.into());
     Op::Grant(Grant { token: [token; 32], name, scopes }.into())
@@ -182,6 +205,7 @@ pub fn log() -> Vec<Batch> {
             Op::By(TokenId::default()),
         ],
         assets(),
+        refunds(attempt),
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

@@ -40,6 +40,8 @@ pub(crate) enum Delay {
     Blocked(Obstacle),
     /// By a cap that passes by itself, within moments of a change of leader.
     Capped(Cap),
+    /// It is a refund, and this shard has yet to say what its payment has paid.
+    Payment(ShardId),
 }
 
 impl Delay {
@@ -50,7 +52,7 @@ impl Delay {
             Self::Blocked(Obstacle::Shortfall) if submission.after.is_empty() => {
                 Class::UnfundedPayment
             }
-            Self::Blocked(Obstacle::Shortfall) => Class::PaymentAfterFunding,
+            Self::Blocked(Obstacle::Shortfall) | Self::Payment(_) => Class::PaymentAfterFunding,
             Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => Class::FundedPayment,
             Self::Blocked(Obstacle::Window) | Self::Capped(_) => Class::ThrottledPayment,
         };
@@ -118,12 +120,23 @@ impl Waiter {
                 let short = delay == Delay::Blocked(Obstacle::Shortfall);
                 return self.wait_for_money(now, short, prospect, wait, roll, peers);
             }
+            Delay::Payment(shard)
+                if self.is_overdue(now, wait, peers) || peers.is_absent(now, shard) =>
+            {
+                return Course::Refuse(Refusal::FundsPending(Some(shard)));
+            }
+            Delay::Payment(_) => return Course::Wait,
             Delay::Blocked(Obstacle::ReservedFunds) => Refusal::FundsReserved,
             Delay::Blocked(Obstacle::Window) => Refusal::WindowFull,
             Delay::Capped(cap) => Refusal::Capped(cap),
         };
         self.retry_at = self.retry_at.min(since + wait);
         if now < since + wait { Course::Wait } else { Course::Refuse(refusal) }
+    }
+
+    /// Shards that fail one after another must not hold it up for ever.
+    fn is_overdue(&self, now: Instant, wait: Duration, peers: &Peers) -> bool {
+        now >= self.submission.sender.since + 2 * wait + peers.absent_after()
     }
 
     /// The course of a transfer that is `short` even of the money that is expected, or else only
@@ -142,8 +155,7 @@ impl Waiter {
             self.roll_call.get_or_insert(roll.next_call);
         }
         let is_over = self.roll_call.is_some_and(|call| roll.is_over(call));
-        // Shards that fail one after another must not hold it up for ever.
-        let is_overdue = now >= since + 2 * wait + peers.absent_after();
+        let is_overdue = self.is_overdue(now, wait, peers);
         let missing = || self.roll_call.and_then(|call| peers.missing(call));
         let pending = |away: Option<ShardId>| Course::Refuse(Refusal::FundsPending(away));
         match prospect {

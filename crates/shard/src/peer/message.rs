@@ -5,11 +5,13 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Receipt, Report, ShardId, Stretch, Term, Transfer, TransferId, WalletId,
+    Amount, Attempt, PartId, Receipt, Report, ShardId, Stretch, Term, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_speculation::Offer;
 
 use super::{commits::Commits, record::Record};
+use crate::refunds::Paid;
 
 /// Declares [`Item`], into which each protocol's items convert.
 macro_rules! protocols {
@@ -34,7 +36,8 @@ protocols!(
     Roll(RollItem),
     Funding(FundingItem),
     Witness(WitnessItem),
-    Seat(SeatItem)
+    Seat(SeatItem),
+    Refund(RefundItem)
 );
 
 impl Item {
@@ -127,6 +130,23 @@ pub(crate) enum SeatItem {
     SealKey([u8; 32]),
     /// The generations of the receiver's seats in the sender's cluster file, unless all are 0.
     Generations(Vec<u32>),
+}
+
+/// Questions about the payment that a [refund](crate::refunds) names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RefundItem {
+    Query(PaymentQuery),
+    /// It says nothing of a payment that is still under way.
+    Reply(PaymentQuery, Option<Paid>),
+}
+
+/// Asks what a payment has paid `payee`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct PaymentQuery {
+    pub payment: PartId,
+    pub payee: WalletId,
+    /// When it was made: the asker's term, and the nanoseconds since that began.
+    pub asked: (Term, u64),
 }
 
 /// Names a call. An answer may come by way of a hub, and then find the caller's successor.

@@ -61,6 +61,6 @@ fn cost(query: &Query) -> Cost {
     match *query {
         Query::Events { limit, .. } => LOOKUP_COST + ITEM_COST * limit,
         Query::History { limit, .. } => LINK_COST * limit,
-        Query::Transfer(_) => LOOKUP_COST,
+        Query::Transfer(_) | Query::Refunds(_) => LOOKUP_COST,
     }
 }

@@ -324,6 +324,7 @@ fn concerns(event: &Event, wallet: WalletId) -> bool {
         | Step::Refunded(_)
         | Step::Rejected(_)
         | Step::Held(_)
-        | Step::Released(_) => is_owner,
+        | Step::Released(_)
+        | Step::Counted(_) => is_owner,
     }
 }

@@ -28,13 +28,14 @@ impl Submissions {
 
     /// A payment commits at a slower tier only if a request asked for that, or with a cap named.
     pub fn check_acceptance(&self, transfer: &Transfer, acceptance: Acceptance) -> Check {
-        let is_requested = match acceptance {
-            Acceptance::Durable => {
+        let is_requested = match (acceptance.attempt(), acceptance.downgraded()) {
+            (None, None) => {
                 !matches!(transfer.kind, Kind::Payment(_) | Kind::Split)
                     || self.any(transfer, |(tier, _)| tier != Tier::Instant)
             }
-            Acceptance::Instant(_) => self.any(transfer, |(tier, _)| tier == Tier::Instant),
-            Acceptance::Downgraded(_) => self.any(transfer, |terms| terms == DOWNGRADABLE),
+            (Some(_), None) => self.any(transfer, |(tier, _)| tier == Tier::Instant),
+            (Some(_), Some(_)) => false,
+            (None, Some(_)) => self.any(transfer, |terms| terms == DOWNGRADABLE),
         };
         ensure!(is_requested, "P9", "{transfer:?} committed as {acceptance:?}, unasked");
         Ok(())

@@ -19,6 +19,7 @@ use super::{
     ensure,
     holds::Holds,
     legs::{self, Part},
+    refunds::Refunds,
     sources::Sources,
 };
 use crate::paths::Path;
@@ -32,6 +33,7 @@ pub struct Truth {
     pub cancels: HashSet<Transfer>,
     pub holds: Holds,
     pub assets: Assets,
+    pub refunds: Refunds,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     sources: Sources,
@@ -102,6 +104,7 @@ impl Truth {
             cancels: HashSet::default(),
             holds: Holds::default(),
             assets: Assets::default(),
+            refunds: Refunds::default(),
             balances: BTreeMap::new(),
             issued: 0,
             sources: Sources::default(),
@@ -117,6 +120,10 @@ impl Truth {
 
     pub fn books(&self, shard: ShardId) -> &Books {
         &self.shard(shard).books
+    }
+
+    pub fn books_of(&self, wallet: WalletId) -> &Books {
+        self.books(wallet.shard(self.shards.len() as u16))
     }
 
     pub fn archive(&self, shard: ShardId) -> &MemoryArchive {
@@ -211,7 +218,7 @@ impl Truth {
         let id = &transfer.id;
         let (needs, status) = match step.clone() {
             Step::Completed | Step::Held(_) => (None, Status::Completed),
-            Step::Released(_) => return Ok(()),
+            Step::Released(_) | Step::Counted(_) => return Ok(()),
             Step::Debited(_) => (None, Status::Debited),
             Step::Rejected(reason) => (None, Status::Rejected(reason)),
             Step::Reverted(Reason::Superseded, _) => return self.account_superseded(transfer),
@@ -281,6 +288,11 @@ impl Truth {
             }
             Reason::AssetLimit => transfer.payer().is_none() && !transfer.asset().is_default(),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
+            Reason::UnknownPayment
+            | Reason::LegRequired
+            | Reason::NotRefundable
+            | Reason::ExceedsPayment
+            | Reason::PaymentExpired => false,
             Reason::Cancelled => self.cancels.contains(transfer),
         };
         ensure!(deserved, "rejection", "{transfer:?} of {payer:?} was rejected for {reason:?}");
@@ -336,7 +348,9 @@ impl Oracle {
 
     pub(super) fn take_op(&mut self, shard: ShardId, at: Position, op: &Op, at_ms: u64) -> Check {
         if let Op::Reject(transfer, reason, _) = op {
-            self.truth.check_rejection(shard, transfer, *reason)?;
+            if !self.payment_forbids(transfer, *reason) {
+                self.truth.check_rejection(shard, transfer, *reason)?;
+            }
             if *reason == Reason::InsufficientFunds {
                 self.check_shortfall((shard, at.term), transfer)?;
             }
@@ -354,6 +368,7 @@ impl Oracle {
         self.apply(shard, at.index, op, at_ms)?;
         self.note_op(shard, at, op)?;
         self.follow_holds(shard, op)?;
+        self.follow_refunds(shard, op)?;
         self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
         let Some(transfer) = op.moves() else { return Ok(()) };
         legs::parts_of(transfer).iter().try_for_each(|part| {

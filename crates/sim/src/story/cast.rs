@@ -96,7 +96,7 @@ impl Cast {
             Step::Refunded(_) => "refunded",
             Step::Reverted(..) => "reverted",
             Step::Rejected(_) => "rejected",
-            Step::Held(_) | Step::Released(_) => return None,
+            Step::Held(_) | Step::Released(_) | Step::Counted(_) => return None,
         };
         let Transfer { id, kind, amount, .. } = transfer;
         matches!(kind, Kind::Payment(_)).then(|| format!("{} of {amount} {word}", self.spell(id)))

@@ -6,6 +6,7 @@ mod holds;
 mod keys;
 mod legs;
 mod probes;
+mod refunds;
 mod streams;
 
 use foldhash::HashMap;
@@ -47,6 +48,8 @@ pub enum Act {
     Hold,
     /// An instant payment, and a freeze of its payee.
     Freeze,
+    /// A payment, and some refunds of it.
+    Refund,
     Resend,
     /// Another transfer under a recent one's ID.
     Reuse,
@@ -64,7 +67,11 @@ impl Act {
         match self {
             Self::Pay => 20,
             Self::Read | Self::Resend | Self::LookUp | Self::Hold => 8,
-            Self::PayAndSpend | Self::PayPasserBy | Self::Reuse | Self::ShowTicket => 4,
+            Self::PayAndSpend
+            | Self::PayPasserBy
+            | Self::Reuse
+            | Self::ShowTicket
+            | Self::Refund => 4,
             _ => 2,
         }
     }
@@ -102,6 +109,7 @@ enum Chore {
     Cancel(Transfer),
     UseHold(Transfer),
     Unfreeze(WalletId),
+    Refund(Transfer),
     /// Redeems all that the payer has, so that the resend is likely to be rejected.
     EmptyAndResend(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
@@ -283,6 +291,7 @@ impl Workload {
             }
             Chore::Cancel(transfer) => self.cancel(world, transfer),
             Chore::UseHold(hold) => self.use_hold(world, hold),
+            Chore::Refund(payment) => self.refund(world, payment),
             Chore::Unfreeze(wallet) => self.freeze(world, wallet, false),
             Chore::Close(id) => {
                 self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
@@ -325,6 +334,7 @@ impl Workload {
             Act::Redeem => self.send_new(world, actor, Kind::Redemption, amount.div_ceil(4), tier),
             Act::Hold => self.authorize(world, actor, amount.div_ceil(2)),
             Act::Freeze => self.freeze_payee(world, actor, amount),
+            Act::Refund => self.pay_and_refund(world, actor, amount.div_ceil(2), recent),
             Act::Resend => {
                 let after = self.random_ids();
                 self.send(world, recent, tier, after);
@@ -386,13 +396,17 @@ impl Workload {
         kind: Kind,
         amount: u64,
     ) -> Transfer {
+        let id = self.new_id(world, wallet);
+        let transfer = self.name_asset(world, Transfer::new(id, kind, Amount(amount)));
+        self.embellish(world, transfer)
+    }
+
+    fn new_id(&mut self, world: &World, wallet: WalletId) -> TransferId {
         let key = match self.dated {
             true => keys::dated(&mut self.dice, world.now),
             false => self.sent.len().to_string().parse().expect("a number is a key"),
         };
-        let transfer =
-            self.name_asset(world, Transfer::new(TransferId { wallet, key }, kind, Amount(amount)));
-        self.embellish(world, transfer)
+        TransferId { wallet, key }
     }
 
     fn spend_soon(&mut self, world: &World, funding: Transfer) {
@@ -415,10 +429,15 @@ impl Workload {
         if self.wallets.len() > lasting && self.dice.chance(0.6) {
             return id;
         }
-        let id = wallet(id.get() + 1);
+        let id = self.open_wallet(world);
+        self.agenda.add(world.now + self.dice.scale(100..100 * MS), Chore::Close(id));
+        id
+    }
+
+    fn open_wallet(&mut self, world: &mut World) -> WalletId {
+        let id = wallet(self.wallets.last().expect("there are wallets").get() + 1);
         self.wallets.push(id);
         self.open(world, vec![id]);
-        self.agenda.add(world.now + self.dice.scale(100..100 * MS), Chore::Close(id));
         id
     }
 

@@ -49,6 +49,10 @@ impl Shared {
             // Finding an event also reads it.
             marks.into_iter().for_each(|mark| _ = find(mark));
         }
+        if let Query::Refunds(payment) = query {
+            let key = |mark| IndexKey::new(mark, &payment.transfer, self.store.secret());
+            payment.last_refund(|mark| self.find_on_disk(&key(mark)).is_some());
+        }
         let mut walk = Walk::new(&self.store.events);
         query.run(|from, limit| {
             let is_walked = matches!(query, Query::History { .. }) && stored.contains(&from);

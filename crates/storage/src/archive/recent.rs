@@ -186,6 +186,15 @@ impl Recent {
         {
             return None;
         }
+        if let Query::Refunds(payment) = query {
+            let mut needs_disk = false;
+            payment.last_refund(|mark| {
+                let lookup = self.find(&IndexKey::new(mark, &payment.transfer, secret));
+                needs_disk |= matches!(lookup, Lookup::Unknown);
+                matches!(lookup, Lookup::Found(_))
+            });
+            return (!needs_disk).then(Vec::new);
+        }
         let kept = self.floor.dropped + 1..=self.last();
         let events = query.run(|from, limit| {
             let (mut events, end) = (Vec::new(), from + limit as u64);

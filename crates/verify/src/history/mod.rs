@@ -226,7 +226,7 @@ pub enum News {
     Term(Term),
     /// A transfer took a step.
     Step(Step, #[serde(with = "spelling::transfer")] Transfer),
-    /// A hold has ended, or a wallet was frozen or unfrozen. Neither moves money.
+    /// A hold has ended, a refund was counted, or a wallet was frozen or unfrozen. None moves money.
     Restraint,
 }
 
@@ -253,7 +253,7 @@ impl From<&ledger::Event> for News {
             Fact::Transfer { transfer, step, .. } => (transfer, step),
         };
         let step = match step {
-            ledger::Step::Released(_) => return Self::Restraint,
+            ledger::Step::Released(_) | ledger::Step::Counted(_) => return Self::Restraint,
             ledger::Step::Completed | ledger::Step::Held(_) => Step::Completed,
             ledger::Step::Debited(_) => Step::Debited,
             ledger::Step::Credited => Step::Credited,

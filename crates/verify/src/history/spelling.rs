@@ -74,6 +74,8 @@ pub mod transfer {
         captures: Option<(String, bool)>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         asset: Option<Asset>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        refund_of: Option<String>,
     }
 
     pub fn serialize<S: Serializer>(transfer: &Transfer, to: S) -> Result<S::Ok, S::Error> {
@@ -93,6 +95,7 @@ pub mod transfer {
             },
             captures: transfer.capture().map(|it| (it.hold.to_string(), it.keep)),
             asset: transfer.asset().named(),
+            refund_of: transfer.refund_of().map(ToString::to_string),
         }
         .serialize(to)
     }
@@ -109,6 +112,7 @@ pub mod transfer {
             expires_in_ms,
             captures,
             asset,
+            refund_of,
         } = Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
         let transfer = if let Some(expires_in_ms) = expires_in_ms {
@@ -124,6 +128,7 @@ pub mod transfer {
             .with_reference(reference.map_err(D::Error::custom)?)
             .with_capture(capture.transpose().map_err(D::Error::custom)?)
             .with_asset(asset.unwrap_or_default())
+            .with_refund_of(refund_of.map(|id| id.parse()).transpose().map_err(D::Error::custom)?)
             .with_leg(leg.map(|(index, count)| LegPlace { index, count })))
     }
 }

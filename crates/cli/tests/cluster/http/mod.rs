@@ -13,6 +13,7 @@ mod legs;
 mod operations;
 mod outage;
 mod references;
+mod refunds;
 mod retention;
 mod threads;
 mod transfers;
