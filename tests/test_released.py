@@ -12,7 +12,7 @@ from released.write import INIT, rows
 
 ADDED_COLUMNS = {
     "balances.csv": ["asset"],
-    "history.csv": ["hold", "by_id", "asset", "reference"],
+    "history.csv": ["hold", "refund_of", "by_id", "asset", "reference"],
     "escrow.csv": ["asset", "reference"],
 }
 
