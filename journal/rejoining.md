@@ -11,7 +11,7 @@ snapshots and replaced disks break that, and the replica cannot tell. Measured b
 | the same, but trust any bare majority | 166 of 3,000 seeds unsafe (measured beforehand) |
 | **the same, but trust it only after a grace with no evidence against the disk** | one case left, which `strict` closes |
 
-The argument is at the top of `crates/consensus/src/rejoin.rs`, and what it means for operators in
+The argument is at the top of `crates/consensus/src/consensus/recovery/rejoin.rs`, and what it means for operators in
 [docs/disks.md](../docs/disks.md).
 
 ## What the first design missed

@@ -421,6 +421,7 @@ impl Election {
 }
 
 /// One request for votes or pre-votes, and the peers that have granted it.
+#[derive(Clone, Copy)]
 pub(crate) struct Tally {
     pub term: u64,
     pub kind: Ballot,

@@ -9,12 +9,10 @@
 //!
 //! | module | its one idea |
 //! |---|---|
-//! | `rejoin` | every start is recovering until it has shown that it forgot nothing that matters |
+//! | `consensus::recovery` | every start is recovering until it has shown that it forgot nothing that matters |
 //! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
 //! | `lineage` | who led each stretch of the log, so that two histories never pass for one |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
-//! | `consensus::twins` | a twin of the leader does not help to replace it within its lease |
-//! | `consensus::vacancy` | the seat of a lost machine counts as an empty disk |
 //! | `consensus::view` | a third party can tell that a leader has no successor |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `backfill` | a leader whose log begins at a fetched snapshot gets the part before from a peer |
@@ -33,7 +31,6 @@ mod consensus;
 mod election;
 mod evicted;
 mod follower;
-mod forgotten_terms;
 mod leadership;
 mod lineage;
 mod log;
@@ -44,15 +41,16 @@ mod node;
 mod outbox;
 mod record;
 mod recovered;
-mod rejoin;
 mod roster;
 mod sync_delay;
 mod writer;
 
 pub use config::{Config, Limits};
-pub use consensus::{Consensus, Objection, Output, Role, UnconfirmedRead, View, WaitingFor};
+pub use consensus::{
+    Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, UnconfirmedRead, View,
+    WaitingFor,
+};
 pub use message::Message;
 pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
-pub use rejoin::{Evidence, PeerSummary, Recovering};
 pub use sync_delay::sync_delay;

@@ -30,7 +30,7 @@ impl Consensus {
         let has_leader = self.leader().is_some();
         let patience = if has_leader { LONG_SYNC } else { self.config.election_timeout };
         let sync_time = self.node.writer.sync_time(self.now, patience);
-        let is_stalled = self.leadership.as_ref().is_some_and(|it| it.is_stalled());
+        let is_stalled = self.role.leadership().is_some_and(|it| it.is_stalled());
         if sync_time > patience || (is_stalled && self.node.synced().index < self.commit_index()) {
             Some(WaitingFor::Disk(sync_time))
         } else if is_stalled {
@@ -42,7 +42,7 @@ impl Consensus {
         } else if self.awaits_founders() {
             Some(WaitingFor::Founders(peers().filter(|&it| !self.roster.has_started(it)).collect()))
         } else if self.recovering() == Some(Recovering::CatchingUp) {
-            let holders = self.rejoin.peers_ahead_of(self.node.log().last());
+            let holders = self.recovery.peers_ahead_of(self.node.log().last());
             (!holders.is_empty()).then_some(WaitingFor::Log(holders))
         } else {
             let since = |seat: Seat| self.heard_at[usize::from(seat)].map(|at| self.now - at);

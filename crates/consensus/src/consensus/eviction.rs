@@ -18,7 +18,7 @@ impl Consensus {
         (self.now, self.read_since) = (now, None);
         let base = self.node.log().base().index;
         self.node.evicted().end_read(base, entries);
-        for seat in self.config.peers().filter(|_| !self.rejoin.is_halted()).collect::<Vec<_>>() {
+        for seat in self.config.peers().filter(|_| !self.is_halted()).collect::<Vec<_>>() {
             match self.deferred_fetches[usize::from(seat)].take() {
                 Some((after, Some(end))) => self.serve_backfill(seat, after, end),
                 Some((after, None)) => self.handle_fetch_log(seat, after),
@@ -66,7 +66,7 @@ impl Consensus {
         if self.is_log_only() {
             return Some(u64::MAX);
         }
-        let has_backlog = self.leadership.is_none()
+        let has_backlog = !self.role.leads()
             && (!self.is_apply_paused || log.bytes() / 2 > self.limits.log_only_bytes)
             && log.bytes() > self.limits.replay_bytes;
         log.is_beyond_tail(&self.limits).then_some(if has_backlog {

@@ -189,7 +189,7 @@ impl Consensus {
             self.node.learn_commit(position);
         }
         self.raise_complete_index(complete);
-        let leadership = self.leadership.as_mut().filter(|_| self.skipping.complete < base.index);
+        let leadership = self.role.leadership_mut().filter(|_| self.skipping.complete < base.index);
         if let Some(prefix) = leadership.and_then(|it| it.backfill.accept(from, chunk, base)) {
             self.node.prepend(prefix);
         }

@@ -63,7 +63,7 @@ impl Consensus {
     /// Its view, if it leads or follows. Take it only after a poll.
     pub fn view(&self) -> Option<View> {
         let (term, leader) = (self.term(), self.leader()?);
-        let follows = self.rejoin.has_floor() && self.acknowledges == Some((term, leader));
+        let follows = self.sure_term().is_some() && self.acknowledges == Some((term, leader));
         (follows || self.role() == Role::Leader).then(|| View {
             term,
             leader,
@@ -74,17 +74,17 @@ impl Consensus {
 
     /// For so long, a new read index causes no heartbeat, because the caller is gathering views for it.
     pub fn set_read_patience(&mut self, patience: std::time::Duration) {
-        self.leadership.iter_mut().for_each(|it| it.read_patience = patience);
+        self.role.leadership_mut().into_iter().for_each(|it| it.read_patience = patience);
     }
 
     /// The latest read index, if views could confirm it.
     pub fn unconfirmed_read(&self) -> Option<UnconfirmedRead> {
-        self.leadership.as_ref()?.unconfirmed_read()
+        self.role.leadership()?.unconfirmed_read()
     }
 
     /// A majority's views support this leader's. All were taken after this read index was asked for.
     pub fn confirm_read_index(&mut self, number: u64) {
-        if self.leadership.as_mut().is_some_and(|it| it.confirm_read_index(number)) {
+        if self.role.leadership_mut().is_some_and(|it| it.confirm_read_index(number)) {
             self.unsettle();
         }
     }

@@ -18,20 +18,20 @@ use crate::record::Doubt;
 impl Consensus {
     /// Notes whether the process in seat `from` may be a twin that has yet to get its floor.
     pub(super) fn watch_for_twin(&mut self, from: Seat, body: &Body) {
-        let may_be_twin = &mut self.may_be_twin[usize::from(from)];
+        let may_be_twin = &mut self.recovery.may_be_twin[usize::from(from)];
         let Body::Report(report) = body else {
             *may_be_twin &= !matches!(body, Body::Append(_));
             return;
         };
         let is_unmarked = self.config.strict && !report.is_vouched_for;
         *may_be_twin = report.needs_floor && (report.doubt != Doubt::None || is_unmarked);
-        self.leadership.iter_mut().for_each(|it| it.note_report(from, *may_be_twin));
+        self.role.leadership_mut().into_iter().for_each(|it| it.note_report(from, *may_be_twin));
         // An empty disk may be about to learn from this very report that its seat has taken part.
         let has_taken_part =
             self.roster.has_taken_part() || report.known[usize::from(self.config.seat)].boots > 0;
         // After a move only the leader may know that, and the shard's first start is past.
         let has_moved = self.roster.holder().generation > 0;
-        let has_restarted = self.rejoin.needs_floor() && (has_taken_part || has_moved);
+        let has_restarted = self.recovery.rejoin.needs_floor() && (has_taken_part || has_moved);
         if *may_be_twin && has_restarted {
             self.election.resume_lease();
         }
@@ -40,8 +40,9 @@ impl Consensus {
     /// Whether to confirm no claim of `seat` yet. That could give it a floor which the leader that we
     /// follow knows nothing of. It keeps greeting us, so this needs no timer.
     pub(super) fn withholds_claim(&self, seat: Seat) -> bool {
-        let may_be_twin =
-            |seat: Seat| self.may_be_twin[usize::from(seat)] || self.roster.is_vacant(seat);
+        let may_be_twin = |seat: Seat| {
+            self.recovery.may_be_twin[usize::from(seat)] || self.roster.is_vacant(seat)
+        };
         may_be_twin(seat)
             && self.roster.holder_of(seat).is_claim_of(self.roster.met()[usize::from(seat)])
             && self.election.grants_lease(self.now)

@@ -16,32 +16,44 @@ pub(super) enum OwedCommit {
 impl Consensus {
     /// If this holds for a majority, no leader that is elected from now on serves before it has reconciled.
     pub fn will_reconcile(&self) -> bool {
-        let is_bound =
-            !self.is_reconciled && self.serving_entry.is_none() && self.owed_commit.is_none();
-        is_bound || self.rejoin.may_need_reconciling(&self.config)
+        let is_bound = !self.recovery.is_reconciled
+            && self.recovery.serving_entry.is_none()
+            && self.recovery.owed_commit.is_none();
+        is_bound || self.recovery.rejoin.may_need_reconciling(&self.config)
     }
 
     pub(super) fn record_owed_commit(&mut self) {
-        match self.owed_commit {
-            Some(_) if self.is_reconciled || self.is_halted() => self.owed_commit = None,
+        match self.recovery.owed_commit {
+            Some(_) if self.recovery.is_reconciled || self.is_halted() => {
+                self.recovery.owed_commit = None
+            }
             Some(OwedCommit::Lacked(commit)) if self.node.holds(commit) => {
                 self.node.learn_commit(commit);
                 self.node.writer.restate();
-                self.owed_commit = Some(OwedCommit::Written(self.node.writer.next()));
+                self.recovery.owed_commit = Some(OwedCommit::Written(self.node.writer.next()));
             }
             Some(OwedCommit::Written(write)) if write <= self.node.writer.synced() => {
-                (self.is_reconciled, self.owed_commit) = (true, None);
+                (self.recovery.is_reconciled, self.recovery.owed_commit) = (true, None);
             }
             Some(_) | None => {}
         }
     }
 
+    /// The leader, whose entries it has just taken through `end`, may serve from this index on.
+    pub(crate) fn note_serving_entry(&mut self, index: Option<u64>, end: Position) {
+        let held = index
+            .filter(|_| !self.recovery.is_reconciled)
+            .and_then(|at| self.node.log().position(at));
+        self.recovery.serving_entry =
+            held.filter(|it| it.has_leader_of(end)).or(self.recovery.serving_entry);
+    }
+
     /// Call it when the last entry reached is of the present leader. The one that could serve may have been
     /// lost before it told of its commit, and then a successor's counts.
-    pub(super) fn note_commit_of_leader(&mut self) {
+    pub(crate) fn note_commit_of_leader(&mut self) {
         let reached = self.node.reached();
-        if let Some(entry) = self.serving_entry.take_if(|it| it.index <= reached.index) {
-            self.is_reconciled |=
+        if let Some(entry) = self.recovery.serving_entry.take_if(|it| it.index <= reached.index) {
+            self.recovery.is_reconciled |=
                 self.can_continue(entry) && self.have_others_only_begun(entry, reached);
         }
     }

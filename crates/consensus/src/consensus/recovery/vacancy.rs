@@ -60,7 +60,7 @@ impl Consensus {
     /// silent, and the last to speak must not be taken for lost.
     pub(super) fn vacate_if_overdue(&mut self) {
         let Some(limit) = self.config.lost_after.filter(|_| self.config.seats == 5) else { return };
-        let earlier = self.absence.take();
+        let earlier = self.recovery.absence.take();
         let Some(seat) = self.only_absent_seat() else { return };
         let first = Absence { seat, counted_at: self.now, passed: self.least_silence() };
         let Absence { counted_at, passed, .. } =
@@ -69,7 +69,7 @@ impl Consensus {
         if passed >= limit || planted::bug("lost-as-a-cut-ends") {
             self.vacate(&[seat]);
         } else {
-            self.absence = Some(Absence { passed, ..first });
+            self.recovery.absence = Some(Absence { passed, ..first });
         }
     }
 
@@ -78,9 +78,9 @@ impl Consensus {
         let absent = self.config.peers().max_by_key(|&seat| self.silence(seat))?;
         let others = self.config.peers().filter(|&seat| seat != absent);
         let disks = others
-            .filter_map(|seat| self.rejoin.recent_report(self.now, &self.config, seat))
+            .filter_map(|seat| self.recovery.rejoin.recent_report(self.now, &self.config, seat))
             .map(|report| (report.doubt, report.is_vouched_for))
-            .chain([(self.rejoin.doubt(), self.config.is_vouched_for)]);
+            .chain([(self.recovery.rejoin.doubt(), self.config.is_vouched_for)]);
         let sound = disks.filter(|(doubt, _)| *doubt == Doubt::None);
         let marked = sound.clone().filter(|(_, is_vouched_for)| *is_vouched_for);
         let is_needed = !self.roster.is_vacant(absent) && marked.count() < self.config.majority();
@@ -91,7 +91,7 @@ impl Consensus {
         let mut holders = self.roster.holders();
         lost.iter().for_each(|&seat| holders[usize::from(seat)].vacate());
         self.adopt_holders(self.now, holders);
-        self.greet_at = self.now;
+        self.recovery.greet_at = self.now;
     }
 
     /// For how long no survivor may have heard a seat that is to be vacated.
@@ -101,7 +101,7 @@ impl Consensus {
 
     fn check_loss(&self, lost: &[Seat]) -> Result<(), Objection> {
         let silence = self.least_silence();
-        let Self { config, rejoin, roster, .. } = self;
+        let (config, rejoin, roster) = (&self.config, &self.recovery.rejoin, &self.roster);
         if lost.contains(&config.seat) {
             return Err(Objection::Heard(config.seat));
         } else if lost.is_empty() || !config.strict || !rejoin.seeks_floor() || roster.is_lost() {
@@ -134,7 +134,7 @@ impl Consensus {
 
     /// For how long this process has not heard `seat`.
     fn silence(&self, seat: Seat) -> Duration {
-        self.now - self.heard_at[usize::from(seat)].unwrap_or(self.started_at)
+        self.now - self.heard_at[usize::from(seat)].unwrap_or(self.recovery.started_at)
     }
 
     pub(super) fn silences(&self) -> BySeat<Duration> {
