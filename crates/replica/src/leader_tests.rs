@@ -1,6 +1,8 @@
 //! Leaders inside whole replicas, where no story reaches: a halted channel, 64 shards, thousands of
 //! overdrafts, and the checks that a replica makes before its leader sees a call.
 
+mod chains;
+
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -34,6 +36,8 @@ struct TestCluster {
     away: Option<ShardId>,
     requests: u64,
     answers: Vec<Result<Reply, Refusal>>,
+    /// The number of each request that has been answered, in the order of the answers.
+    answered: Vec<u64>,
 }
 
 impl TestCluster {
@@ -80,6 +84,7 @@ impl TestCluster {
             away: None,
             requests: 0,
             answers,
+            answered: Vec::new(),
         };
         it.run_until(|it| {
             let leaders = it.replicas.iter().filter_map(|replica| replica.leader.as_ref());
@@ -102,6 +107,7 @@ impl TestCluster {
             let (from, due, mut out) = (replica.node(), self.now + self.delay, Output::default());
             replica.poll(self.now, 0, &mut out);
             out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            self.answered.extend(out.clients.iter().map(|(_, it, _)| it.request));
             self.answers.extend(out.clients.into_iter().map(|(_, it, _)| it.result));
             let sent = out.peers.into_iter().filter(|(to, _)| !to.is_joiner());
             self.messages.extend(sent.map(|(to, message)| (due, from, to, message)));
