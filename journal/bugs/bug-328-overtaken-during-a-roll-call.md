@@ -13,3 +13,21 @@ So it is rejected only if it was short whenever its roll call was answered. Othe
 **Cost.** On a wallet that money passes through quickly, a real overdraft can now get `funds_pending` where it was rejected. A second roll call would not end there either.
 
 **Test.** `a_spend_is_not_declined_for_what_a_later_one_took_during_its_roll_call`, which fails without the fix.
+
+## A second search for the lost violation
+
+It did not come back, so its cause is still not shown.
+
+**On 32 idle cores,** `3c0a51c` and `41a7352` took turns, with four fresh clusters each. A cluster ran the `wallet` mix at 800,000/s twice, `brief` at 2,000,000/s, `wallet` at 800,000 and 1,500,000/s, and then at 800,000/s until it was a minute old.
+That made 43 runs without the fix and 44 with it, and none had a violation. This machine was slower than the first: it completed 237,000 to 350,000/s of 800,000, where that completed 597,000.
+That matters, because each refused spend leaves its money in its relay, and a relay with money to spare is never short. We should have seen that before the runs, and chosen a rate that it only just carried.
+
+**On four cores,** nine runs of `b2c68e3` and nine of `41a7352` had two relays to a shard. Six of each also had slow offers and servers that kept pausing. None had a violation.
+
+**Random traffic does meet the bug.** `no_spend_of_acknowledged_money_is_declined_however_the_paths_stall` passes money through one wallet on each of four shards, as `bench` does, while each path stalls for up to 40 ms.
+Its 2,000 seeds declined 27 of 356,212 spends without the fix, and none with it. It has replicas but no hosts, so its roll calls do not use the echo.
+
+**What else counts as exactly one violation** is a failed audit, a transfer that never ends, or one read out of bounds. A payment that was lost or doubled would have counted twice, for its two wallets.
+All declined spends of a run count as one. Reading the roll call, the echo, the audit and the bounds again found no other cause.
+
+`bench --json` now also writes each violation to standard error, and names one of the declined spends.

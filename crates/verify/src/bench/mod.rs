@@ -59,6 +59,10 @@ pub async fn run(args: &Args) -> Result<bool> {
         RunResult::merge(&args.spread.merge, args.spread.clock_skew)?
     };
     print(args.json, &BenchReport::new(&result))?;
+    if args.json {
+        // A script may keep only some of the report's fields.
+        result.verdict.violations.iter().for_each(|it| eprintln!("violation: {it}"));
+    }
     if let Some(path) = &args.spread.out {
         result.save(path)?;
     }

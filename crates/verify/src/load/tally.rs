@@ -180,6 +180,9 @@ pub struct Tally {
     /// The onward spends that were declined though their funding had been acknowledged, in the
     /// warm-up too.
     pub rejected_spends: u64,
+    /// The ID of one of them.
+    #[serde(default)]
+    pub rejected_spend: String,
     pub reads: Score,
     pub failed_reads: Counts,
     /// Real overdrafts, and the orders that were meant to be.
@@ -231,7 +234,10 @@ impl Tally {
         let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
         let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
         if let Ending::Decided(_, outcome, funded) = ending {
-            self.rejected_spends += u64::from(is_onward && *funded && outcome.is_decline());
+            if is_onward && *funded && outcome.is_decline() {
+                self.rejected_spends += 1;
+                self.rejected_spend = order.transfer.id.to_string();
+            }
             if outcome.status == Stage::Completed && at_us >= scoring.warmup_us {
                 self.timeline.count_completion(at_us - scoring.warmup_us);
             }
@@ -377,9 +383,10 @@ impl Tally {
     /// That is allowed only if the funding was reverted. No outage excuses it.
     pub fn check_rejected_spends(&mut self) {
         if self.rejected_spends > 0 && self.reverts.is_empty() {
-            let count = self.rejected_spends;
-            let detail =
-                format!("{count} spends of acknowledged money were declined, with no revert");
+            let (count, id) = (self.rejected_spends, &self.rejected_spend);
+            let detail = format!(
+                "{count} spends of acknowledged money were declined, with no revert, such as {id}"
+            );
             self.verdict.add(Rule::FalseRejection, detail);
         }
     }
@@ -417,6 +424,7 @@ impl Tally {
         self.onward += &other.onward;
         self.on_pending += other.on_pending;
         self.rejected_spends += other.rejected_spends;
+        self.rejected_spend = self.rejected_spend.max(other.rejected_spend);
         self.reads += &other.reads;
         self.declines += &other.declines;
         self.holds += &other.holds;
