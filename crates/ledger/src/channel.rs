@@ -39,6 +39,8 @@ pub struct Receipt {
     pub attempt: Option<Attempt>,
     /// Set if the money is on its way back to the payer.
     pub returned: Option<Return>,
+    #[cfg(feature = "successor")]
+    pub written_ms: Option<u64>,
 }
 
 impl Receipt {
@@ -169,7 +171,14 @@ impl Channel {
         if returned.is_some() {
             self.last_return = self.sent.sequence;
         }
-        let receipt = Receipt { head: self.sent, transfer: transfer.clone(), attempt, returned };
+        let receipt = Receipt {
+            head: self.sent,
+            transfer: transfer.clone(),
+            attempt,
+            returned,
+            #[cfg(feature = "successor")]
+            written_ms: None,
+        };
         self.outbox.push_back(Escrowed { receipt, since_ms, refunded: false });
         self.sent.sequence
     }

@@ -31,6 +31,8 @@ mod op;
 mod posting;
 mod refund;
 mod restraints;
+#[cfg(feature = "successor")]
+pub mod successor;
 mod table;
 mod terms;
 mod transfer;

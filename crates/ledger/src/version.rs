@@ -15,6 +15,7 @@ pub type Version = u32;
 
 /// That of books which name none, such as those of `d3b4137`.
 pub const FIRST_VERSION: Version = 17;
+const NEWEST: Version = 17;
 
 /// The versions that a program speaks. Every greeting begins with them, so this form never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,8 +25,9 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// Those of this program.
-    pub const OURS: Self = Self { oldest: FIRST_VERSION, newest: 17 };
+    /// Those of this program. The made-up successor, which only tests build, speaks one more.
+    pub const OURS: Self =
+        Self { oldest: FIRST_VERSION, newest: NEWEST + cfg!(feature = "successor") as Version };
 
     /// Whether such a program can serve books at this stage.
     pub fn fit(self, stage: Stage) -> bool {

@@ -142,6 +142,8 @@ impl Proposer {
             while let count @ 1.. = ops_in_entry(round.as_slice()) {
                 let has_witness = round.as_slice()[..count].iter().any(Op::is_witness);
                 let ops = round.by_ref().take(count);
+                #[cfg(feature = "successor")]
+                let ops = ops.map(|op| tollgate_ledger::successor::op(op, cx.books));
                 let ops = if has_witness { pack_witnesses(ops) } else { ops.collect() };
                 let batch = Batch { at_ms, ops };
                 let index = log.propose(batch.encode());

@@ -74,7 +74,10 @@ impl Books {
                 if planted::bug("receipt-without-asset") {
                     return Step::Debited(channel.emit(&part.as_sent(), attempt, None, at_ms));
                 }
-                Step::Debited(channel.emit(part, attempt, None, at_ms))
+                let sequence = channel.emit(part, attempt, None, at_ms);
+                #[cfg(feature = "successor")]
+                crate::successor::date_receipt(self, peer);
+                Step::Debited(sequence)
             }
             Destination::Supply => {
                 self.change_supply(part.asset(), -i128::from(part.amount.0));

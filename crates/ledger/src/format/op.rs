@@ -64,6 +64,9 @@ enum StoredAcceptance {
     Instant(Attempt),
     Downgraded(Cap),
     Refund { tally: Tally, attempt: Option<Attempt>, downgraded: Option<Cap> },
+    /// Real variants go before this one.
+    #[cfg(feature = "successor")]
+    Awaited,
 }
 
 #[derive(Serialize, Deserialize)]

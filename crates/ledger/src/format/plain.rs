@@ -104,12 +104,21 @@ impl Writer<'_> {
         if let Op::Post(transfer, acceptance) = op {
             self.tag(tag::POST).transfer(transfer);
             match acceptance {
+                #[cfg(feature = "successor")]
+                Acceptance::Awaited => encode(acceptance, self.0),
                 Acceptance::Durable => _ = self.tag(tag::DURABLE),
                 Acceptance::Instant(attempt) => _ = self.tag(tag::INSTANT).attempt(attempt),
                 Acceptance::Downgraded(_) | Acceptance::Refund { .. } => encode(acceptance, self.0),
             }
         } else if let Op::Credit { source, term, receipt } = op
-            && let Receipt { head, transfer, attempt, returned: None } = receipt
+            && let Receipt {
+                head,
+                transfer,
+                attempt,
+                returned: None,
+                #[cfg(feature = "successor")]
+                    written_ms: None,
+            } = receipt
         {
             self.tag(tag::CREDIT).number((*source).into()).number(*term);
             self.number(head.sequence).0.extend_from_slice(&head.hash.to_le_bytes());
@@ -216,7 +225,14 @@ impl Reader<'_> {
                     _ => return None,
                 };
                 self.expect(tag::NONE)?;
-                let receipt = Receipt { head, transfer, attempt, returned: None };
+                let receipt = Receipt {
+                    head,
+                    transfer,
+                    attempt,
+                    returned: None,
+                    #[cfg(feature = "successor")]
+                    written_ms: None,
+                };
                 ops.push(Op::Credit { source, term, receipt });
             }
             _ => return None,

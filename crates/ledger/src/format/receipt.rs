@@ -2,15 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
+#[cfg_attr(feature = "successor", allow(unused_imports))]
 use crate::{Attempt, Head, Reason, Receipt, Report, Return, Transfer};
 
+#[cfg(not(feature = "successor"))]
+stored_as!(Receipt => StoredReceipt);
 stored_as! {
-    Receipt => StoredReceipt,
     Head => StoredHead,
     Return => StoredReturn,
     Report => StoredReport,
 }
 
+#[cfg(not(feature = "successor"))]
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Receipt")]
 struct StoredReceipt {

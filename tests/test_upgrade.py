@@ -1,0 +1,216 @@
+"""Rolling upgrades, from this program to a separately built one with a made-up next version."""
+
+import json
+import shutil
+import subprocess
+import time
+from contextlib import contextmanager, suppress
+
+import httpx
+import pytest
+from conftest import BINARY as OLD
+from released.cluster import PATIENCE_S, build, wait_until
+from released.fleet import Fleet, paying_over_http, repeating
+from test_released import stored_bytes
+
+in_both_layouts = pytest.mark.parametrize(
+    "layout", [[], ["--process-per-replica"]], ids=["shared", "process per replica"]
+)
+
+
+@pytest.fixture(scope="module")
+def successor():
+    return build("successor")
+
+
+@contextmanager
+def founded(folder, successor, *layout):
+    """Gives a cluster of the present release, as each program sees it, and the next version."""
+    with Fleet(OLD, folder) as old:
+        old.found(*layout)
+        yield old, old.by(successor), old.report("upgrade", "status")["active_version"] + 1
+
+
+def assert_whole(fleet):
+    """A replica that could not read its folder, or had diverged, is refilled and looks well."""
+    fleet.wait_until_healthy()
+    fleet.run("audit")
+    assert not list(fleet.folder.glob("**/aside"))
+    assert "cannot be read" not in fleet.logs()
+    assert not [line for line in fleet.logs().splitlines() if "ERROR" in line]
+
+
+def has_new_rule(fleet):
+    """The successor's books keep their time in hundredths of a second."""
+    with fleet.connect() as http:
+        http.post("/v1/wallets", json={"id": 1}).raise_for_status()
+        for _ in range(12):
+            issue = {"key": str(time.time_ns()), "to": 1, "amount": 1}
+            http.post("/v1/issues", json=issue).raise_for_status()
+        events = http.get("/v1/wallets/1/history?limit=12").json()["events"]
+    return all(event["at_ms"] % 10 == 0 for event in events)
+
+
+def back_up(fleet, name):
+    fleet.run("backup", name)
+    return json.loads((fleet.folder / name / "manifest.json").read_text())["format"]
+
+
+@in_both_layouts
+def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
+    layout, successor, tmp_path
+):
+    with founded(tmp_path, successor, *layout) as (old, new, version):
+        [folder_format], backup_format = old.formats(), back_up(old, "before")
+        with paying_over_http(old), repeating(lambda: new.bench(5)):
+            with repeating(lambda: old.bench(7)):
+                new.restart("a")
+                refusal = new.refusal(3, "upgrade", "finalize")
+                assert "Machine b speaks" in refusal and "Machine a" not in refusal
+                assert "is not finalized" in old.report("status")["warnings"][0]
+                new.restart("b", "c")
+                assert "Run the new one" in old.refusal(3, "upgrade", "finalize")
+
+                assert (new.formats(), has_new_rule(new)) == ({folder_format}, False)
+                assert back_up(new, "during") == backup_format
+                old.run("backup", "during", "--verify")
+                old.restart("a", "b", "c")
+                new.restart("a", "b", "c")
+
+            assert new.report("upgrade", "finalize")["active_version"] == version
+            assert new.report("upgrade", "finalize")["state"] == "finalized"
+            assert (new.formats(), has_new_rule(new)) == ({folder_format + 1}, True)
+            assert back_up(new, "after") == backup_format + 1
+            new.restart("b")
+        assert new.report("status")["warnings"] == []
+        with new.connect() as http:
+            sample = f'tollgate_version_active{{shard="0",seat="0"}} {version}'
+            assert sample in http.get("/metrics").text
+        assert_whole(new)
+
+
+@in_both_layouts
+def test_an_upgrade_and_its_finalizing_are_interrupted_and_go_on(layout, successor, tmp_path):
+    with founded(tmp_path, successor, *layout) as (old, new, version):
+        [folder_format] = old.formats()
+        with repeating(lambda: new.bench(20, is_gentle=False)):
+            new.restart("a", "b")
+            old.power_off()
+            new.start("a"), old.start("b"), old.start("c")
+            new.wait_until_healthy()
+            new.restart("b")
+            new.kill(["c"])
+            assert "Machine c has replicas that do not" in new.refusal(3, "upgrade", "finalize")
+            assert new.formats() == {folder_format}
+            new.start("c")
+            new.wait_until_healthy()
+
+            # With this in its way, a server dies just as it would raise its folder's format.
+            obstacle = tmp_path / ("c/replicas/0.2" if layout else "c/server") / "raising-format"
+            obstacle.mkdir()
+            assert "half finalized" in new.refusal(3, "upgrade", "finalize")
+            status = new.report("status")
+            assert (status["active_version"], status["accepted_version"]) == (version - 1, version)
+            assert not has_new_rule(new)
+            new.power_off()
+            obstacle.rmdir()
+            new.up()
+            new.wait_until_healthy()
+            assert new.report("upgrade", "status")["state"] == "half_finalized"
+            assert new.report("upgrade", "finalize")["active_version"] == version
+        assert (new.formats(), has_new_rule(new)) == ({folder_format + 1}, True)
+        new.bench(2)
+        assert_whole(new)
+
+
+@in_both_layouts
+def test_after_finalizing_the_old_program_is_refused_and_discards_nothing(
+    layout, successor, tmp_path
+):
+    with founded(tmp_path, successor, *layout) as (old, new, version):
+        new.restart("a", "b", "c")
+        flags = ["--machine=a", "--secrets=secrets", "--listen=127.14.0.9:18400"]
+        with subprocess.Popen([OLD, "gateway", *flags], cwd=tmp_path) as forgotten:
+            try:
+                wait_until("it connects", lambda: new.report("upgrade", "status")["obstacles"])
+                assert "gateway at 127." in new.refusal(3, "upgrade", "finalize")
+                reader = new.run("token", "create", "reader", "--scopes=read").strip()
+                assert "admin" in new.refusal(
+                    3, "upgrade", "finalize", "--cut-off-clients", f"--token={reader}"
+                )
+                new.run("upgrade", "finalize", "--cut-off-clients")
+                wait_until("it is cut off", lambda: "it was turned away" in new.logs())
+            finally:
+                forgotten.kill()
+        new.bench(2)
+        assert f"speaks version {version} of the protocol" in old.refusal(1, "wallet", "show", "1")
+        back_up(new, "after")
+        assert "this program reads formats" in old.refusal(1, "backup", "after", "--verify")
+
+        new.drain("c")
+        before = stored_bytes(tmp_path / "c")
+        assert old.start("c").wait(PATIENCE_S) == 1
+        assert "this program reads formats" in (tmp_path / "c.log").read_text()
+        assert stored_bytes(tmp_path / "c") == before != {}
+
+        # An empty folder knows no version, and gets that of the cluster.
+        formats = new.formats()
+        shutil.rmtree(tmp_path / "c")
+        assert old.start("c").wait(PATIENCE_S) == 1
+        assert "cannot join the cluster" in (tmp_path / "c.log").read_text()
+        new.start("c")
+        assert_whole(new)
+        assert new.formats() == formats
+
+
+def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_backup(
+    successor, tmp_path
+):
+    def folder(name):
+        (tmp_path / name).mkdir()
+        return tmp_path / name
+
+    for name, program in [("old", OLD), ("new", successor)]:
+        with Fleet(program, folder(name)) as fleet:
+            fleet.found()
+            status, formats = fleet.report("upgrade", "status"), fleet.formats()
+            assert (status["state"], has_new_rule(fleet)) == ("finalized", name == "new")
+            fleet.bench(1)
+            back_up(fleet, "backup")
+        with Fleet(successor, folder(f"restored-{name}")) as restorer:
+            restorer.init(f"--restore=../{name}/backup")
+            for it in restorer.machines:
+                restorer.run("restore", f"../{name}/backup", f"--machine={it}", f"--dir={it}")
+            fleet = restorer.by(program)
+            fleet.up()
+            assert_whole(fleet)
+            assert (fleet.report("upgrade", "status"), fleet.formats()) == (status, formats)
+    assert "is too old" in fleet.by(OLD).refusal(1, "up", "--machine=a", "--dir=fresh", "--found")
+
+
+@pytest.mark.parametrize(
+    ("change", "machines", "complaint"),
+    [
+        ("op", "[bc]", "cannot decode committed entry"),
+        ("receipt", "[bc]", "a frame cannot be read"),
+        ("rule", "a", "its books differ"),
+    ],
+)
+def test_each_change_of_the_successor_would_be_noticed_if_it_did_not_wait(
+    change, machines, complaint, successor, tmp_path, monkeypatch
+):
+    with founded(tmp_path, successor) as (old, new, _):
+        with old.client() as ledger:
+            ledger.open_wallets([3, 4])
+            ledger.issue(key="funds", to=3, amount=1000)
+        monkeypatch.setenv("SUCCESSOR_HURRIES", change)
+        old.drain("a")
+        new.start("a")
+
+        def is_noticed():
+            with suppress(httpx.TransportError), old.connect() as http:
+                payment = {"key": str(time.time_ns()), "from": 3, "to": 4, "amount": 1}
+                http.post("/v1/transfers", json=payment | {"tier": "fast"}, timeout=1)
+            return complaint in old.logs(machines)
+
+        wait_until(f"a log says {complaint!r}", is_noticed)
