@@ -330,6 +330,9 @@ impl Leader {
             }
             Request::Upgrade(stage) => {
                 self.admin.begin(self.budgets.admit(caller, Class::Admin, 0)?, None);
+                let what =
+                    format!("accept version {}, with {} active", stage.accepted, stage.active);
+                self.record(cx.now, caller, what);
                 self.proposer.push_urgent(Op::Upgrade(stage));
             }
             Request::Checkpoint(number) => {

@@ -24,6 +24,8 @@ const ANSWER_WAIT: Duration = Duration::from_secs(3);
 /// How long replicas may take to apply what their shards have accepted, and how often they are asked.
 const PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// Followers hear of a new token a moment after their leaders.
+const NEW_TOKEN_WAIT: Duration = Duration::from_secs(1);
 
 const RUN_AGAIN: &str =
     "the upgrade may be half done, which is safe; keep the new release, and run this again";
@@ -126,7 +128,11 @@ fn is_of_token(error: &tollgate_client::Error) -> bool {
 async fn look(client: &Client, cut_off_clients: bool) -> Result<Report> {
     let hasty = client.with_deadline(ANSWER_WAIT);
     client.learn_cluster(&latest_cluster(&hasty).await?);
-    let (cluster, answers) = (client.cluster(), hasty.status().await);
+    let (cluster, mut answers) = (client.cluster(), hasty.status().await);
+    if answers.iter().any(|(_, it)| it.as_ref().is_err_and(is_of_token)) {
+        sleep(NEW_TOKEN_WAIT).await;
+        answers = hasty.status().await;
+    }
     let statuses = Vec::from_iter(answers.iter().filter_map(|(_, it)| it.as_ref().ok()));
     let survey = Survey::new(&cluster, statuses.iter().copied());
     let Some((Stage { accepted, active }, target)) = survey.stage().zip(survey.target()) else {

@@ -206,6 +206,7 @@ pub fn log() -> Vec<Batch> {
         ],
         assets(),
         refunds(attempt),
+        vec![Op::Upgrade(tollgate_ledger::Stage { accepted: 2_800, active: 17 })],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

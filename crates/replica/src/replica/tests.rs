@@ -572,3 +572,25 @@ fn it_bears_witness_to_what_its_evicted_entries_say() {
         assert_eq!(witnesses.testimony(&state.books, consensus, 1).index, 99);
     }
 }
+
+fn upgrade(stage: tollgate_ledger::Stage) -> Vec<u8> {
+    Batch { at_ms: 0, ops: vec![Op::Upgrade(stage)] }.encode()
+}
+
+#[test]
+fn a_program_that_is_too_old_stops_before_the_entry_that_accepts_a_later_version() {
+    let speaks = tollgate_ledger::Versions::OURS;
+    let stage = tollgate_ledger::Stage { accepted: speaks.newest + 1, active: speaks.newest };
+    let stopped = run(1, vec![open("1"), upgrade(stage), open("2")]);
+    assert_eq!((stopped.applied().index, stopped.is_leader()), (1, false));
+    assert_eq!(stopped.trouble(), Some(Trouble::WrongVersion { speaks, stage }));
+}
+
+#[test]
+fn a_program_that_is_too_new_stops_once_its_books_are_up_to_date() {
+    let speaks = tollgate_ledger::Versions { oldest: 98, newest: 99 };
+    let mut replica = run(1, vec![open("1")]).speaking(speaks);
+    replica.poll(replica.now, 0, &mut Output::default());
+    assert!(!replica.is_leader());
+    assert!(replica.trouble().unwrap().to_string().contains("too new for books at version 17"));
+}

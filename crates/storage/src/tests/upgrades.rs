@@ -128,3 +128,30 @@ fn a_snapshot_with_a_right_checksum_that_cannot_be_decoded_stops_the_start() {
     assert_eq!((opened.disk, &opened.damage), (Disk::Intact, &None));
     assert!(opened.records().iter().filter_map(Record::index).eq(1..=RECORDS));
 }
+
+#[test]
+fn a_folder_admits_the_programs_that_speak_its_version_whenever_raising_that_is_cut_short() {
+    use tollgate_ledger::Versions;
+
+    let (cluster, server) = (cluster(3), SERVER);
+    let open = |disk: &MemoryDisk, oldest, newest| {
+        disk.open_speaking(&cluster, &server, &MemoryDisk::default(), Versions { oldest, newest })
+    };
+    let admits = |disk: &MemoryDisk, oldest, newest| match open(disk, oldest, newest) {
+        Ok((store, _)) => store.open_replica(&cluster, NODE).unwrap().damage.is_none(),
+        Err(Error::Format { .. }) => false,
+        Err(other) => panic!("{other}"),
+    };
+    for (steps, seed) in (0..8).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
+        let disk = MemoryDisk::default();
+        disk.found(&cluster, &server).unwrap();
+        assert!(!admits(&disk, 18, 19) && admits(&disk, 17, 18) && admits(&disk, 17, 17));
+        let opened = open(&disk, 17, 18).unwrap();
+        disk.fail_after(steps);
+        let is_raised = opened.0.accept(18).is_ok();
+        drop(opened);
+        disk.crash(seed);
+        let [old, both, new] = [(17, 17), (17, 18), (18, 19)].map(|it| admits(&disk, it.0, it.1));
+        assert!(both && old != new && (new || !is_raised) && (is_raised || steps < 7), "{steps}");
+    }
+}
