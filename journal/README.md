@@ -40,6 +40,7 @@ in the repository.
 | [longest-log](longest-log.md) | A log whose holder cannot lead is copied by those who can, and is never ignored |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
+| [rolling-upgrades](rolling-upgrades.md) | The books hold one version, which every seat accepts before any shard uses it. A made-up successor tests that |
 | [stored-formats](stored-formats.md) | Stored forms have types of their own, old snapshots are converted as they are read, and what cannot be decoded is kept |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB. It has since [been replaced](bugs/bug-33-archive-slows-with-history.md) |

@@ -143,7 +143,7 @@ def test_after_finalizing_the_old_program_is_refused_and_discards_nothing(
             finally:
                 forgotten.kill()
         new.bench(2)
-        assert f"speaks version {version} of the protocol" in old.refusal(1, "wallet", "show", "1")
+        assert f"speaks version {version} of the protocol" in old.refusal(4, "wallet", "show", "1")
         back_up(new, "after")
         assert "this program reads formats" in old.refusal(1, "backup", "after", "--verify")
 

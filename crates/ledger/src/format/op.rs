@@ -63,7 +63,11 @@ enum StoredAcceptance {
     Durable,
     Instant(Attempt),
     Downgraded(Cap),
-    Refund { tally: Tally, attempt: Option<Attempt>, downgraded: Option<Cap> },
+    Refund {
+        tally: Tally,
+        attempt: Option<Attempt>,
+        downgraded: Option<Cap>,
+    },
     /// Real variants go before this one.
     #[cfg(feature = "successor")]
     Awaited,
