@@ -149,6 +149,18 @@ def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
     expect(page.locator("#found h3 .pill")).to_have_text("voided")
 
 
+def test_a_refund_and_its_payment_lead_to_each_other(dev, page):
+    alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
+    order = ledger.transfer(key="order", payer=alice, legs=[(bob, 10), (bob, 90)])
+    refund = ledger.transfer(key="back", payer=bob, refund_of=order.id, leg=1, amount=25)
+    page.goto(f"{dev.url}/#{order.id}")
+    expect(page.locator("#found tr", has_text=refund.id)).to_contain_text("65 left")
+    page.locator("#found").get_by_role("link", name=refund.id).click()
+    page.locator("#found tr", has_text="Refunds").get_by_role("link").click()
+    expect(page.locator("#found h3").first).to_contain_text(order.legs[1].id)
+    expect(page.locator("#found tr", has_text=refund.id)).to_contain_text("65 left")
+
+
 def test_a_wallet_its_transfers_and_the_checkpoint_show_their_asset(dev, page):
     ledger = dev.client()
     ledger.open_wallets([71], asset="EUR")

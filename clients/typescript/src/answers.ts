@@ -27,6 +27,8 @@ const movement = {
   /** The hold that it captures, and whether the rest stays held. */
   hold: text.optional(),
   keep: z.boolean().optional(),
+  /** The payment that it pays back. `leg` is then the index of the leg that it names. */
+  refund_of: text.optional(),
   /** For one leg of a payment: its index, how many legs there are, and the payment's ID. */
   leg: count.optional(),
   leg_count: count.optional(),
@@ -132,7 +134,15 @@ export const freezeEvent = z.object({
 export type FreezeEvent = z.infer<typeof freezeEvent>;
 
 export const transferEvent = z.object({
-  type: z.enum([...legStatus.options, "pending", "credited", "withdrawn", "held", "released"]),
+  type: z.enum([
+    ...legStatus.options,
+    "pending",
+    "credited",
+    "withdrawn",
+    "held",
+    "released",
+    "counted",
+  ]),
   ...movement,
   status: status.nullable(),
   reason: text.nullable(),
@@ -143,6 +153,8 @@ export const transferEvent = z.object({
   expires_at_ms: count.optional(),
   /** For `released`: the part of `amount` that was not captured. */
   released: exact.optional(),
+  /** For `counted`: what this refund and the earlier ones have left of their payment. */
+  refundable: exact.optional(),
   shard: count,
   number: count.nullable(),
   at_ms: count.nullable(),

@@ -25,7 +25,7 @@ class Row {
 
   constructor(
     readonly body: PaymentBody,
-    /** The earlier rows that it names in `after`, and that pay its payer. */
+    /** The earlier rows that it names in `after` or `refund_of`, and that pay its payer. */
     readonly fundings: readonly Row[],
   ) {}
 
@@ -103,7 +103,9 @@ export async function sendBatch(
 function link(bodies: readonly PaymentBody[]): Row[] {
   const earlier = new Map<string, Row>();
   return bodies.map((body) => {
-    const named = (body.after ?? []).map((id) => id.replace(/~.*/, ""));
+    const named = (body.after ?? [])
+      .concat(body.refund_of ?? [])
+      .map((id) => id.replace(/~.*/, ""));
     const fundings = named.flatMap((id) => earlier.get(`${id} ${body.from}`) ?? []);
     const row = new Row(body, fundings);
     for (const { to = "" } of body.legs ?? [body]) earlier.set(`${idOf(body)} ${to}`, row);

@@ -26,6 +26,7 @@ import {
   type Issue,
   type Payment,
   type Redemption,
+  type Refund,
   type Split,
   type Whole,
 } from "./requests.js";
@@ -175,7 +176,7 @@ export class Client {
   }
 
   /** Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal. */
-  async transfer(payment: Payment | Split, options?: CallOptions): Promise<Outcome> {
+  async transfer(payment: Payment | Split | Refund, options?: CallOptions): Promise<Outcome> {
     const body = encode(requests.payment, payment, "payment");
     const deadline = this.#deadline(options);
     try {
@@ -191,7 +192,7 @@ export class Client {
    * Ends the doubt about a payment whose error had the effect `unknown`. If it was accepted, this
    * gives its status and undoes nothing. Otherwise it is rejected as `cancelled`, which uses up its key.
    */
-  cancel(payment: Payment | Split, options?: CallOptions): Promise<Outcome> {
+  cancel(payment: Payment | Split | Refund, options?: CallOptions): Promise<Outcome> {
     return aboutAnEarlierCall(() => {
       const body = encode(requests.payment, payment, "payment");
       return this.#move("/v1/transfers/cancel", body, this.#deadline(options));
@@ -203,7 +204,7 @@ export class Client {
    * the deadline has passed with no row decided. If a row is malformed, it throws and sends none.
    */
   async batch(
-    payments: readonly (Payment | Split)[],
+    payments: readonly (Payment | Split | Refund)[],
     options?: CallOptions,
   ): Promise<(Outcome | TollgateError)[]> {
     const bodies = encode(requests.payments, payments, "payments");
@@ -374,9 +375,10 @@ function aboutWallet(id: Whole): {
 }
 
 /** The request that an outcome answers. There is none for one leg alone. */
-function paymentOf(outcome: Outcome): Payment | Split | undefined {
-  const { key, from, to, amount, reference, hold, keep, part_of } = outcome;
+function paymentOf(outcome: Outcome): Payment | Split | Refund | undefined {
+  const { key, from, to, amount, reference, hold, keep, part_of, refund_of } = outcome;
   if (!from || part_of) return undefined;
+  if (refund_of) return { key, from, amount, reference, refund_of, leg: outcome.leg };
   const legs = outcome.legs?.map((leg) => ({ to: leg.to, amount: leg.amount })) ?? [];
   return { key, from, reference, hold, keep, ...(to ? { to, amount } : { legs }) };
 }

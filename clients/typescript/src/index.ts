@@ -24,7 +24,16 @@ export {
 } from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
-export type { Authorization, Issue, Leg, Payment, Redemption, Split, Whole } from "./requests.js";
+export type {
+  Authorization,
+  Issue,
+  Leg,
+  Payment,
+  Redemption,
+  Refund,
+  Split,
+  Whole,
+} from "./requests.js";
 
 /** A fresh UUIDv7. Store it before you send it, so that a restart sends the same one. */
 export function newKey(): string {

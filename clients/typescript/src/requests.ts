@@ -61,6 +61,16 @@ export interface Split extends Omit<Payment, "to" | "amount"> {
   legs: readonly Leg[];
 }
 
+/** Pays a payment back. It is rejected if its refunds would add up to more than it paid. */
+export interface Refund extends Omit<Payment, "to" | "hold" | "keep"> {
+  /** The ID of a payment to this refund's payer, or of one leg of it. */
+  refund_of: string;
+  /** The index of that leg, if the payment had several and the ID does not say which. */
+  leg?: number | undefined;
+  /** It can only be that payment's payer. */
+  to?: Whole | undefined;
+}
+
 function isWhole(value: unknown): value is Whole {
   if (typeof value === "bigint") return value > 0n && value < 2n ** 64n;
   return typeof value === "number" && Number.isSafeInteger(value) && value > 0;
@@ -102,9 +112,12 @@ export const payment = debit
     legs: z.array(leg).min(1).max(16).optional(),
     hold: transferId.optional(),
     keep: z.boolean().optional(),
+    refund_of: transferId.optional(),
+    leg: z.int().min(0).max(15).optional(),
     tier: z.string().optional(),
     downgrade: z.boolean().optional(),
   })
+  .overwrite((it) => (it.refund_of && !it.to ? { ...it, to: it.refund_of.split(":")[0] } : it))
   .refine(
     ({ to, amount, legs }) => (legs ? !to && !amount : to && amount),
     "must have either `to` and `amount`, or `legs`",

@@ -72,7 +72,10 @@ async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
   if (found.kind === "hold") return hold(id);
-  const steps = await timeline(found);
+  const events = await recentEvents(found);
+  const steps = timeline(found, events);
+  const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
+  const refunds = events.filter((each) => each.type === "counted" && isRefund(each)).slice(0, HISTORY_SHOWN).reverse();
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
   const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);
@@ -86,6 +89,7 @@ async function transfer(id) {
       steps[0]?.asset && ["Asset", steps[0].asset],
       found.reference && ["Reference", reference(found)],
       found.hold && ["Captures", link(found.hold)],
+      found.refund_of && ["Refunds", link(found.leg === undefined ? found.refund_of : `${found.refund_of}~${found.leg}`)],
       found.part_of && ["Part of", link(found.part_of)],
       found.reason && ["Reason", words(found.reason)],
       found.caused_by && ["Caused by", link(found.caused_by)],
@@ -93,6 +97,10 @@ async function transfer(id) {
     found.legs && [
       h("h3", "Legs"),
       table(null, found.legs.map((leg) => [link(leg.id), link(leg.to), whole(leg.amount), pill(leg.status), words(leg.reason ?? "")])),
+    ],
+    refunds.length > 0 && [
+      h("h3", "Latest refunds"),
+      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), `${whole(each.refundable)} left`])),
     ],
     dependencies(found.depends_on),
     h("h3", "Timeline"),
@@ -133,12 +141,17 @@ async function hold(id) {
 /** What events are about: each leg of a payment that has legs, or else the transfer itself. */
 const partsOf = (transfer) => transfer.legs ?? [transfer];
 
-/** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */
-async function timeline(transfer) {
+/** The latest events of a transfer's wallets, each once. */
+async function recentEvents(transfer) {
   const parts = partsOf(transfer);
   const wallets = [...new Set([transfer.from, ...parts.map((part) => part.to)])].filter(Boolean);
   const pages = await Promise.all(wallets.map((each) => history(each, HISTORY_SEARCHED).catch(() => [])));
-  const steps = new Map(pages.reverse().flat().filter((each) => [each.id, each.part_of].includes(transfer.id)).map((each) => [`${each.shard}.${each.number}`, each]));
+  return [...new Map(pages.reverse().flat().map((each) => [`${each.shard}.${each.number}`, each])).values()];
+}
+
+/** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */
+function timeline(transfer, events) {
+  const steps = events.filter((each) => each.status && [each.id, each.part_of].includes(transfer.id));
   const rank = ({ type }) => ({ debited: 0, credited: 1 })[type] ?? 2;
-  return [...steps.values()].sort((a, b) => rank(a) - rank(b));
+  return steps.sort((a, b) => rank(a) - rank(b));
 }

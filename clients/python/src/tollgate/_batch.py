@@ -6,14 +6,14 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 
-from ._types import Json, Outcome, Payment, TollgateError
+from ._types import Json, Outcome, Payment, TollgateError, payee_of
 
 # A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead.
 _DATED_KEY = re.compile(r"(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}")
 
 _FUNDING_UNDECIDED = {
     "code": "funds_pending",
-    "detail": "an earlier row that it names in `after` is not decided; send both again",
+    "detail": "an earlier row that it names is not decided; send both again",
     "status": 429,
     "effect": "none",
 }
@@ -40,13 +40,15 @@ class Batch:
         self._unanswered: set[int] = set()
         # For each payer, in order, the rows that were left waiting for a funding.
         self._waiting: dict[str, list[int]] = {}
-        # For each row, the earlier rows that it names in `after` and that pay its payer.
+        # For each row, the earlier rows that it names, and that pay its payer.
         self._fundings: list[list[int]] = []
         earlier: dict[tuple[str, str], int] = {}
         for row, payment in enumerate(payments):
-            named = [(str(id).partition("~")[0], str(payment.payer)) for id in payment.after]
+            ids = (*payment.after, payment.refund_of) if payment.refund_of else payment.after
+            named = [(str(id).partition("~")[0], str(payment.payer)) for id in ids]
             self._fundings.append([earlier[each] for each in named if each in earlier])
-            for payee in [to for to, _ in payment.legs] if payment.legs else [payment.payee]:
+            only = payee_of(payment.payee, payment.refund_of)
+            for payee in [to for to, _ in payment.legs] if payment.legs else [only]:
                 earlier[f"{payment.payer}:{payment.key}", str(payee)] = row
 
     def record(self, row: int, answer: Json) -> None:

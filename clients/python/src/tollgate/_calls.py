@@ -129,6 +129,8 @@ class Calls:
         reference: str | None = None,
         hold: str | None = None,
         keep: bool = False,
+        refund_of: str | None = None,
+        leg: int | None = None,
         tier: Tier = "safe",
         downgrade: bool = True,
         after: Sequence[str] = (),
@@ -140,13 +142,16 @@ class Calls:
 
         With `hold` the money comes from that hold, whose rest is released unless `keep` is true.
 
+        With `refund_of` it pays that payment back, or its `leg` if it had several, and needs no
+        `payee`. It is rejected if the refunds would add up to more than was paid.
+
         `after` names up to 8 transfers whose money this one may need. While one of them may still
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
         The same holds for every overdraft while any shard is away. The error then has the code
         `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
         lost.
         """
-        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep)
+        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
         body.update(tier=tier, downgrade=downgrade, after=list(after))
         deadline = Deadline(self._sender.deadline_s)
         try:
@@ -169,6 +174,8 @@ class Calls:
         reference: str | None = None,
         hold: str | None = None,
         keep: bool = False,
+        refund_of: str | None = None,
+        leg: int | None = None,
     ) -> Outcome:
         """Ends the doubt about a payment whose error said that it `may_have_happened`.
 
@@ -176,7 +183,7 @@ class Calls:
         `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
         and is then refused by a cap.
         """
-        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep)
+        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
         with _about_an_earlier_call():
             return await self._submit("transfers/cancel", payer, body)
 
@@ -232,7 +239,13 @@ class Calls:
             assert outcome.payer
             legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
             amount = None if legs else outcome.amount
-            details = (outcome.reference, outcome.hold, outcome.keep)
+            details = (
+                outcome.reference,
+                outcome.hold,
+                outcome.keep,
+                outcome.refund_of,
+                outcome.leg,
+            )
             body = payment_json(outcome.key, outcome.payer, outcome.payee, amount, legs, *details)
             with _about_an_earlier_call():
                 outcome = await self._submit("transfers", outcome.payer, body)

@@ -7,7 +7,7 @@ a check raise, as by lacking a field. A problem is checked only if it names a tr
 
 from __future__ import annotations
 
-from ._types import Json
+from ._types import Json, payee_of
 
 
 def is_for_transfer(request: Json, answer: Json) -> bool:
@@ -27,7 +27,9 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
 
 def _paid(transfer: Json) -> list[tuple[int, int]]:
     legs = transfer.get("legs") or [transfer]
-    return [(int(leg.get("to") or 0), int(leg["amount"])) for leg in legs]
+    return [
+        (int(payee_of(leg.get("to"), leg.get("refund_of"))), int(leg["amount"])) for leg in legs
+    ]
 
 
 def is_for_batch(request: Json, answer: Json) -> bool:

@@ -55,6 +55,9 @@ class Payment:
     hold: str | None = None
     """The ID of a hold to take the money from. Its rest is released, unless `keep` is true."""
     keep: bool = False
+    refund_of: str | None = None
+    """The ID of the payment that this one pays back, with `leg` if that had several."""
+    leg: int | None = None
     tier: Tier = "safe"
     downgrade: bool = True
     after: Sequence[str] = ()
@@ -70,6 +73,8 @@ class Payment:
             self.reference,
             self.hold,
             self.keep,
+            self.refund_of,
+            self.leg,
         )
         return body | {"tier": self.tier, "downgrade": self.downgrade, "after": list(self.after)}
 
@@ -83,6 +88,8 @@ def payment_json(
     reference: str | None,
     hold: str | None,
     keep: bool,
+    refund_of: str | None,
+    leg: int | None,
 ) -> Json:
     """What a resend must repeat. The gateway says what is missing, or is there twice."""
     body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
@@ -90,7 +97,14 @@ def payment_json(
         body["legs"] = [{"to": to, "amount": part} for to, part in legs]
     if hold is not None or keep:
         body.update(hold=hold, keep=keep)
+    if refund_of is not None or leg is not None:
+        body.update(refund_of=refund_of, leg=leg)
     return with_reference(body, reference)
+
+
+def payee_of(payee: int | str | None, refund_of: str | None) -> int | str:
+    """A refund need not name its payee."""
+    return payee or str(refund_of or 0).partition(":")[0]
 
 
 def with_reference(body: Json, reference: str | None) -> Json:
@@ -132,6 +146,9 @@ class Outcome:
     reference: str | None = None
     hold: str | None = None
     keep: bool = False
+    refund_of: str | None = None
+    leg: int | None = None
+    """For a refund, the index of the leg that it names."""
     legs: tuple[LegOutcome, ...] = ()
     """If it has any, `payee` is None and `amount` is their sum."""
     asset: str | None = None
@@ -163,6 +180,8 @@ class Outcome:
         )
         if "hold" in json:
             outcome.__dict__.update(hold=json["hold"], keep=json["keep"])
+        if "refund_of" in json:
+            outcome.__dict__.update(refund_of=json["refund_of"], leg=json.get("leg"))
         if "asset" in json:
             outcome.__dict__["asset"] = json["asset"]
         if "legs" in json:
@@ -238,6 +257,7 @@ class Event:
     json: Json = field(repr=False)
     reference: str | None = None
     hold: str | None = None
+    refund_of: str | None = None
     part_of: str | None = None
     """If the event is about one leg, the ID of the whole payment."""
     by: str | None = None
@@ -250,7 +270,16 @@ class Event:
         return cls(
             **{
                 name: json.get(name)
-                for name in ("id", "reason", "caused_by", "reference", "hold", "part_of", "asset")
+                for name in (
+                    "id",
+                    "reason",
+                    "caused_by",
+                    "reference",
+                    "hold",
+                    "refund_of",
+                    "part_of",
+                    "asset",
+                )
             },
             by=json.get("by"),
             by_id=json.get("by_id"),
