@@ -451,3 +451,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [327](bugs/bug-327-carried-echo-of-a-clone.md) | An echo that a sibling loop carried was heard from a process that had not been dialled back |
 | [328](bugs/bug-328-overtaken-during-a-roll-call.md) | A funded spend was declined for what a later one took during its roll call |
 | [329](bugs/bug-329-vouched-disk-asked-only-its-share.md) | A replica that started after `vouch` asked only some shards, and served a disk that had gone back |
+| [330](bugs/bug-330-rejected-refund-named-another-token.md) | A refund that its payment forbade named the token of an earlier request |

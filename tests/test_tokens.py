@@ -181,6 +181,18 @@ def test_every_event_names_the_token_of_its_request(secure, tmp_path):
     assert {it["by_id"] for it in rows if it["id"] == f"5000:{first['key']}"} == {made[0]["id"]}
 
 
+def test_a_refund_names_its_token_even_if_its_payment_forbids_it(secure):
+    secure.fund(6000, 6001)
+    shop = secure.create("returns --scopes transfer --wallets 6001")["token"]
+    with secure.http(secure.root) as root, secure.http(shop) as http:
+        order = root.post("transfers", json=payment(6000, 6001)).json()["id"]
+        for amount in (2, 1):
+            http.post("transfers", json=payment(6001, 6000, amount, refund_of=order))
+        events = root.get("wallets/6001/history").json()["events"]
+    named = {it["type"]: it["by"] for it in events if "refund_of" in it and it.get("by")}
+    assert (named["rejected"], named["counted"]) == ("returns", "returns")
+
+
 def test_administrative_acts_name_their_token(secure):
     operator = secure.create("operator --scopes admin")
     for words in ("token create temp --scopes read", "set caps.amount=77", "token revoke temp"):

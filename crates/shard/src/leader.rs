@@ -12,7 +12,7 @@ use tollgate_ledger::{
     ANTICIPATED_MAX, Amount, Archive, Asset, Batch, Books, Destination, Grant, Op, Reason, ShardId,
     Status, Term, Tier, TokenHash, TokenLimits, Transfer, TransferId, WalletId,
 };
-use tollgate_speculation::{Limits, Speculation};
+use tollgate_speculation::{Cap, Limits, Speculation};
 use tollgate_wire::{
     Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Node, Refusal, Reply, Request, Seat,
     Settings,
@@ -451,7 +451,7 @@ impl Leader {
                     return Err(Delay::Payment(payment.transfer.wallet.shard(cx.books.shards())));
                 }
                 Some(Err(reason)) => {
-                    self.proposer.extend([Op::Reject(transfer.clone(), reason, sender.downgraded)]);
+                    self.reject(cx.now, sender.caller, transfer, reason, sender.downgraded);
                     return Ok(Decision::Rejected);
                 }
                 Some(Ok(next)) => tally = Some(next),
@@ -464,6 +464,19 @@ impl Leader {
         }
         self.collect(cx.now);
         Ok(decision)
+    }
+
+    /// Proposes a rejection that speculation has not decided, in the name of the caller's token.
+    fn reject(
+        &mut self,
+        now: Instant,
+        by: Caller,
+        transfer: &Transfer,
+        reason: Reason,
+        downgraded: Option<Cap>,
+    ) {
+        self.act_for(now, by);
+        self.proposer.push_urgent(Op::Reject(transfer.clone(), reason, downgraded));
     }
 
     /// Passes on what speculation has just done. It must follow each call that can propose an op.
@@ -499,12 +512,8 @@ impl Leader {
             }
             Decision::Unfunded => {
                 let Submission { transfer, sender, .. } = submission;
-                self.act_for(cx.now, sender.caller);
-                self.proposer.push_urgent(Op::Reject(
-                    transfer.clone(),
-                    Reason::InsufficientFunds,
-                    sender.downgraded,
-                ));
+                let reason = Reason::InsufficientFunds;
+                self.reject(cx.now, sender.caller, &transfer, reason, sender.downgraded);
                 self.inflight.open(transfer.id, Some(sender));
             }
             Decision::Refused(refusal) => self.refuse(cx, submission, refusal),
@@ -557,8 +566,7 @@ impl Leader {
         let displaced = self.interrupt(cx.now, &id);
         if !self.inflight.contains(&id) {
             self.inflight.open(id, None);
-            self.act_for(cx.now, caller);
-            self.proposer.extend([Op::Reject(transfer, Reason::Cancelled, None)]);
+            self.reject(cx.now, caller, &transfer, Reason::Cancelled, None);
         }
         displaced.into_iter().for_each(|inquiry| self.inquire(cx, inquiry));
         self.proposer.mark_urgent();
