@@ -245,3 +245,49 @@ fn every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_th
     let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(10), "the search took {time:?}");
 }
+
+/// Founds a large cluster whose replicas are loaded one after another over `loading`. Messages for one
+/// that is not there yet are lost. Returns how long after that every leader has all its links.
+fn time_after_loading(loading: Duration) -> Duration {
+    const SHARDS: u16 = 100;
+    let (cluster, start) = (Arc::new(cluster(SHARDS, 5)), Instant::now());
+    let mut unloaded = Vec::from_iter(cluster.nodes());
+    unloaded.sort_by_key(|node| std::cmp::Reverse((node.seat != 0, node.shard)));
+    let (mut replicas, gap) = (BTreeMap::new(), loading / unloaded.len() as u32);
+    for age in (0..5_000).map(|step| step * Duration::from_millis(5)) {
+        let (now, mut messages) = (start + age, Vec::new());
+        while let Some(node) = unloaded.pop_if(|_| age >= gap * replicas.len() as u32) {
+            replicas.extend([found(&cluster, node, now)]);
+        }
+        for (&from, replica) in &mut replicas {
+            let mut out = Output::default();
+            replica.poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            messages.extend(out.peers.into_iter().map(|(to, message)| (from, to, message)));
+        }
+        for (from, to, message) in messages {
+            if let Some(replica) = replicas.get_mut(&to) {
+                replica.handle_peer(now, from, message);
+            }
+        }
+        let leaders = Vec::from_iter(replicas.values().filter_map(|it| it.status(now).leader));
+        if leaders.iter().filter(|it| it.links_down.is_empty()).count() == SHARDS.into() {
+            return age - loading;
+        }
+    }
+    panic!("it does not start");
+}
+
+#[test]
+fn questions_for_replicas_that_are_still_loading_hold_a_first_start_up_only_briefly() {
+    let time = time_after_loading(Duration::from_millis(400));
+    assert!(time < Duration::from_secs(1), "{time:?}");
+}
+
+/// A known issue. The follow-ups are used up by then, and the seats of a shard wait for each other's repeats.
+#[test]
+#[should_panic(expected = "the start took")]
+fn and_for_one_pause_if_the_loading_takes_long() {
+    let time = time_after_loading(Duration::from_millis(2_500));
+    assert!(time < Duration::from_secs(2), "the start took {time:?}");
+}
