@@ -31,6 +31,7 @@ const NEWS_INTERVAL: Duration = Duration::from_secs(10);
 /// How long each step of stopping may take. Nothing committed depends on any of them.
 const STOP_GRACE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
+const SHARDS_ASKED_AT_ONCE: usize = 16;
 
 /// What cluster to run.
 #[derive(Clone, Debug)]
@@ -148,17 +149,26 @@ impl LocalCluster {
     pub async fn ready(&self) -> Result<()> {
         let start = Instant::now();
         let mut news_at = NEWS_INTERVAL;
-        // One shard at a time, so as not to slow what we wait for; and then all once more.
-        for shard in (0..2).flat_map(|_| 0..self.cluster().shard_count()) {
-            while let Some(lack) = self.saboteur.lack(shard).await {
-                self.check_crashes()?;
-                let logs = self.folder().logs();
-                ensure!(start.elapsed() < START_MAX, "{lack}; see the logs in {}", logs.display());
-                if start.elapsed() > news_at {
-                    tracing::info!("still waiting: {lack}");
-                    news_at += NEWS_INTERVAL;
+        // It looks at many shards at once, and at all of them twice. It waits for one at a time, so as
+        // not to slow what it waits for.
+        let shards = Vec::from_iter(0..self.cluster().shard_count());
+        for group in (0..2).flat_map(|_| shards.chunks(SHARDS_ASKED_AT_ONCE)) {
+            let lacks = join_all(group.iter().map(|&shard| self.saboteur.lack(shard))).await;
+            for (&shard, _) in group.iter().zip(lacks).filter(|(_, lack)| lack.is_some()) {
+                while let Some(lack) = self.saboteur.lack(shard).await {
+                    self.check_crashes()?;
+                    let logs = self.folder().logs();
+                    ensure!(
+                        start.elapsed() < START_MAX,
+                        "{lack}; see the logs in {}",
+                        logs.display()
+                    );
+                    if start.elapsed() > news_at {
+                        tracing::info!("still waiting: {lack}");
+                        news_at += NEWS_INTERVAL;
+                    }
+                    sleep(POLL).await;
                 }
-                sleep(POLL).await;
             }
         }
         Ok(())
