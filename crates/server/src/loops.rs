@@ -34,6 +34,11 @@ fn count_for(cores: usize, replicas: usize, memory_bytes: u64) -> u8 {
     (cores / 2).min(replicas / REPLICAS_PER_LOOP_MIN).min(by_memory).clamp(1, LOOPS_MAX) as u8
 }
 
+/// Whether a core is likely to be idle beside a lone loop, its log and its archives.
+pub fn has_spare_core() -> bool {
+    thread::available_parallelism().is_ok_and(|cores| cores.get() >= 4)
+}
+
 /// Runs the loops until all have drained, or one has ended for another reason.
 pub fn run(mut loops: Vec<EventLoop>) -> Result<Exit> {
     if loops.len() == 1 {

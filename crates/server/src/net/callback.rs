@@ -180,9 +180,9 @@ impl<M: Message> Network<M> {
         let (node, machine, placement) = self.cluster.locate(peer).expect("it was admitted");
         let (host, port) = (&machine.host, placement.port);
         let why = format!("replica {node} belongs at {host}:{port}, where {finding}; {remedy}");
-        let connection = self.connection(id);
+        let connection = self.connections.get_mut(&id).expect("it is open");
         connection.output.push_frame(&PeerFrame::<M>::Verdict(Err(why.clone())));
-        connection.write().ok();
+        connection.write(&mut self.write_thread).ok();
         Hangup::TurnedAway(why)
     }
 

@@ -132,7 +132,7 @@ impl<M: Message> Network<M> {
         if with_cluster {
             connection.output.push_frame(&*self.cluster);
         }
-        connection.write().ok();
+        connection.write(&mut self.write_thread).ok();
         Hangup::TurnedAway(why)
     }
 }
