@@ -5,23 +5,25 @@
 //! it is, anyone but a transfer's first sender hears a status that could still change only after a
 //! read index.
 
+mod entry;
+
 use foldhash::HashSet;
-use smallvec::SmallVec;
 use tollgate_ledger::{
     ANTICIPATED_MAX, Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier,
     Transfer, TransferId, WalletId,
 };
-use tollgate_slots::RingMap;
+use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket};
 
+use self::entry::Entry;
 use crate::{
     Caller, Context,
     budgets::Permit,
     peer::{Peer, Peers, Receipts},
     retention::KeyRules,
     split::SplitProgress,
-    watcher::{Inquiry, Interest, Submission, Wait, Watcher},
+    watcher::{Inquiry, Interest, Stopwatch, Submission, Wait, Watcher},
 };
 
 pub(crate) struct InFlightTable {
@@ -33,47 +35,9 @@ pub(crate) struct InFlightTable {
     entries: RingMap<TransferId, Entry>,
     /// The slot of the transfer that is likely to commit next.
     next_commit: usize,
+    stopwatch: Stopwatch,
     /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
     superseding: HashSet<Transfer>,
-}
-
-/// A transfer that is not in the books, or one in escrow that somebody is waiting for.
-struct Entry {
-    /// Set while it is tentative: what it depends on.
-    tentative: Option<(Transfer, Vec<TransferId>)>,
-    /// Set while its debit is accepted and uncommitted: whom it pays first, and how much.
-    credit: Option<(WalletId, Amount)>,
-    /// Set once a split is accepted.
-    split: Option<Box<SplitProgress>>,
-    /// Whether a transfer of its payee is waiting for that money.
-    awaited: bool,
-    /// Whether the books have its debit.
-    debited: bool,
-    watchers: SmallVec<[Watcher; 1]>,
-}
-
-impl Entry {
-    #[inline]
-    fn accept(&mut self, transfer: &Transfer) {
-        self.credit = transfer.postings().next().and_then(|it| Some((it.to.wallet()?, it.amount)));
-        self.split = SplitProgress::of(transfer);
-    }
-
-    /// The books have decided it.
-    fn commit(&mut self) {
-        self.tentative = None;
-        self.credit = None;
-        self.debited = true;
-    }
-
-    #[inline(always)]
-    fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) {
-        let mut stays = |watcher: &mut Watcher| watcher.tell(cx, transfer, news) == Wait::Keep;
-        let [only] = &mut self.watchers[..] else { return self.watchers.retain(stays) };
-        if !stays(only) {
-            self.watchers.clear();
-        }
-    }
 }
 
 /// What a question about a transfer needs from the other parts.
@@ -103,6 +67,7 @@ impl InFlightTable {
             capacity,
             entries: RingMap::default(),
             next_commit: 0,
+            stopwatch: Stopwatch::default(),
             superseding: HashSet::default(),
         }
     }
@@ -146,18 +111,10 @@ impl InFlightTable {
 
     #[inline(always)]
     fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut Entry {
-        let new = || Entry {
-            tentative: None,
-            credit: None,
-            split: None,
-            awaited: false,
-            debited,
-            watchers: SmallVec::new(),
-        };
-        let slot = self.entries.slot_or_insert_with(id, new);
+        let slot = self.entries.slot_or_insert_with(id, || Entry::new(debited));
         let entry = &mut self.entries[slot];
         if let Some(watcher) = watcher {
-            entry.watchers.push(watcher);
+            entry.add(watcher);
         }
         entry
     }
@@ -166,29 +123,32 @@ impl InFlightTable {
     pub fn open_tentative(
         &mut self,
         cx: &mut Context,
-        transfer: Transfer,
+        transfer: &Transfer,
         sender: Watcher,
         depends_on: Vec<TransferId>,
     ) {
-        let news = self.tentative(&transfer, depends_on);
-        let entry = self.attach(transfer.id.clone(), false, Some(sender));
-        entry.tell(cx, &transfer, &news);
-        entry.accept(&transfer);
-        entry.tentative = Some((transfer, news.depends_on));
+        let seal = self.seal(transfer, &depends_on);
+        let slot = self.entries.slot_or_insert_with(transfer.id.clone(), || Entry::new(false));
+        let entry = &mut self.entries[slot];
+        entry.add(sender);
+        let news = || tentative(seal.clone(), &depends_on);
+        entry.tell(cx, &mut self.stopwatch, transfer, &Status::Tentative, news);
+        entry.accept_as_instant(transfer, depends_on);
     }
 
-    fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
+    #[inline]
+    fn seal(&self, transfer: &Transfer, depends_on: &[TransferId]) -> Seal {
         // A leader's death takes the end of its log, so the last is the likeliest to be lost.
         // One that was never acknowledged is not reverted, but sent again, and so is no cause.
-        let is_tentative = |id| self.entries.get(id).is_some_and(|it| it.tentative.is_some());
+        let is_tentative = |id| self.entries.get(id).is_some_and(|it| it.is_tentative);
         let funder = depends_on.iter().rfind(|&id| is_tentative(id));
-        let seal = Some(Seal::new(&self.secret, self.term, transfer, funder));
-        Answer { seal, depends_on, ..Status::Tentative.into() }
+        Seal::new(&self.secret, self.term, transfer, funder)
     }
 
     /// Takes the ID for a transfer whose debit has been proposed.
-    pub fn open_posted(&mut self, transfer: Transfer, sender: Watcher) {
-        self.attach(transfer.id.clone(), false, Some(sender)).accept(&transfer);
+    #[inline(always)]
+    pub fn open_posted(&mut self, transfer: &Transfer, sender: Watcher) {
+        self.attach(transfer.id.clone(), false, Some(sender)).accept(transfer);
     }
 
     /// Takes the ID for a transfer that must wait, or whose end has been proposed.
@@ -198,13 +158,13 @@ impl InFlightTable {
 
     /// Drops a transfer that waited in vain, or whose debit is in the books. Hands back its watchers.
     pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
-        self.entries.remove(id).into_iter().flat_map(|entry| entry.watchers)
+        self.entries.remove(id).into_iter().flat_map(Entry::into_watchers)
     }
 
     /// Whether a resend that has joined this transfer names a funding which the transfer does not.
     pub fn has_resend_naming_more(&self, Submission { transfer, after, .. }: &Submission) -> bool {
-        let mut watchers = self.entries.get(&transfer.id).into_iter().flat_map(|it| &it.watchers);
-        watchers.any(|watcher| match &watcher.interest {
+        let mut watchers = self.entries.get(&transfer.id).into_iter().flat_map(Entry::watchers);
+        watchers.any(|watcher| match watcher.interest() {
             Interest::Resender(resent, _, named) => {
                 **resent == *transfer && named.iter().any(|id| !after.contains(id))
             }
@@ -221,24 +181,22 @@ impl InFlightTable {
     ) -> Option<(Amount, Vec<TransferId>)> {
         let entry = self.entries.get_mut(id)?;
         let (to, amount) = entry.credit?;
-        let amount = match &entry.split {
+        let amount = match entry.split() {
             Some(split) => split.paid_to(payee)?,
             None => (to == payee).then_some(amount)?,
         };
         let was_awaited = std::mem::replace(&mut entry.awaited, true);
-        Some(match &entry.tentative {
-            Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
-            Some(_) => (Amount::ZERO, Vec::new()),
-            None => (amount, Vec::new()),
-        })
+        let unannounced = if entry.is_tentative { Amount::ZERO } else { amount };
+        Some((unannounced, if was_awaited { Vec::new() } else { entry.depends_on().to_vec() }))
     }
 
     /// Passes the downgrade of a transfer that has just been decided to the resends that joined it.
+    #[inline(always)]
     pub fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
         if downgraded.is_some()
             && let Some(entry) = self.entries.get_mut(id)
         {
-            for watcher in entry.watchers.iter_mut().filter(|it| it.inherits_downgrade()) {
+            for watcher in entry.watchers_mut().filter(|it| it.inherits_downgrade()) {
                 watcher.downgraded = downgraded;
             }
         }
@@ -246,26 +204,24 @@ impl InFlightTable {
 
     /// Tells those waiting the committed status of a transfer, or what that of a leg means for its
     /// split. Says whether somebody awaits its credit.
-    pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
-        let Some(slot) = self.entries.slot_in_turn(&transfer.id, self.next_commit) else {
+    pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: &Status) -> bool {
+        let Some(slot) = self.entries.slot_by_guess(&transfer.id, self.next_commit) else {
             return false;
         };
-        let entry = &mut self.entries[slot];
+        self.entries.prefetch_slot(slot + AHEAD);
+        let (entry, stopwatch) = (&mut self.entries[slot], &mut self.stopwatch);
         if !entry.debited {
             self.next_commit = slot + 1;
         }
         entry.commit();
-        let mut is_told = true;
-        if transfer.leg().is_none() {
-            entry.tell(cx, transfer, &status.into());
-        } else if let Some(mut split) = entry.split.take() {
-            let news = split.advance(transfer, status);
-            is_told = news.inspect(|news| entry.tell(cx, split.transfer(), news)).is_some();
-            entry.split = Some(split);
-        }
-        let awaited =
-            entry.awaited || entry.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
-        if is_told && entry.watchers.is_empty() {
+        let is_told = if transfer.leg().is_none() {
+            entry.tell(cx, stopwatch, transfer, status, || status.clone().into());
+            true
+        } else {
+            entry.tell_of_leg(cx, stopwatch, transfer, status)
+        };
+        let awaited = entry.awaited || entry.is_watched_for(Tier::Safe);
+        if is_told && !entry.is_watched() {
             self.entries.free(slot);
         }
         awaited
@@ -283,7 +239,7 @@ impl InFlightTable {
         payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch(&it.id));
         payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch_entry(&it.id));
         for transfer in payments() {
-            self.tell(cx, &transfer.as_sent(), status.clone());
+            self.tell(cx, &transfer.as_sent(), status);
         }
     }
 
@@ -293,7 +249,7 @@ impl InFlightTable {
             self.entries.get_mut(&transfer.id).map(Entry::commit);
             return true;
         }
-        let awaited = self.tell(cx, transfer, Status::Debited);
+        let awaited = self.tell(cx, transfer, &Status::Debited);
         // Payments to a dead shard must not keep out those to all the others.
         if self.is_crowded() && !peer.link.can_answer() {
             for watcher in self.abandon(&transfer.id) {
@@ -312,7 +268,7 @@ impl InFlightTable {
     ) {
         cx.counters.rejected += 1;
         self.note_downgrade(&transfer.id, downgraded);
-        self.tell(cx, transfer, Status::Rejected(reason));
+        self.tell(cx, transfer, &Status::Rejected(reason));
     }
 
     pub fn reverted(
@@ -323,7 +279,7 @@ impl InFlightTable {
         cause: Option<Box<TransferId>>,
     ) {
         count_revert(cx.counters, transfer, reason);
-        self.tell(cx, transfer, Status::Reverted { reason, cause });
+        self.tell(cx, transfer, &Status::Reverted { reason, cause });
     }
 
     /// The op that records a lost transfer as superseded, unless that has been proposed.
@@ -341,12 +297,13 @@ impl InFlightTable {
     pub fn expire(&mut self, cx: &mut Context) {
         let (is_crowded, mut expired) = (self.is_crowded(), Vec::new());
         self.entries.retain(|_, entry| {
-            entry.watchers.retain(|watcher| {
-                let is_overdue = watcher.is_overdue(cx.now, is_crowded && entry.debited);
+            let is_in_the_way = is_crowded && entry.debited;
+            entry.retain(|watcher| {
+                let is_overdue = watcher.is_overdue(cx.now, is_in_the_way);
                 expired.extend(is_overdue.then_some(watcher.caller));
                 !is_overdue
             });
-            !entry.debited || !entry.watchers.is_empty()
+            !entry.debited || entry.is_watched()
         });
         // A burst must not leave a table that outgrows the cache.
         self.entries.trim();
@@ -355,7 +312,7 @@ impl InFlightTable {
     }
 
     pub fn into_callers(self) -> Vec<Caller> {
-        let watchers = self.entries.into_values().flat_map(|entry| entry.watchers);
+        let watchers = self.entries.into_values().flat_map(Entry::into_watchers);
         let mut callers: Vec<Caller> = watchers.map(|watcher| watcher.caller).collect();
         callers.sort_unstable();
         callers
@@ -408,8 +365,8 @@ impl InFlightTable {
         if let Some(outcome) = cx.books.outcome(&id, cx.archive) {
             if tell_outcome(cx, peers, &mut watcher, &outcome) == Wait::Keep {
                 let legs = outcome.2.iter().map(|part| known_status(peers, part).ok());
-                self.attach(id, true, Some(watcher)).split =
-                    SplitProgress::resume(&outcome.0, legs);
+                self.attach(id, true, Some(watcher))
+                    .set_split(SplitProgress::resume(&outcome.0, legs));
             }
             return Need::Nothing;
         }
@@ -417,9 +374,9 @@ impl InFlightTable {
         let Some(entry) = self.entries.get(&id).filter(|entry| !entry.debited) else {
             return self.inquire_of_unknown(cx, keys, id, watcher);
         };
-        if let Some((transfer, depends_on)) = &entry.tentative
-            && watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
-                == Wait::Done
+        if let Some(transfer) = entry.tentative(&id)
+            && let seal = self.seal(&transfer, entry.depends_on())
+            && watcher.tell(cx, &transfer, &tentative(seal, entry.depends_on())) == Wait::Done
         {
             return Need::Nothing;
         }
@@ -434,13 +391,13 @@ impl InFlightTable {
         id: TransferId,
         mut watcher: Watcher,
     ) -> Need {
-        let verdict = match watcher.interest {
+        let verdict = match watcher.interest() {
             Interest::Resender(..) => keys.check_new(cx.books, &id),
             Interest::Sender | Interest::Ticket(_) | Interest::None => {
                 keys.check_unexpired(cx.books, &id)
             }
         };
-        match verdict.map(|()| &watcher.interest) {
+        match verdict.map(|()| watcher.interest()) {
             Err(refusal) => cx.answer(watcher.caller, Err(refusal)),
             Ok(Interest::None | Interest::Sender) => {
                 cx.answer(watcher.caller, Err(Refusal::NotFound))
@@ -458,12 +415,19 @@ impl InFlightTable {
             }
             Ok(&Interest::Resender(ref transfer, downgrade, ref after)) => {
                 let (transfer, after) = (Transfer::clone(transfer), after.to_vec());
-                watcher.interest = Interest::Sender;
+                watcher.set_interest(Interest::Sender);
                 return Need::Admit(Submission { transfer, downgrade, after, sender: watcher });
             }
         }
         Need::Nothing
     }
+}
+
+#[inline(always)]
+fn tentative(seal: Seal, depends_on: &[TransferId]) -> Answer {
+    // An empty list is the usual one, and copying that would still be a call.
+    let depends_on = if depends_on.is_empty() { Vec::new() } else { depends_on.to_vec() };
+    Answer { seal: Some(seal), depends_on, ..Status::Tentative.into() }
 }
 
 /// The status of a part that the books record, or else the shard that must be heard from first.

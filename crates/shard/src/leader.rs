@@ -493,14 +493,14 @@ impl Leader {
             Decision::Tentative(depends_on) => {
                 self.inflight.open_tentative(
                     cx,
-                    submission.transfer,
+                    &submission.transfer,
                     submission.sender,
                     depends_on,
                 );
             }
             Decision::Posted => {
                 self.proposer.mark_urgent();
-                self.inflight.open_posted(submission.transfer, submission.sender);
+                self.inflight.open_posted(&submission.transfer, submission.sender);
             }
             Decision::Rejected => {
                 self.proposer.mark_urgent();
@@ -588,7 +588,7 @@ impl Leader {
 
     fn inquire(&mut self, cx: &mut Context, inquiry: Inquiry) {
         // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
-        let is_ticket = matches!(inquiry.watcher.interest, Interest::Ticket(_));
+        let is_ticket = matches!(inquiry.watcher.interest(), Interest::Ticket(_));
         let displaced = if is_ticket { self.interrupt(cx.now, &inquiry.id) } else { Vec::new() };
         let keys = self.retention.key_rules(self.wall_ms);
         let need = self.inflight.inquire(cx, &self.peers, keys, inquiry);
@@ -974,9 +974,9 @@ impl Leader {
                         let returned = cx.books.returns_leg(transfer, payee);
                         cx.counters.refunded += u64::from(returned.is_some());
                         let status = returned.map_or(Status::Completed, Status::Refunded);
-                        self.inflight.tell(cx, part, status);
+                        self.inflight.tell(cx, part, &status);
                     }
-                    Destination::Supply => _ = self.inflight.tell(cx, part, Status::Completed),
+                    Destination::Supply => _ = self.inflight.tell(cx, part, &Status::Completed),
                 });
                 if transfer.capture().is_some() {
                     self.holds.applied(cx);
@@ -988,7 +988,7 @@ impl Leader {
                     self.inflight.tell(
                         cx,
                         &receipt.transfer.as_sent(),
-                        Status::Refunded(returned.reason),
+                        &Status::Refunded(returned.reason),
                     );
                 }
                 self.peers.get_mut(*source).credited(cx, receipt);

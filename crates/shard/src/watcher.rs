@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_ledger::{Kind, Status, Tier, Transfer, TransferId};
+use tollgate_ledger::{HoldState, Kind, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
-use tollgate_wire::{Answer, Refusal, Reply, Ticket};
+use tollgate_wire::{Answer, Latency, Refusal, Reply, Ticket};
 
 use crate::{Caller, Context, Haste, budgets::Permit, request::PATIENCE};
 
@@ -37,7 +37,9 @@ impl Submission {
         let interest = Interest::Resender(Box::new(transfer), downgrade, after.into());
         // It will hear of another decision, which names no downgrade.
         let wait = if sender.downgraded.is_some() { Tier::Instant } else { sender.wait };
-        Inquiry { id, watcher: Watcher { interest, wait, downgraded: None, ..sender } }
+        let mut watcher = Watcher { wait, downgraded: None, ..sender };
+        watcher.set_interest(interest);
+        Inquiry { id, watcher }
     }
 }
 
@@ -70,7 +72,7 @@ impl Inquiry {
     }
 
     pub fn with_permit(mut self, permit: Permit) -> Self {
-        self.watcher.permit = Some(Box::new(permit));
+        self.watcher.joined.get_or_insert_default().permit = Some(permit);
         self
     }
 }
@@ -89,16 +91,24 @@ pub(crate) struct Watcher {
     /// The least status worth telling.
     pub wait: Tier,
     pub downgraded: Option<Cap>,
-    pub interest: Interest,
     /// Whether it has had its first answer. Only senders stay after that.
     told: bool,
+    /// A transfer's first sender has none, which keeps what is in flight small.
+    joined: Option<Box<Joined>>,
+}
+
+#[derive(Default)]
+struct Joined {
+    interest: Interest,
     /// Held by all but a transfer's first sender, for as long as they wait.
-    permit: Option<Box<Permit>>,
+    permit: Option<Permit>,
 }
 
 /// What a client says the ID stands for.
+#[derive(Default)]
 pub(crate) enum Interest {
     /// It sent the transfer first.
+    #[default]
     Sender,
     /// It sent this under an ID that was already known, with this `downgrade` and `after`.
     Resender(Box<Transfer>, bool, Box<[TransferId]>),
@@ -107,8 +117,20 @@ pub(crate) enum Interest {
 }
 
 impl Watcher {
+    #[inline(always)]
     pub fn new(now: Instant, caller: Caller, wait: Tier, interest: Interest) -> Self {
-        Self { caller, since: now, wait, downgraded: None, interest, told: false, permit: None }
+        let is_sender = matches!(interest, Interest::Sender);
+        let joined = (!is_sender).then(|| Box::new(Joined { interest, permit: None }));
+        Self { caller, since: now, wait, downgraded: None, told: false, joined }
+    }
+
+    #[inline]
+    pub fn interest(&self) -> &Interest {
+        self.joined.as_ref().map_or(&Interest::Sender, |it| &it.interest)
+    }
+
+    pub fn set_interest(&mut self, interest: Interest) {
+        self.joined.get_or_insert_default().interest = interest;
     }
 
     pub fn is_told(&self) -> bool {
@@ -118,7 +140,8 @@ impl Watcher {
     /// Whether it has waited so long that it should ask again. If its debit `is_in_the_way`, a first
     /// sender soon makes room for new transfers. It comes back under a budget of its own.
     pub fn is_overdue(&self, now: Instant, is_in_the_way: bool) -> bool {
-        let patience = if is_in_the_way && self.permit.is_none() {
+        let patience = if is_in_the_way && self.joined.as_ref().is_none_or(|it| it.permit.is_none())
+        {
             FOLLOW_UP_CROWDED
         } else if self.told {
             FOLLOW_UP
@@ -131,7 +154,7 @@ impl Watcher {
     /// Whether it has repeated an instant request that allows a downgrade. It is told the cap that
     /// the books record, because the answer that named it may have been lost.
     pub fn inherits_downgrade(&self) -> bool {
-        self.wait == Tier::Instant && matches!(self.interest, Interest::Resender(_, true, _))
+        self.wait == Tier::Instant && matches!(self.interest(), Interest::Resender(_, true, _))
     }
 
     /// Takes the downgrade of a decided ID from the books.
@@ -143,50 +166,71 @@ impl Watcher {
 
     /// Tells what it is waiting to hear of this, if anything.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> Wait {
-        let (status, mut looked_up, mut hold) = (&news.status, None, None);
-        match &self.interest {
-            // An uncommitted transfer may yet be lost, and leave the ID to this one.
-            Interest::Resender(other, ..) if **other != *transfer => {
-                if news.status == Status::Tentative {
-                    return Wait::Keep;
-                }
-                cx.answer(self.caller, Err(Refusal::Conflict));
-                return Wait::Done;
-            }
-            // Its revert must be committed first, which `lookup` sees to when it is shown again.
-            Interest::Ticket(ticket)
-                if ticket.transfer.is_superseded_by(transfer, &news.status) =>
-            {
-                cx.answer(self.caller, Err(Refusal::Undecided));
-                return Wait::Done;
-            }
-            Interest::Ticket(ticket) if ticket.transfer != *transfer => return Wait::Keep,
-            Interest::Ticket(_) | Interest::None => looked_up = Some(Box::new(transfer.clone())),
-            Interest::Sender | Interest::Resender(..) => {}
+        self.tell_lazily(cx, transfer, &news.status, || news.clone())
+    }
+
+    /// The same, where `news` has this `status`, and is made only if it is told.
+    #[inline(always)]
+    pub fn tell_lazily(
+        &mut self,
+        cx: &mut Context,
+        transfer: &Transfer,
+        status: &Status,
+        news: impl FnOnce() -> Answer,
+    ) -> Wait {
+        if self.joined.is_some()
+            && let Some(wait) = self.tell_of_another(cx, transfer, status)
+        {
+            return wait;
         }
         if !status.satisfies(self.wait) {
             return Wait::Keep;
         }
-        if matches!(self.interest, Interest::Sender) && !self.told {
-            cx.counters.latency[self.wait as usize]
-                .record((cx.now - self.since).as_micros() as u64);
-        }
-        if transfer.is_hold() {
-            hold = cx.books.hold_state(&transfer.id, cx.archive).map(Box::new);
-        }
-        let follows = matches!(self.interest, Interest::Sender | Interest::Resender(..));
-        let stays = follows && !status.is_terminal();
+        let follows = matches!(self.interest(), Interest::Sender | Interest::Resender(..));
         let haste = if self.told && status.reason().is_none() { Haste::Soon } else { Haste::Now };
-        let answer =
-            || Answer { downgraded: self.downgraded, transfer: looked_up, hold, ..copy(news) };
+        let (looked_up, hold) = if follows && !transfer.is_hold() {
+            (None, None)
+        } else {
+            particulars(cx, transfer, follows)
+        };
+        let answer = || Answer { downgraded: self.downgraded, transfer: looked_up, hold, ..news() };
         cx.respond_with(self.caller, haste, || Ok(Reply::Answer(answer())));
         self.told = true;
-        if stays { Wait::Keep } else { Wait::Done }
+        if follows && !status.is_terminal() { Wait::Keep } else { Wait::Done }
+    }
+
+    /// Deals with news of `transfer`, if that is not the one that the client means by its ID.
+    #[cold]
+    fn tell_of_another(
+        &self,
+        cx: &mut Context,
+        transfer: &Transfer,
+        status: &Status,
+    ) -> Option<Wait> {
+        let refusal = match self.interest() {
+            // An uncommitted transfer may yet be lost, and leave the ID to this one.
+            Interest::Resender(other, ..) if **other != *transfer => {
+                if *status == Status::Tentative {
+                    return Some(Wait::Keep);
+                }
+                Refusal::Conflict
+            }
+            // Its revert must be committed first, which `lookup` sees to when it is shown again.
+            Interest::Ticket(ticket) if ticket.transfer.is_superseded_by(transfer, status) => {
+                Refusal::Undecided
+            }
+            Interest::Ticket(ticket) if ticket.transfer != *transfer => return Some(Wait::Keep),
+            Interest::Sender | Interest::Resender(..) | Interest::Ticket(_) | Interest::None => {
+                return None;
+            }
+        };
+        cx.answer(self.caller, Err(refusal));
+        Some(Wait::Done)
     }
 
     /// Whether it asks about this very transfer, and would be content to hear of its debit.
     pub fn awaits_only_debit_of(&self, transfer: &Transfer) -> bool {
-        let is_same = match &self.interest {
+        let is_same = match self.interest() {
             Interest::Resender(resent, ..) => **resent == *transfer,
             Interest::Ticket(ticket) => ticket.transfer == *transfer,
             Interest::Sender | Interest::None => true,
@@ -196,7 +240,7 @@ impl Watcher {
 
     /// Whether it has sent another transfer under the ID of this one.
     fn conflicts(&self, transfer: &Transfer) -> bool {
-        matches!(&self.interest, Interest::Resender(resent, ..) if **resent != *transfer)
+        matches!(self.interest(), Interest::Resender(resent, ..) if **resent != *transfer)
     }
 
     pub fn awaits(&self, tier: Tier) -> bool {
@@ -204,15 +248,37 @@ impl Watcher {
     }
 }
 
-/// A clone that is cheap for the usual answer, whose lists are empty.
-#[inline(always)]
-fn copy(answer: &Answer) -> Answer {
-    match answer {
-        Answer { status, downgraded: None, seal, depends_on, transfer: None, legs, hold: None }
-            if depends_on.is_empty() && legs.is_empty() =>
-        {
-            Answer { seal: seal.clone(), ..status.clone().into() }
+/// What an answer says beyond a status: the transfer, unless the client has sent it, and its hold.
+#[cold]
+fn particulars(
+    cx: &Context,
+    transfer: &Transfer,
+    has_sent_it: bool,
+) -> (Option<Box<Transfer>>, Option<Box<HoldState>>) {
+    let hold = transfer.is_hold().then(|| cx.books.hold_state(&transfer.id, cx.archive));
+    ((!has_sent_it).then(|| Box::new(transfer.clone())), hold.flatten().map(Box::new))
+}
+
+/// Counts how long senders have waited for their first answers. Those of one turn have waited alike, so
+/// the last wait is remembered.
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    span: Option<(Instant, Instant)>,
+    wait_us: u64,
+    bucket: usize,
+}
+
+impl Stopwatch {
+    #[inline(always)]
+    pub fn record(&mut self, cx: &mut Context, sender: &Watcher) {
+        if self.span != Some((sender.since, cx.now)) {
+            let wait_us = (cx.now - sender.since).as_micros() as u64;
+            *self = Self {
+                span: Some((sender.since, cx.now)),
+                wait_us,
+                bucket: Latency::bucket(wait_us),
+            };
         }
-        _ => answer.clone(),
+        cx.counters.latency[sender.wait as usize].record_in(self.bucket, self.wait_us);
     }
 }

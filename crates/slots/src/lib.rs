@@ -6,4 +6,4 @@ mod slots;
 pub use self::{map::RingMap, slots::Slots};
 
 /// How many slots ahead of those in use are prefetched.
-const AHEAD: usize = 6;
+pub const AHEAD: usize = 6;

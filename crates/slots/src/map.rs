@@ -10,7 +10,7 @@
 //! slot comes round again stays in it, and takes the new position.
 
 use std::{
-    hash::{BuildHasher, Hash},
+    hash::{BuildHasher, Hash, Hasher},
     iter,
     ops::{Index, IndexMut},
 };
@@ -22,6 +22,15 @@ use crate::AHEAD;
 
 const SLOTS_MIN: usize = 64;
 const HEADS_PER_SLOT: usize = 2;
+/// Two bits for each value of a byte. Looking them up takes a quarter of the instructions of shifting.
+const FILTER_BITS: [u32; 256] = {
+    let (mut all, mut byte) = ([0; 256], 0);
+    while byte < all.len() {
+        all[byte] = 1 << (byte % 16) | 1 << (16 + byte / 16);
+        byte += 1;
+    }
+    all
+};
 
 /// An entry keeps its slot until the map grows or is [trimmed](Self::trim). The order of the entries
 /// does not depend on their hashes.
@@ -32,6 +41,8 @@ pub struct RingMap<K, V> {
     slots: Box<[Slot<K, V>]>,
     next: Position,
     len: usize,
+    /// It grows at this length.
+    len_max: usize,
     /// The most entries since it was last trimmed.
     peak: usize,
     /// Clients pick the keys, and must not be able to pick ones that collide.
@@ -70,6 +81,7 @@ impl<K, V> RingMap<K, V> {
                 .collect(),
             next: 0,
             len: 0,
+            len_max: (count * 4).div_ceil(5),
             peak: 0,
             hasher: RandomState::default(),
         }
@@ -92,7 +104,7 @@ impl<K, V> RingMap<K, V> {
     }
 
     /// Drops the entry in this slot.
-    #[inline]
+    #[inline(always)]
     pub fn free(&mut self, slot: usize) {
         let entry = &mut self.slots[slot].entry;
         self.len -= usize::from(entry.is_some());
@@ -110,7 +122,7 @@ impl<K, V> RingMap<K, V> {
     /// The slot of the position so many before the next.
     #[inline]
     fn slot_at(&self, age: usize) -> usize {
-        (self.next as usize).wrapping_sub(age) & (self.slots.len() - 1)
+        (self.next as usize).wrapping_sub(age) & self.slots.len().wrapping_sub(1)
     }
 
     /// How many positions back a head's chain begins.
@@ -119,15 +131,16 @@ impl<K, V> RingMap<K, V> {
         self.next.wrapping_sub(head.latest).wrapping_sub(1) as usize + 1
     }
 
-    #[inline]
-    fn prefetch_slot(&self, slot: usize) {
-        prefetch_whole(&self.slots[slot & (self.slots.len() - 1)]);
+    /// Begins to bring a slot into the cache.
+    #[inline(always)]
+    pub fn prefetch_slot(&self, slot: usize) {
+        prefetch_whole(&self.slots[slot & self.slots.len().wrapping_sub(1)]);
     }
 }
 
 impl<K: Hash + Eq, V> RingMap<K, V> {
     /// Begins to bring the head of `key` into the cache.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, key: &K) {
         prefetch(&self.heads[self.hash(key).0]);
     }
@@ -146,12 +159,16 @@ impl<K: Hash + Eq, V> RingMap<K, V> {
         self.search(key, self.hash(key))
     }
 
-    /// The same, for a caller that goes through the entries in about their order, and has a `guess`.
-    #[inline]
-    pub fn slot_in_turn(&self, key: &K, guess: usize) -> Option<usize> {
-        let guess = guess & (self.slots.len() - 1);
-        self.prefetch_slot(guess + AHEAD);
-        if self.holds(guess, key) { Some(guess) } else { self.slot(key) }
+    /// The same, for a caller that has a good `guess`.
+    #[inline(always)]
+    pub fn slot_by_guess(&self, key: &K, guess: usize) -> Option<usize> {
+        let guess = guess & self.slots.len().wrapping_sub(1);
+        if self.holds(guess, key) { Some(guess) } else { self.slot_after_miss(key) }
+    }
+
+    #[inline(never)]
+    fn slot_after_miss(&self, key: &K) -> Option<usize> {
+        self.slot(key)
     }
 
     #[inline]
@@ -172,21 +189,28 @@ impl<K: Hash + Eq, V> RingMap<K, V> {
     /// The slot of `key`, which is given a `new` value if it has none.
     #[inline(always)]
     pub fn slot_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> usize {
-        if self.len * 5 >= self.slots.len() * 4 {
+        if self.len >= self.len_max {
             self.resize(2 * self.slots.len());
         }
         let hash = self.hash(&key);
         if let Some(slot) = self.search(&key, hash) {
             return slot;
         }
-        while let Some((lingering, _)) = &self.slots[self.slot_at(0)].entry {
-            self.take_position(self.hash(lingering));
+        if self.slots[self.slot_at(0)].entry.is_some() {
+            self.pass_lingering();
         }
         let slot = self.take_position(hash);
         self.slots[slot].entry.get_or_insert_with(|| (key, new()));
         self.len += 1;
         self.peak = self.peak.max(self.len);
         slot
+    }
+
+    #[inline(never)]
+    fn pass_lingering(&mut self) {
+        while let Some((lingering, _)) = &self.slots[self.slot_at(0)].entry {
+            self.take_position(self.hash(lingering));
+        }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
@@ -206,9 +230,12 @@ impl<K: Hash + Eq, V> RingMap<K, V> {
 
     /// The number of a key's head, and its bits in that head's filter.
     #[inline(always)]
+    #[allow(clippy::manual_hash_one, reason = "that is not inlined")]
     fn hash(&self, key: &K) -> (usize, u32) {
-        let hash = self.hasher.hash_one(key);
-        (hash as usize & (self.heads.len() - 1), 1 << (hash >> 59) | 1 << (hash >> 54 & 31))
+        let mut hasher = self.hasher.build_hasher();
+        key.hash(&mut hasher);
+        let hash = hasher.finish();
+        (hash as usize & self.heads.len().wrapping_sub(1), FILTER_BITS[(hash >> 56) as usize])
     }
 
     #[inline(always)]

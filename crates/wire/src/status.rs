@@ -189,7 +189,18 @@ pub struct Latency {
 impl Latency {
     /// Counts one wait.
     pub fn record(&mut self, wait_us: u64) {
-        self.buckets[LATENCY_BOUNDS_US.partition_point(|&bound| bound < wait_us)] += 1;
+        self.record_in(Self::bucket(wait_us), wait_us);
+    }
+
+    /// The bucket that counts this wait.
+    pub fn bucket(wait_us: u64) -> usize {
+        LATENCY_BOUNDS_US.partition_point(|&bound| bound < wait_us)
+    }
+
+    /// Counts a wait whose bucket is known.
+    #[inline]
+    pub fn record_in(&mut self, bucket: usize, wait_us: u64) {
+        self.buckets[bucket] += 1;
         self.sum_us += wait_us;
     }
 
