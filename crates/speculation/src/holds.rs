@@ -143,12 +143,12 @@ impl Speculation {
             let rest = self.holds.remaining(books, &id) - transfer.amount;
             let keeps = transfer.capture().is_some_and(|it| it.keep);
             let kept = if keeps { rest } else { Amount::ZERO };
-            return self.propose_hold_op(books, id, kept, rest - kept);
+            return self.propose_hold_op(id, kept, rest - kept);
         }
-        self.overlays.debit(books, transfer.id.wallet, transfer.amount);
+        self.overlays.debit(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing += 1;
-            self.propose_hold_op(books, transfer.id.clone(), transfer.amount, Amount::ZERO);
+            self.propose_hold_op(transfer.id.clone(), transfer.amount, Amount::ZERO);
         }
     }
 
@@ -156,20 +156,20 @@ impl Speculation {
     #[inline]
     pub(crate) fn took_funds(&mut self, books: &Books, transfer: &Transfer) {
         if let Some(id) = transfer.captured_hold() {
-            return self.hold_op_applied(books, &id);
+            return self.hold_op_applied(&id);
         }
         self.overlays.debited(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing -= 1;
-            self.hold_op_applied(books, &transfer.id);
+            self.hold_op_applied(&transfer.id);
             self.holds.await_expiry(books.hold(&transfer.id).expect("it has just been granted"));
         }
     }
 
     /// A void or an expiry has committed.
-    pub(crate) fn released(&mut self, books: &Books, id: &TransferId, end: HoldEnd) {
+    pub(crate) fn released(&mut self, id: &TransferId, end: HoldEnd) {
         self.holds.expiring -= usize::from(end == HoldEnd::Expired);
-        self.hold_op_applied(books, id);
+        self.hold_op_applied(id);
     }
 
     /// Proposes to end a hold, unless it will have ended.
@@ -177,25 +177,25 @@ impl Speculation {
         let remaining = self.holds.remaining(books, id);
         if !remaining.is_zero() {
             self.holds.expiring += usize::from(end == HoldEnd::Expired);
-            self.propose_hold_op(books, id.clone(), Amount::ZERO, remaining);
+            self.propose_hold_op(id.clone(), Amount::ZERO, remaining);
             self.effects.ops.push(Op::Release(id.clone(), end));
         }
     }
 
-    fn propose_hold_op(&mut self, books: &Books, id: TransferId, left: Amount, released: Amount) {
+    fn propose_hold_op(&mut self, id: TransferId, left: Amount, released: Amount) {
         if !released.is_zero() {
-            self.overlays.release(books, id.wallet, released);
+            self.overlays.release(id.wallet, released);
         }
         let proposed = self.holds.proposed.entry(id).or_default();
         *proposed = Proposed { remaining: left, released, ops: proposed.ops + 1 };
     }
 
-    fn hold_op_applied(&mut self, books: &Books, id: &TransferId) {
+    fn hold_op_applied(&mut self, id: &TransferId) {
         let proposed = self.holds.proposed.get_mut(id).expect("it was proposed");
         proposed.ops -= 1;
         if proposed.ops == 0 {
             if !proposed.released.is_zero() {
-                self.overlays.released(books, id.wallet, proposed.released);
+                self.overlays.released(id.wallet, proposed.released);
             }
             self.holds.proposed.remove(id);
         }

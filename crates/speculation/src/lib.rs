@@ -353,7 +353,7 @@ impl Speculation {
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset());
         if payable {
-            self.overlays.credit(books, wallet, &receipt.transfer.id, receipt.posting().amount, 0);
+            self.overlays.credit(wallet, &receipt.transfer.id, receipt.posting().amount, 0);
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -373,14 +373,14 @@ impl Speculation {
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.unpayable(wallet, receipt.transfer.asset()).is_none() {
-                    self.overlays.credited(wallet);
+                    self.overlays.credited(wallet, receipt.posting().amount);
                 }
             }
             Op::Open(wallets) | Op::OpenAs(wallets, _) => {
                 wallets.iter().for_each(|id| _ = self.opening.remove(id))
             }
             Op::Close(id) => _ = self.closing.remove(id),
-            Op::Release(id, end) => self.released(books, id, *end),
+            Op::Release(id, end) => self.released(id, *end),
             Op::Freeze(id, _) => _ = self.freezes.remove(id),
             // That transfer was an earlier leader's.
             Op::Revert(_, Reason::LeaderLost, _) => {}
@@ -415,9 +415,9 @@ impl Speculation {
         for posting in transfer.postings() {
             match books.destination(posting) {
                 Destination::Local(payee) if books.returns_leg(transfer, payee).is_some() => {
-                    self.overlays.released(books, transfer.id.wallet, posting.amount);
+                    self.overlays.released(transfer.id.wallet, posting.amount);
                 }
-                Destination::Local(payee) => self.overlays.credited(payee),
+                Destination::Local(payee) => self.overlays.credited(payee, posting.amount),
                 Destination::Remote(..) | Destination::Supply => {}
             }
         }
@@ -452,10 +452,10 @@ impl Speculation {
             match books.destination(posting) {
                 // It never leaves the payer, so it is no pending value, and nothing can depend on it.
                 Destination::Local(payee) if self.returns_leg(books, transfer, payee) => {
-                    self.overlays.release(books, transfer.id.wallet, posting.amount);
+                    self.overlays.release(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => {
-                    self.overlays.credit(books, payee, &transfer.id, posting.amount, depth);
+                    self.overlays.credit(payee, &transfer.id, posting.amount, depth);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {

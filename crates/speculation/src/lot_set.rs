@@ -4,44 +4,46 @@ use std::collections::BTreeSet;
 
 use crate::lots::LotId;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) enum LotSet {
+    #[default]
+    Empty,
     One(LotId),
-    Any(BTreeSet<LotId>),
-}
-
-impl Default for LotSet {
-    fn default() -> Self {
-        Self::Any(BTreeSet::new())
-    }
+    #[expect(clippy::box_collection, reason = "every wallet overlay would be larger")]
+    Several(Box<BTreeSet<LotId>>),
 }
 
 impl LotSet {
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        matches!(self, Self::Any(all) if all.is_empty())
+        matches!(self, Self::Empty)
     }
 
     pub fn insert(&mut self, id: LotId) {
         match self {
-            Self::One(other) => *self = Self::Any([*other, id].into()),
-            Self::Any(all) if all.is_empty() => *self = Self::One(id),
-            Self::Any(all) => _ = all.insert(id),
+            Self::Empty => *self = Self::One(id),
+            Self::One(other) => *self = Self::Several(Box::new([*other, id].into())),
+            Self::Several(all) => _ = all.insert(id),
         }
     }
 
     pub fn remove(&mut self, id: &LotId) {
-        match self {
-            Self::One(only) if only == id => *self = Self::default(),
-            Self::One(_) => {}
-            Self::Any(all) => _ = all.remove(id),
+        let was_last = match self {
+            Self::Empty => false,
+            Self::One(only) => only == id,
+            Self::Several(all) => all.remove(id) && all.is_empty(),
+        };
+        if was_last {
+            *self = Self::Empty;
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &LotId> {
-        let (one, any) = match self {
+        let (one, several) = match self {
+            Self::Empty => (None, None),
             Self::One(only) => (Some(only), None),
-            Self::Any(all) => (None, Some(all)),
+            Self::Several(all) => (None, Some(&**all)),
         };
-        one.into_iter().chain(any.into_iter().flatten())
+        one.into_iter().chain(several.into_iter().flatten())
     }
 }

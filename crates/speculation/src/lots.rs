@@ -167,7 +167,7 @@ impl Speculation {
                 self.shown.push_back((now, id));
             }
             self.unshown.remove(id);
-            self.add_lot(now, books, source, offer);
+            self.add_lot(now, source, offer);
         } else {
             self.expect(source, &offer);
         }
@@ -246,7 +246,7 @@ impl Speculation {
         expiry.into_iter().chain(self.next_reverts(now)).min()
     }
 
-    pub(crate) fn add_lot(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
+    pub(crate) fn add_lot(&mut self, now: Instant, source: ShardId, offer: Offer) {
         let Posting { to, amount, .. } = offer.posting();
         let Offer { attempt, transfer, depth } = offer;
         let (id, whole) = (LotId { source, attempt }, Pending(amount));
@@ -264,27 +264,21 @@ impl Speculation {
             since: now,
             spenders,
         });
-        self.make_spendable(books, id, whole);
+        self.make_spendable(id, whole);
     }
 
-    fn make_spendable(&mut self, books: &Books, id: LotId, part: Pending) {
+    fn make_spendable(&mut self, id: LotId, part: Pending) {
         let lot = self.lots.get_mut(&id).expect("a draw does not outlive its lot");
         lot.unspent += part;
-        self.overlays.change(books, lot.payee, |overlay| {
+        self.overlays.change(lot.payee, |overlay| {
             overlay.lots.insert(id);
             overlay.pending += part;
         });
     }
 
-    pub(crate) fn make_dependent(
-        &mut self,
-        books: &Books,
-        offer: Offer,
-        firm: Amount,
-        draws: Draws,
-    ) {
+    pub(crate) fn make_dependent(&mut self, offer: Offer, firm: Amount, draws: Draws) {
         let Offer { attempt: Attempt { number, .. }, transfer, depth } = offer;
-        self.overlays.change(books, transfer.id.wallet, |overlay| {
+        self.overlays.change(transfer.id.wallet, |overlay| {
             overlay.dependent += 1;
             overlay.reserved += firm;
             for (id, part) in &draws {
@@ -302,8 +296,8 @@ impl Speculation {
         self.dependents.insert(number, Dependent { transfer, by, depth, firm, draws });
     }
 
-    fn release(&mut self, books: &Books, dependent: &Dependent) {
-        self.overlays.change(books, dependent.transfer.id.wallet, |overlay| {
+    fn release(&mut self, dependent: &Dependent) {
+        self.overlays.change(dependent.transfer.id.wallet, |overlay| {
             overlay.dependent -= 1;
             overlay.reserved -= dependent.firm;
             dependent.draws.iter().for_each(|&(_, part)| overlay.drawn -= part);
@@ -316,7 +310,7 @@ impl Speculation {
             self.exposure.incoming -= lot.value;
         }
         if lot.unspent != Pending::default() {
-            self.overlays.change(books, lot.payee, |overlay| {
+            self.overlays.change(lot.payee, |overlay| {
                 overlay.lots.remove(&id);
                 overlay.pending -= lot.unspent;
             });
@@ -331,7 +325,7 @@ impl Speculation {
             let Some(dependent) = self.dependents.get_mut(&number) else { continue };
             let part = dependent.take_draw(id);
             dependent.firm += part.face_value();
-            self.overlays.change(books, lot.payee, |overlay| {
+            self.overlays.change(lot.payee, |overlay| {
                 overlay.reserved += part.face_value();
                 overlay.drawn -= part;
             });
@@ -355,7 +349,7 @@ impl Speculation {
             return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };
-        self.release(books, &dependent);
+        self.release(&dependent);
         self.effects.act_for(dependent.by);
         self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
         for (attempt, posting) in dependent.postings(attempt) {
@@ -373,7 +367,7 @@ impl Speculation {
         for number in lot.spenders {
             if let Some(dependent) = self.dependents.get_mut(&number) {
                 let part = dependent.take_draw(id);
-                self.overlays.change(books, lot.payee, |overlay| overlay.drawn -= part);
+                self.overlays.change(lot.payee, |overlay| overlay.drawn -= part);
                 if !planted::bug("no-cascade") {
                     self.doomed.push_back((number, lot.transfer.id.clone()));
                 }
@@ -389,8 +383,8 @@ impl Speculation {
         reason: Reason,
         cause: Option<TransferId>,
     ) {
-        dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
-        self.release(books, &dependent);
+        dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(lot, part));
+        self.release(&dependent);
         let attempt = Attempt { term: self.term, number };
         let taken = if planted::bug("revert-takes-one-leg") { 1 } else { usize::MAX };
         for (attempt, posting) in dependent.postings(attempt).take(taken) {

@@ -3,11 +3,12 @@
 //! Nearly every transfer makes two wallet overlays and ends them a moment later, so that must be cheap. They
 //! live in a ring, and an ordinary one allocates nothing:
 //! the credits of all wallet overlays share one queue, since they commit in the order proposed.
+//! A wallet overlay holds only differences from the books, so making one needs no visit to them.
 
-use std::{collections::VecDeque, iter, ops};
+use std::{collections::VecDeque, mem, ops};
 
-use tollgate_ledger::{Amount, Books, TransferId, WalletId};
-use tollgate_slots::RingMap;
+use tollgate_ledger::{Amount, TransferId, WalletId};
+use tollgate_slots::{AHEAD, RingMap};
 
 use crate::{Speculation, lot_set::LotSet};
 
@@ -39,21 +40,45 @@ impl ops::SubAssign for Pending {
     }
 }
 
+/// A sum of amounts, which may be more than exists: the same money can pass through many times.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(Rust, packed(8))]
+struct Sum(u128);
+
+impl Sum {
+    fn get(self) -> u128 {
+        self.0
+    }
+
+    #[inline(always)]
+    fn add(&mut self, amount: Amount) {
+        self.0 += u128::from(amount.0);
+    }
+
+    #[inline(always)]
+    fn take(&mut self, amount: Amount) {
+        self.0 -= u128::from(amount.0);
+    }
+}
+
+fn saturated(sum: u128) -> Amount {
+    Amount(u64::try_from(sum).unwrap_or(u64::MAX))
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct WalletOverlay {
-    /// The unheld balance once everything proposed has committed. A deposed leader can be paid money
-    /// that it thinks it still has, so this may be more than exists.
-    ahead: u128,
-    /// What the proposed ends of holds have added to `ahead`.
-    releasing: u128,
-    /// The part of `ahead` that dependent debits have been promised.
+    /// What has been proposed: debits, credits, and the ends of holds.
+    debiting: Sum,
+    crediting: Sum,
+    releasing: Sum,
+    /// The part of the balance [ahead](Self::ahead) that dependent debits have been promised.
     pub reserved: Amount,
     /// How many debits are dependent.
     pub dependent: u32,
-    /// The sum of the debits proposed. The same money can pass through many times.
-    debits: u128,
-    /// The numbers of the first and the last of the credits proposed.
-    credits: Option<(u64, u64)>,
+    /// How many credits have been proposed, and the numbers of the first and the last.
+    credit_count: u32,
+    first_credit: CreditNumber,
+    last_credit: CreditNumber,
     /// The lots that are not all spent.
     pub lots: LotSet,
     /// Their unspent parts.
@@ -63,20 +88,29 @@ pub(crate) struct WalletOverlay {
 }
 
 impl WalletOverlay {
-    pub fn ahead(&self) -> Amount {
-        Amount(u64::try_from(self.ahead).unwrap_or(u64::MAX))
+    /// What the final, unheld `balance` will be once everything proposed has committed. A deposed
+    /// leader can be paid money that it thinks it still has, so this may be more than exists.
+    #[inline]
+    pub fn ahead(&self, balance: Amount) -> Amount {
+        let added = self.crediting.get() + self.releasing.get();
+        saturated(u128::from(balance.0) + added - self.debiting.get())
     }
 
+    #[inline(always)]
     pub fn only_shows_lots(&self) -> bool {
-        self.dependent == 0 && self.debits == 0 && self.releasing == 0 && self.credits.is_none()
+        self.debiting.get() | self.releasing.get() | u128::from(self.dependent | self.credit_count)
+            == 0
     }
 
     /// The part of the final, unheld `balance` that no uncommitted debit has been promised.
+    #[inline]
     pub fn unpromised(&self, balance: Amount) -> Amount {
-        let promised = self.debits + u128::from(self.reserved.0);
-        balance.beyond(Amount(u64::try_from(promised).unwrap_or(u64::MAX)))
+        balance.beyond(saturated(self.debiting.get() + u128::from(self.reserved.0)))
     }
 }
+
+/// Credits are numbered in log order, and the numbers wrap.
+type CreditNumber = u32;
 
 /// A credit that has been proposed, and has not committed.
 #[derive(Debug)]
@@ -84,8 +118,8 @@ pub(crate) struct Credit {
     pub id: TransferId,
     /// The longest chain of tentative transfers that ends with it.
     pub depth: u8,
-    /// The number of the same wallet's next.
-    next: Option<u64>,
+    /// The same wallet's next, if it has one.
+    next: CreditNumber,
 }
 
 #[derive(Debug, Default)]
@@ -94,7 +128,7 @@ pub(crate) struct WalletOverlays {
     /// In log order.
     credits: VecDeque<Credit>,
     /// How many credits have committed, which is the number of the first that has not.
-    credited: u64,
+    credited: CreditNumber,
     /// The slot of each proposed debit's and credit's wallet overlay, in log order. It is only a guess.
     slots: VecDeque<u32>,
 }
@@ -105,7 +139,7 @@ impl WalletOverlays {
         self.by_wallet.get(&id)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, id: WalletId) {
         self.by_wallet.prefetch(&id);
     }
@@ -123,41 +157,39 @@ impl WalletOverlays {
 
     /// A wallet overlay's credits, in log order.
     pub fn credits(&self, overlay: &WalletOverlay) -> impl Iterator<Item = &Credit> {
-        let credit = |number: u64| &self.credits[(number - self.credited) as usize];
-        let first = overlay.credits.map(|(first, _)| credit(first));
-        iter::successors(first, move |earlier| earlier.next.map(credit))
-    }
-
-    /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
-    pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
-        let slot = self.slot(books, id);
-        self.change_at(slot, change);
-    }
-
-    /// The same for a debit or a credit that is being proposed.
-    #[inline]
-    fn propose(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
-        let slot = self.slot(books, id);
-        self.slots.push_back(slot as u32);
-        change(&mut self.by_wallet[slot]);
-    }
-
-    /// The same for the oldest of those, which has committed.
-    #[inline]
-    fn commit(&mut self, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
-        let guess = self.slots.pop_front().expect("it was proposed") as usize;
-        let slot = self.by_wallet.slot_in_turn(&id, guess).expect("it has kept its wallet overlay");
-        self.change_at(slot, change);
-    }
-
-    fn slot(&mut self, books: &Books, id: WalletId) -> usize {
-        self.by_wallet.slot_or_insert_with(id, || {
-            let ahead = books.unheld(id).0.into();
-            WalletOverlay { ahead, ..WalletOverlay::default() }
+        let mut number = overlay.first_credit;
+        (0..overlay.credit_count).map(move |_| {
+            let credit = &self.credits[number.wrapping_sub(self.credited) as usize];
+            number = credit.next;
+            credit
         })
     }
 
-    #[inline]
+    /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
+    pub fn change(&mut self, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
+        let slot = self.by_wallet.slot_or_insert_with(id, WalletOverlay::default);
+        self.change_at(slot, change);
+    }
+
+    /// The wallet overlay for a debit or a credit that is being proposed.
+    #[inline(always)]
+    fn propose(&mut self, id: WalletId) -> &mut WalletOverlay {
+        let slot = self.by_wallet.slot_or_insert_with(id, WalletOverlay::default);
+        self.slots.push_back(slot as u32);
+        &mut self.by_wallet[slot]
+    }
+
+    /// Changes that of the oldest of those, which has committed.
+    #[inline(always)]
+    fn commit(&mut self, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
+        let guess = self.slots.pop_front().expect("it was proposed") as usize;
+        self.slots.get(2 * AHEAD).inspect(|&&later| self.by_wallet.prefetch_slot(later as usize));
+        let slot =
+            self.by_wallet.slot_by_guess(&id, guess).expect("it has kept its wallet overlay");
+        self.change_at(slot, change);
+    }
+
+    #[inline(always)]
     fn change_at(&mut self, slot: usize, change: impl FnOnce(&mut WalletOverlay)) {
         let overlay = &mut self.by_wallet[slot];
         change(overlay);
@@ -166,55 +198,49 @@ impl WalletOverlays {
         }
     }
 
-    pub fn debit(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.propose(books, id, |overlay| {
-            overlay.ahead -= u128::from(amount.0);
-            overlay.debits += u128::from(amount.0);
-        });
+    #[inline]
+    pub fn debit(&mut self, id: WalletId, amount: Amount) {
+        self.propose(id).debiting.add(amount);
     }
 
-    pub fn credit(
-        &mut self,
-        books: &Books,
-        id: WalletId,
-        transfer: &TransferId,
-        amount: Amount,
-        depth: u8,
-    ) {
-        let (number, mut before) = (self.credited + self.credits.len() as u64, None);
-        self.propose(books, id, |overlay| {
-            overlay.ahead += u128::from(amount.0);
-            before = overlay.credits;
-            overlay.credits = Some((before.map_or(number, |(first, _)| first), number));
-        });
-        if let Some((_, last)) = before {
-            self.credits[(last - self.credited) as usize].next = Some(number);
+    #[inline(always)]
+    pub fn credit(&mut self, id: WalletId, transfer: &TransferId, amount: Amount, depth: u8) {
+        let number = self.credited.wrapping_add(self.credits.len() as CreditNumber);
+        self.credits.push_back(Credit { id: transfer.clone(), depth, next: number });
+        let overlay = self.propose(id);
+        overlay.crediting.add(amount);
+        overlay.credit_count += 1;
+        let before = mem::replace(&mut overlay.last_credit, number);
+        if overlay.credit_count == 1 {
+            overlay.first_credit = number;
+        } else {
+            self.credits[before.wrapping_sub(self.credited) as usize].next = number;
         }
-        self.credits.push_back(Credit { id: transfer.clone(), depth, next: None });
     }
 
-    pub fn release(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |overlay| {
-            overlay.ahead += u128::from(amount.0);
-            overlay.releasing += u128::from(amount.0);
-        });
+    pub fn release(&mut self, id: WalletId, amount: Amount) {
+        self.change(id, |overlay| overlay.releasing.add(amount));
     }
 
-    pub fn released(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |overlay| overlay.releasing -= u128::from(amount.0));
+    pub fn released(&mut self, id: WalletId, amount: Amount) {
+        self.change(id, |overlay| overlay.releasing.take(amount));
     }
 
+    #[inline]
     pub fn debited(&mut self, id: WalletId, amount: Amount) {
-        self.commit(id, |overlay| overlay.debits -= u128::from(amount.0));
+        self.commit(id, |overlay| overlay.debiting.take(amount));
     }
 
-    pub fn credited(&mut self, id: WalletId) {
-        let (number, credit) = (self.credited, self.credits.pop_front().expect("it was proposed"));
-        self.credited += 1;
+    #[inline(always)]
+    pub fn credited(&mut self, id: WalletId, amount: Amount) {
+        let (number, next) =
+            (self.credited, self.credits.pop_front().expect("it was proposed").next);
+        self.credited = number.wrapping_add(1);
         self.commit(id, |overlay| {
-            let (first, last) = overlay.credits.expect("it was proposed for this wallet");
-            assert_eq!(first, number, "credits commit in the order proposed");
-            overlay.credits = credit.next.map(|next| (next, last));
+            assert!(overlay.first_credit == number, "credits commit in the order proposed");
+            overlay.crediting.take(amount);
+            overlay.credit_count -= 1;
+            overlay.first_credit = next;
         });
     }
 }
@@ -237,8 +263,8 @@ impl Speculation {
         let Some(overlay) = self.overlays.get(id) else { return View::default() };
         let unpromised = overlay.unpromised(balance);
         // Money that is being released is final already, and shows as held until that commits.
-        let releasing = Amount(u64::try_from(overlay.releasing).unwrap_or(u64::MAX));
-        let proposed = (overlay.ahead() - overlay.reserved - unpromised).beyond(releasing);
+        let releasing = saturated(overlay.releasing.get());
+        let proposed = (overlay.ahead(balance) - overlay.reserved - unpromised).beyond(releasing);
         let credits = self.overlays.credits(overlay).filter(|_| !proposed.is_zero());
         let lots = overlay.lots.iter().map(|lot| &self.lots[lot].transfer.id);
         View {
