@@ -7,7 +7,11 @@ use std::{hash::BuildHasher, ops::Range};
 
 use tollgate_ledger::{Event, EventOrigin, prefetch};
 
-use super::{key::IndexKey, store::BLOCK_EVENTS};
+use super::{
+    batch_index::{BatchIndex, PLACE},
+    key::IndexKey,
+    store::BLOCK_EVENTS,
+};
 
 /// The least and the most that a pool makes its batches hold.
 pub(super) const EVENTS_MIN: usize = 1 << 10;
@@ -21,9 +25,6 @@ const SPARE_BYTES: usize = BLOCK_EVENTS as usize * 256;
 /// How far beyond the next event its memory is prefetched.
 const AHEAD_BYTES: usize = 512;
 
-/// The bits of a slot that hold a place in `ends`. The others come from the key's hash.
-const PLACE: u32 = (1 << 17) - 1;
-const FREE: u32 = u32::MAX;
 const _: () = assert!(EVENTS_MAX + (BLOCK_EVENTS as usize) < PLACE as usize);
 
 pub(super) struct Batch {
@@ -36,9 +37,8 @@ pub(super) struct Batch {
     encoded: Vec<u8>,
     /// Where each event ends in `encoded`.
     ends: Vec<u32>,
-    /// A hash table of the marked events, probed linearly, so that it is known beforehand what to fetch.
-    /// It is empty until the first event, so that an idle archive takes no memory.
-    slots: Box<[u32]>,
+    /// Of the marked events. It has no memory until the first event, so that an idle archive takes none.
+    pub index: BatchIndex,
     high: Option<u128>,
     /// What a copy has noted while this batch was open. It names no later event than the batch has.
     pub copied: Option<EventOrigin>,
@@ -47,20 +47,26 @@ pub(super) struct Batch {
 impl Batch {
     /// An empty batch that will start with event number `first`.
     pub fn new(first: u64, capacity: usize) -> Self {
-        let (encoded, ends, slots, high) = Default::default();
+        let (encoded, ends, index, high) = Default::default();
         let events_max = events_max(first, capacity);
-        Self { first, capacity, events_max, encoded, ends, slots, high, copied: None }
+        Self { first, capacity, events_max, encoded, ends, index, high, copied: None }
     }
 
     /// As [`new`](Self::new), in this batch's memory if that has the right size.
     pub fn recycle(mut self, first: u64, capacity: usize) -> Self {
-        if capacity != self.capacity {
+        let Some(index) = self.index.cleared().filter(|_| capacity == self.capacity) else {
             return Self::new(first, capacity);
-        }
+        };
         self.encoded.clear();
         self.ends.clear();
-        self.slots.fill(FREE);
-        Self { first, events_max: events_max(first, capacity), high: None, copied: None, ..self }
+        Self {
+            first,
+            events_max: events_max(first, capacity),
+            index,
+            high: None,
+            copied: None,
+            ..self
+        }
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -75,14 +81,13 @@ impl Batch {
     }
 
     /// Adds an event, with its key if it has one.
+    #[inline]
     pub fn push(&mut self, event: &Event, key: Option<&IndexKey>) {
         if !self.has_memory() {
             self.allocate();
         }
         if let Some(key) = key {
-            let free = self.probes(key.hash()).find(|&place| self.slots[place] == FREE);
-            self.slots[free.expect("about half are free")] =
-                tag(key.hash()) | self.ends.len() as u32;
+            self.index.insert(key.hash(), self.ends.len() as u32);
             self.high = self.high.max(key.date);
         }
         // Letting go of the archive's lock waits for every store, so none may miss the cache.
@@ -103,17 +108,9 @@ impl Batch {
     }
 
     fn search(&self, key: &IndexKey) -> Option<u64> {
-        (self.probes(key.hash()).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
-            .filter(|slot| slot & !PLACE == tag(key.hash()))
-            .map(|slot| self.first + u64::from(slot & PLACE))
+        (self.index.candidates(key.hash()).map(|place| self.first + u64::from(place)))
             .filter(|&number| key.leads_to(&self.decode(number)))
             .max()
-    }
-
-    /// Prefetches the slot at which the search for a key starts.
-    #[inline]
-    pub fn anticipate(&self, key: &IndexKey) {
-        self.probes(key.hash()).take(1).for_each(|place| prefetch(&self.slots[place]));
     }
 
     /// The highest date of any key.
@@ -122,7 +119,7 @@ impl Batch {
     }
 
     pub fn has_memory(&self) -> bool {
-        !self.slots.is_empty()
+        self.index.has_memory()
     }
 
     /// The encoding of the event with this number.
@@ -143,20 +140,10 @@ impl Batch {
     fn allocate(&mut self) {
         self.encoded.reserve_exact(self.capacity * BYTES_PER_EVENT + SPARE_BYTES);
         self.ends.reserve_exact(self.capacity + BLOCK_EVENTS as usize);
-        self.slots = vec![FREE; 2 * self.capacity].into();
-    }
-
-    fn probes(&self, hash: u64) -> impl Iterator<Item = usize> + use<> {
-        let slots = self.slots.len();
-        let home = (((hash >> 32) * slots as u64) >> 32) as usize;
-        (home..home + slots).map(move |place| if place < slots { place } else { place - slots })
+        self.index = BatchIndex::with_room_for(self.capacity);
     }
 }
 
 fn events_max(first: u64, capacity: usize) -> usize {
     capacity - std::hash::RandomState::new().hash_one(first) as usize % (capacity / 2)
-}
-
-fn tag(hash: u64) -> u32 {
-    hash as u32 & !PLACE
 }

@@ -8,6 +8,7 @@ use tollgate_ledger::{Event, EventOrigin, Mark, Query, TransferId};
 
 use super::{
     batch::Batch,
+    batch_index::NewestKeys,
     budget::Share,
     filter::Filter,
     key::{IndexKey, Secret},
@@ -84,12 +85,19 @@ impl Recent {
     }
 
     /// Adds an event, and says whether it is time to seal.
+    #[inline]
     pub fn push(&mut self, event: &Event, key: Option<&IndexKey>) -> bool {
         self.open.push(event, key);
         if let Some(key) = key.filter(|key| key.date.is_none()) {
             self.undated.add(key);
         }
         self.open.is_full()
+    }
+
+    /// Must follow each push, before the batch is sealed.
+    #[inline]
+    pub fn update(&self, newest: &mut NewestKeys) {
+        newest.follow(&self.open.index, || self.earlier_high());
     }
 
     pub fn note_copied(&mut self, through: EventOrigin) {
@@ -156,14 +164,16 @@ impl Recent {
 
     pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>, secret: &Secret) {
         let earlier = || self.batches().skip(1);
-        let earlier_high = earlier().map(Batch::high).fold(self.filter.high(), Ord::max);
+        let earlier_high = self.earlier_high().unwrap_or(0);
         for key in ids.map(|id| IndexKey::new(Mark::Decision, id, secret)) {
-            self.open.anticipate(&key);
+            self.open.index.anticipate(key.hash());
             if key.date.is_none() {
                 // Nearly every new key is ruled out before any batch is asked.
                 self.undated.anticipate(&key);
-            } else if key.date <= earlier_high {
-                earlier().filter(|it| key.date <= it.high()).for_each(|it| it.anticipate(&key));
+            } else if key.date <= Some(earlier_high) {
+                earlier()
+                    .filter(|it| key.date <= it.high())
+                    .for_each(|it| it.index.anticipate(key.hash()));
                 self.filter.anticipate(&key);
             }
         }
@@ -206,6 +216,11 @@ impl Recent {
         });
         let is_on_disk = events.is_empty() && query.first().is_some_and(|it| kept.contains(&it));
         (!is_on_disk).then_some(events)
+    }
+
+    /// The highest date of any key that is not in the open batch.
+    fn earlier_high(&self) -> Option<u128> {
+        self.batches().skip(1).map(Batch::high).fold(self.filter.high(), Ord::max)
     }
 
     fn may_be_on_disk(&self, key: &IndexKey) -> bool {
