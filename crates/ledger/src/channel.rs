@@ -8,7 +8,10 @@ use std::collections::VecDeque;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Amount, Attempt, Reason, Transfer, WalletId, with_encoding};
+use crate::{
+    Amount, Attempt, Reason, Transfer, WalletId,
+    plain::{Writer, with_encoding},
+};
 
 /// A place in a channel: a receipt's sequence number, and the hash of all receipts up to it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,8 +25,11 @@ pub struct Head {
 impl Head {
     /// The place of the receipt that follows this one.
     pub fn then(self, transfer: &Transfer, returned: Option<Return>) -> Self {
-        let hash =
-            with_encoding(&(transfer, returned), |bytes| xxh3_64_with_seed(bytes, self.hash));
+        let write =
+            |it: &mut Writer| it.transfer(transfer).filter(|_| returned.is_none())?.none().end();
+        let hash = with_encoding(&(transfer, returned), write, |bytes| {
+            xxh3_64_with_seed(bytes, self.hash)
+        });
         Self { sequence: self.sequence + 1, hash }
     }
 }

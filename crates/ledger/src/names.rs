@@ -110,7 +110,7 @@ impl Hash for Spelling {
 }
 
 impl Key {
-    const LENGTH_MAX: usize = 64;
+    pub(crate) const LENGTH_MAX: usize = 64;
 
     /// The key's bytes if it is a UUID, in an order that sorts UUIDv7 by time.
     pub fn as_uuid(&self) -> Option<&[u8; 16]> {

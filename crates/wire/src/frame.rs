@@ -156,7 +156,8 @@ pub fn peek_block(bytes: &[u8]) -> Option<(StreamId, Block)> {
     let (head, mut calls) = (&first[..first.len() - call.len()], 1);
     while calls < BLOCK_CALLS_MAX
         && let Ok(Some((frame, after))) = split(rest, CALL_BYTES_MAX)
-        && frame.iter().take(head.len()).eq(head)
+        && frame.first_chunk::<2>() == head.first_chunk()
+        && (head.len() == 2 || frame.starts_with(head))
     {
         calls += 1;
         rest = after;

@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Term, Transfer, TransferId, with_encoding};
+use tollgate_ledger::{
+    Term, Transfer, TransferId,
+    plain::{Writer, with_encoding},
+};
 
 /// Proof that a leader acknowledged a transfer as tentative.
 ///
@@ -39,8 +42,12 @@ impl Seal {
         transfer: &Transfer,
         funder: Option<&TransferId>,
     ) -> Self {
-        let hash =
-            with_encoding(&(term, transfer, funder), |bytes| blake3::keyed_hash(secret, bytes));
+        let write = |it: &mut Writer| {
+            it.number(term).transfer(transfer).filter(|_| funder.is_none())?.none().end()
+        };
+        let hash = with_encoding(&(term, transfer, funder), write, |bytes| {
+            blake3::keyed_hash(secret, bytes)
+        });
         let tag = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Self { term, funder: funder.cloned().map(Box::new), tag }
     }

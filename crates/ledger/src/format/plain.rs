@@ -6,6 +6,8 @@
 
 use std::str;
 
+use serde::Serialize;
+
 use crate::{
     Acceptance, Amount, Attempt, Batch, Event, Fact, Head, Key, Kind, Op, Receipt, Step, TokenId,
     Transfer, TransferId, WalletId, encode, names::Spelling,
@@ -16,6 +18,12 @@ const OP_BYTES_USUAL: usize = 48;
 const OP_BYTES_MIN: usize = 8;
 /// The bit of each byte which says that a number goes on.
 const MORE: u64 = 0x8080_8080_8080_8080;
+
+/// Those bits of a number, by how many bytes follow its first.
+const MORE_BY_LENGTH: [u64; 8] =
+    [0, MORE >> 56, MORE >> 48, MORE >> 40, MORE >> 32, MORE >> 24, MORE >> 16, MORE >> 8];
+/// Enough for a [`Writer`] of one payment with the longest key and numbers, and of 70 other bytes.
+pub const PAYMENT_ROOM: usize = 176;
 
 /// The numbers of variants in their forms.
 mod tag {
@@ -45,10 +53,11 @@ mod tag {
 impl Batch {
     /// The bytes that the log holds.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity((self.ops.len() + 1) * OP_BYTES_USUAL);
-        let mut writer = Writer(&mut bytes);
-        writer.number(self.at_ms).number(self.ops.len() as u64);
-        self.ops.iter().for_each(|op| writer.op(op));
+        let mut bytes = Vec::with_capacity((self.ops.len() + 1) * OP_BYTES_USUAL + PAYMENT_ROOM);
+        encode(&(self.at_ms, self.ops.len()), &mut bytes);
+        for op in &self.ops {
+            append::<PAYMENT_ROOM>(op, &mut bytes, |writer| writer.op(op));
+        }
         // The log keeps them in memory, and counts only their length.
         bytes.shrink_to_fit();
         bytes
@@ -74,18 +83,7 @@ impl Batch {
 impl Event {
     /// Appends the bytes that an archive holds.
     pub fn encode(&self, buffer: &mut Vec<u8>) {
-        let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None } =
-            &self.fact
-        else {
-            return encode(self, buffer);
-        };
-        let mut writer = Writer(buffer);
-        writer.number(self.at_ms);
-        if self.by.is_some() {
-            writer.tag(tag::BY).0.extend_from_slice(&self.by.to_bytes());
-        }
-        writer.tag(tag::TRANSFER).transfer(transfer).step(step);
-        writer.number(*payer_earlier).number(*payee_earlier);
+        append::<PAYMENT_ROOM>(self, buffer, |writer| writer.event(self));
     }
 
     /// The event that these bytes begin with.
@@ -95,106 +93,194 @@ impl Event {
     }
 }
 
-/// Appends to a vector what postcard would.
-pub struct Writer<'a>(pub &'a mut Vec<u8>);
+/// Appends `value` as `write` spells it, in at most `ROOM` bytes, or else as postcard does.
+#[inline(always)]
+pub fn append<const ROOM: usize>(
+    value: &impl Serialize,
+    buffer: &mut Vec<u8>,
+    write: impl FnOnce(&mut Writer) -> Option<()>,
+) {
+    let start = buffer.len();
+    buffer.extend([0; ROOM]);
+    let mut writer =
+        Writer { room: buffer.last_chunk_mut::<ROOM>().expect("it was added"), len: 0 };
+    let written = write(&mut writer).map(|()| writer.len);
+    buffer.truncate(start + written.unwrap_or(0));
+    if written.is_none() {
+        encode_rare(value, buffer);
+    }
+}
 
+#[inline(never)]
+fn encode_rare(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    encode(value, buffer);
+}
+
+/// Does what [`with_encoding`](crate::with_encoding) does, by `write` if that knows `value`.
+#[inline(always)]
+pub fn with_encoding<T>(
+    value: &impl Serialize,
+    write: impl FnOnce(&mut Writer) -> Option<()>,
+    take: impl FnOnce(&[u8]) -> T,
+) -> T {
+    let mut writer = Writer { room: &mut [0; PAYMENT_ROOM], len: 0 };
+    match write(&mut writer) {
+        Some(()) => take(&writer.room[..writer.len]),
+        None => crate::with_encoding(value, take),
+    }
+}
+
+/// Writes what postcard would, into room that was made beforehand. So its place stays in a register. A
+/// method gives `None` for what it does not know.
+pub struct Writer<'a> {
+    room: &'a mut [u8],
+    len: usize,
+}
+
+#[allow(clippy::wildcard_enum_match_arm, reason = "the forms know all other variants")]
 impl Writer<'_> {
     #[inline(always)]
-    fn op(&mut self, op: &Op) {
-        if let Op::Post(transfer, acceptance) = op {
-            self.tag(tag::POST).transfer(transfer);
-            match acceptance {
-                #[cfg(feature = "successor")]
-                Acceptance::Awaited => encode(acceptance, self.0),
-                Acceptance::Durable => _ = self.tag(tag::DURABLE),
-                Acceptance::Instant(attempt) => _ = self.tag(tag::INSTANT).attempt(attempt),
-                Acceptance::Downgraded(_) | Acceptance::Refund { .. } => encode(acceptance, self.0),
+    fn op(&mut self, op: &Op) -> Option<()> {
+        match op {
+            Op::Post(transfer, acceptance) => {
+                self.tag(tag::POST).transfer(transfer)?;
+                match acceptance {
+                    Acceptance::Durable => self.tag(tag::DURABLE),
+                    Acceptance::Instant(attempt) => self.tag(tag::INSTANT).attempt(attempt),
+                    _ => return None,
+                }
             }
-        } else if let Op::Credit { source, term, receipt } = op
-            && let Receipt {
-                head,
-                transfer,
-                attempt,
-                returned: None,
-                #[cfg(feature = "successor")]
-                    written_ms: None,
-            } = receipt
-        {
-            self.tag(tag::CREDIT).number((*source).into()).number(*term);
-            self.number(head.sequence).0.extend_from_slice(&head.hash.to_le_bytes());
-            self.transfer(transfer);
-            match attempt {
-                Some(attempt) => self.tag(tag::SOME).attempt(attempt).tag(tag::NONE),
-                None => self.tag(tag::NONE).tag(tag::NONE),
-            };
-        } else {
-            encode(op, self.0);
+            Op::Credit {
+                source,
+                term,
+                receipt:
+                    Receipt {
+                        head,
+                        transfer,
+                        attempt,
+                        returned: None,
+                        #[cfg(feature = "successor")]
+                            written_ms: None,
+                    },
+            } => {
+                self.tag(tag::CREDIT).number((*source).into()).number(*term);
+                self.number(head.sequence).bytes(head.hash.to_le_bytes()).transfer(transfer)?;
+                match attempt {
+                    Some(attempt) => self.tag(tag::SOME).attempt(attempt).none(),
+                    None => self.none().none(),
+                }
+            }
+            _ => return None,
         }
+        .end()
     }
 
     #[inline(always)]
-    pub fn transfer(&mut self, transfer: &Transfer) -> &mut Self {
-        let Transfer { id, kind, amount, details } = transfer;
-        let (Kind::Payment(payee), true) = (kind, details.is_empty()) else {
-            encode(transfer, self.0);
-            return self;
+    fn event(&mut self, Event { at_ms, fact, by }: &Event) -> Option<()> {
+        let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None } =
+            fact
+        else {
+            return None;
         };
+        self.number(*at_ms);
+        if by.is_some() {
+            self.tag(tag::BY).bytes(by.to_bytes());
+        }
+        self.tag(tag::TRANSFER).transfer(transfer)?;
+        match step {
+            Step::Completed => self.tag(tag::COMPLETED),
+            Step::Debited(sequence) => self.tag(tag::DEBITED).number(*sequence),
+            Step::Credited => self.tag(tag::CREDITED),
+            Step::Settled => self.tag(tag::SETTLED),
+            _ => return None,
+        };
+        self.number(*payer_earlier).number(*payee_earlier).end()
+    }
+
+    #[inline(always)]
+    pub fn transfer(
+        &mut self,
+        Transfer { id, kind, amount, details }: &Transfer,
+    ) -> Option<&mut Self> {
+        let (Kind::Payment(payee), true) = (kind, details.is_empty()) else { return None };
         self.number(id.wallet.get());
         match &id.key.0 {
-            Spelling::Uuid(bytes) => self.tag(tag::UUID).0.extend_from_slice(bytes),
+            Spelling::Uuid(bytes) => _ = self.tag(tag::UUID).bytes(*bytes),
             Spelling::Text(text) => {
-                self.tag(tag::TEXT).number(text.len() as u64).0.extend_from_slice(text.as_bytes());
+                let text = Some(text.as_bytes()).filter(|it| it.len() <= Key::LENGTH_MAX)?;
+                self.bytes([tag::TEXT, text.len() as u8]);
+                self.room[self.len..][..text.len()].copy_from_slice(text);
+                self.len += text.len();
             }
         }
-        self.tag(tag::PAYMENT).number(payee.get()).number(amount.0)
+        Some(self.tag(tag::PAYMENT).number(payee.get()).number(amount.0))
     }
 
     #[inline(always)]
-    #[allow(clippy::wildcard_enum_match_arm, reason = "the form knows all other steps")]
-    fn step(&mut self, step: &Step) {
-        match step {
-            Step::Completed => _ = self.tag(tag::COMPLETED),
-            Step::Debited(sequence) => _ = self.tag(tag::DEBITED).number(*sequence),
-            Step::Credited => _ = self.tag(tag::CREDITED),
-            Step::Settled => _ = self.tag(tag::SETTLED),
-            _ => encode(step, self.0),
-        }
-    }
-
-    #[inline(always)]
-    pub fn attempt(&mut self, &Attempt { term, number }: &Attempt) -> &mut Self {
+    fn attempt(&mut self, &Attempt { term, number }: &Attempt) -> &mut Self {
         self.number(term).number(number)
     }
 
     #[inline(always)]
     pub fn tag(&mut self, tag: u8) -> &mut Self {
-        self.0.push(tag);
-        self
+        self.bytes([tag])
     }
 
-    /// Seven bits to a byte, the lowest first.
+    /// An empty option or list.
+    #[inline(always)]
+    pub fn none(&mut self) -> &mut Self {
+        self.tag(tag::NONE)
+    }
+
+    #[inline(always)]
+    pub fn bytes<const N: usize>(&mut self, bytes: [u8; N]) -> &mut Self {
+        self.first_of(bytes, N)
+    }
+
+    /// Seven bits to a byte, the lowest first. It needs room for eight bytes at least.
     #[inline(always)]
     pub fn number(&mut self, number: u64) -> &mut Self {
-        let mut word = number & 0xfff_ffff | (number >> 28 & 0xfff_ffff) << 32;
-        word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
-        word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
-        if let high @ 1.. = (number >> 56) as u8 {
-            self.0.extend_from_slice(&(word | MORE).to_le_bytes());
-            // The highest bit says both that there is a tenth byte, and what it is.
-            return self.first_of([high, 1], 1 + usize::from(high >> 7));
-        }
-        let unused = (word | 1).leading_zeros() / 8;
-        self.first_of((word | MORE >> 8 >> (8 * unused)).to_le_bytes(), 8 - unused as usize)
+        // Adding to a part a multiple of itself moves it up.
+        let raise = |word: u64, part: u64, bits: u32| {
+            word.wrapping_add((word & part).wrapping_mul((1 << bits) - 1))
+        };
+        let spread =
+            |halves| raise(raise(halves, 0x0fff_c000_0fff_c000, 2), 0x3f80_3f80_3f80_3f80, 1);
+        // Each field is nearly always on the same side of this.
+        let word = if number < 1 << 28 {
+            spread(number)
+        } else {
+            let word = spread(raise(number << 8 >> 8, 0x00ff_ffff_f000_0000, 4));
+            if let high @ 1.. = (number >> 56) as u8 {
+                // The highest bit says both that there is a tenth byte, and what it is.
+                return self
+                    .bytes((word | MORE).to_le_bytes())
+                    .first_of([high, 1], 1 + usize::from(high >> 7));
+            }
+            word
+        };
+        let more = (word | 1).ilog2() as usize / 8;
+        self.first_of((word | MORE_BY_LENGTH[more]).to_le_bytes(), more + 1)
+    }
+
+    /// Says that all of the value has been written.
+    #[inline(always)]
+    pub fn end(&self) -> Option<()> {
+        Some(())
     }
 
     /// A copy of a fixed size needs no call and no branch.
     #[inline(always)]
     fn first_of<const N: usize>(&mut self, bytes: [u8; N], count: usize) -> &mut Self {
-        let end = self.0.len() + count;
-        self.0.extend_from_slice(&bytes);
-        self.0.truncate(end);
+        self.room[self.len..self.len + N].copy_from_slice(&bytes);
+        self.len += count;
         self
     }
+}
+
+#[cold]
+fn short_word(bytes: &[u8]) -> u64 {
+    bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte))
 }
 
 /// Takes from the front of some bytes what postcard would. A method gives `None` for what it does not
@@ -309,15 +395,17 @@ impl Reader<'_> {
 
     #[inline(always)]
     pub fn number(&mut self) -> Option<u64> {
-        let mut word = match self.0.first_chunk() {
+        let word = match self.0.first_chunk() {
             Some(bytes) => u64::from_le_bytes(*bytes),
-            None => self.0.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+            None => short_word(self.0),
         };
         let ends = !word & MORE;
-        word &= (ends ^ ends.wrapping_sub(1)) & !MORE;
-        word = word & 0x007f_007f_007f_007f | (word & 0x7f00_7f00_7f00_7f00) >> 1;
-        word = word & 0x0000_3fff_0000_3fff | (word & 0x3fff_0000_3fff_0000) >> 2;
-        word = word & 0xfff_ffff | word >> 32 << 28;
+        let word = word & (ends ^ ends.wrapping_sub(1)) & !MORE;
+        let lower = |word: u64, part: u64, bits: u32| {
+            word.wrapping_sub((word >> bits & part).wrapping_mul((1 << bits) - 1))
+        };
+        let word = lower(lower(word, 0x3f80_3f80_3f80_3f80, 1), 0x0fff_c000_0fff_c000, 2);
+        let word = u64::from(word as u32) | word >> 32 << 28;
         if ends != 0 {
             self.0.split_off(..ends.trailing_zeros() as usize / 8 + 1)?;
             return Some(word);

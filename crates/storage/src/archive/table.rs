@@ -13,7 +13,7 @@
 use std::{cmp::Ordering, mem, ops::Range, path::PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::plain::{Reader, Writer};
+use tollgate_ledger::plain::{self, Reader};
 
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Disk, Name, unreadable},
@@ -255,7 +255,7 @@ impl Builder {
         let shared = last.shared_with(key);
         bytes.extend_from_slice(&[(key.len() - shared) as u8, shared as u8]);
         key.copy_from(shared, bytes);
-        Writer(bytes).number(number);
+        plain::append::<16>(&number, bytes, |writer| writer.number(number).end());
         *last = *key;
         Ok(())
     }

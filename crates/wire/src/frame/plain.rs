@@ -5,7 +5,7 @@
 
 use tollgate_ledger::{
     Status, Tier,
-    plain::{Reader, Writer},
+    plain::{PAYMENT_ROOM, Reader, Writer, append},
 };
 
 use super::{
@@ -37,48 +37,40 @@ mod tag {
 
 /// The fields of a plain answer that follow its seal, which are all empty.
 const ANSWER_END: [u8; 4] = [tag::NONE; 4];
+/// Enough for a response with a seal and the longest numbers.
+const RESPONSE_ROOM: usize = 64;
 
 /// Appends a [`ClientFrame::Call`].
 #[inline]
 pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
-    encode_with(buffer, |buffer| match call {
-        Call::Request(number, Request::Submit { transfer, tier, downgrade, after })
-            if after.is_empty() =>
-        {
-            let mut writer = Writer(buffer);
-            write_stream(writer.tag(tag::CALL), stream).tag(tag::REQUEST).number(*number);
-            writer.tag(tag::SUBMIT).transfer(transfer);
-            writer.0.extend([*tier as u8, (*downgrade).into(), tag::NONE]);
-        }
-        _ => tollgate_ledger::encode(&ClientFrame::Call(stream, call), buffer),
-    });
+    let write = |writer: &mut Writer| {
+        let Call::Request(number, Request::Submit { transfer, tier, downgrade, after }) = call
+        else {
+            return None;
+        };
+        write_stream(writer.tag(tag::CALL), stream).tag(tag::REQUEST).number(*number);
+        writer.tag(tag::SUBMIT).transfer(transfer).filter(|_| after.is_empty())?;
+        writer.bytes([*tier as u8, (*downgrade).into()]).none().end()
+    };
+    encode_with(buffer, |it| append::<PAYMENT_ROOM>(&ClientFrame::Call(stream, call), it, write));
 }
 
 /// Appends a [`ServerFrame::Response`].
-#[inline]
+#[inline(always)]
 pub fn encode_response(stream: StreamId, response: &Response, buffer: &mut Vec<u8>) {
-    encode_with(buffer, |buffer| {
-        let mut writer = begin_response(stream, response.request, buffer);
-        if write_result(&mut writer, &response.result).is_none() {
-            tollgate_ledger::encode(&response.result, writer.0);
-        }
+    let write = |writer: &mut Writer| {
+        write_stream(writer.tag(tag::RESPONSE), stream).number(response.request);
+        write_result(writer, &response.result)
+    };
+    encode_with(buffer, |it| {
+        append::<RESPONSE_ROOM>(&ServerFrame::Response(stream, response), it, write)
     });
 }
 
 /// The same for [`Refusal::Overloaded`].
 #[inline]
 pub fn encode_overloaded(stream: StreamId, request: u64, buffer: &mut Vec<u8>) {
-    encode_with(buffer, |buffer| {
-        _ = begin_response(stream, request, buffer).tag(tag::ERR).tag(tag::OVERLOADED)
-    });
-}
-
-#[inline(always)]
-fn begin_response(stream: StreamId, request: u64, buffer: &mut Vec<u8>) -> Writer<'_> {
-    let mut writer = Writer(buffer);
-    writer.tag(tag::RESPONSE);
-    write_stream(&mut writer, stream).number(request);
-    writer
+    encode_response(stream, &Response { request, result: Err(Refusal::Overloaded) }, buffer);
 }
 
 /// It is nearly always one byte.
@@ -118,7 +110,6 @@ pub fn skip_submit(bytes: &mut &[u8]) -> Option<u64> {
     Some(number)
 }
 
-/// Writes all of it, or nothing.
 #[inline(always)]
 fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<()> {
     let (status, seal) = match result {
@@ -131,6 +122,7 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             hold: None,
             legs,
         })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
+        Err(Refusal::Overloaded) => return writer.bytes([tag::ERR, tag::OVERLOADED]).end(),
         _ => return None,
     };
     let status = match status {
@@ -140,15 +132,14 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
         _ => return None,
     };
     match seal {
-        None => writer.0.extend([tag::OK, tag::ANSWER, status, tag::NONE, tag::NONE]),
+        None => writer.bytes([tag::OK, tag::ANSWER, status, tag::NONE, tag::NONE]),
         Some(Seal { term, funder: None, tag }) => {
-            writer.0.extend([tag::OK, tag::ANSWER, status, tag::NONE, tag::SOME]);
-            writer.number(*term).tag(tag::NONE).0.extend_from_slice(tag);
+            writer.bytes([tag::OK, tag::ANSWER, status, tag::NONE, tag::SOME]);
+            writer.number(*term).none().bytes(*tag)
         }
         Some(_) => return None,
-    }
-    writer.0.extend(ANSWER_END);
-    Some(())
+    };
+    writer.bytes(ANSWER_END).end()
 }
 
 #[inline(always)]
