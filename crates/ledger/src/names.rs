@@ -89,7 +89,7 @@ impl fmt::Display for WalletId {
 ///
 /// A key that is a UUID in its usual spelling is kept as 16 bytes. Every text has exactly one
 /// representation, also when decoded, so equal keys always compare equal.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(pub(crate) Spelling);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,12 +99,12 @@ pub(crate) enum Spelling {
 }
 
 /// In one step, where the derived hash takes three.
-impl Hash for Spelling {
-    #[inline]
+impl Hash for Key {
+    #[inline(always)]
     fn hash<H: Hasher>(&self, state: &mut H) {
-        match self {
-            Self::Uuid(bytes) => state.write_u128(u128::from_ne_bytes(*bytes)),
-            Self::Text(text) => text.hash(state),
+        match &self.0 {
+            Spelling::Uuid(bytes) => state.write_u128(u128::from_ne_bytes(*bytes)),
+            Spelling::Text(text) => text.hash(state),
         }
     }
 }
@@ -175,12 +175,20 @@ impl fmt::Debug for Key {
 }
 
 /// A transfer's name: `<wallet>:<key>`. That wallet's shard alone decides it.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransferId {
     /// The payer or, for an issue, the wallet that it funds.
     pub wallet: WalletId,
     /// The client's name for it.
     pub key: Key,
+}
+
+impl Hash for TransferId {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.wallet.hash(state);
+        self.key.hash(state);
+    }
 }
 
 impl FromStr for TransferId {

@@ -83,12 +83,12 @@ impl Table {
         self.slots.is_shared()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, key: Hashed) -> Option<&Wallet> {
         self.search(key).ok().map(|place| &self.slots[place].wallet)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, key: Hashed) -> Option<&mut Wallet> {
         self.search(key).ok().map(|place| &mut self.slots.make_mut()[place].wallet)
     }
@@ -116,22 +116,22 @@ impl Table {
 
     /// Prefetches the two cache lines in which the search for a wallet most likely ends.
     #[inline]
-    pub fn anticipate(&self, key: Hashed) {
-        let home = self.home(key);
+    pub fn anticipate(&self, hash: u64) {
+        let home = self.home(hash);
         prefetch(&self.slots[home]);
         prefetch(&self.slots[(home + 2).min(self.slots.len() - 1)]);
     }
 
     /// The slot at which the search for a wallet starts.
     #[inline]
-    fn home(&self, key: Hashed) -> usize {
-        (u64::from(key.hash as u32).wrapping_mul(self.slots.len() as u64) >> u32::BITS) as usize
+    fn home(&self, hash: u64) -> usize {
+        (u64::from(hash as u32).wrapping_mul(self.slots.len() as u64) >> u32::BITS) as usize
     }
 
     /// The slot that holds a wallet, or else the free one that would.
-    #[inline]
+    #[inline(always)]
     fn search(&self, key: Hashed) -> Result<usize, usize> {
-        let mut place = self.home(key);
+        let mut place = self.home(key.hash);
         loop {
             match self.slots[place].id {
                 id if id == Some(key.id) => return Ok(place),

@@ -89,6 +89,7 @@ impl InFlightTable {
         self.entries.prefetch(id);
     }
 
+    #[inline]
     pub fn contains(&self, id: &TransferId) -> bool {
         self.entries.contains_key(id)
     }

@@ -457,12 +457,17 @@ impl Leader {
                 Some(Ok(next)) => tally = Some(next),
             }
         }
-        let decision = self.admission.decide(cx, &mut self.speculation, &self.peers, submission)?;
-        if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
-            self.speculation.count_refund(tally);
-            self.refunds.accept(&submission.transfer, tally);
+        let decision = self.proposer.take_during(&mut self.speculation, |speculation| {
+            let decision = self.admission.decide(cx, speculation, &self.peers, submission)?;
+            if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
+                speculation.count_refund(tally);
+                self.refunds.accept(&submission.transfer, tally);
+            }
+            Ok(decision)
+        })?;
+        if !self.speculation.is_drained() {
+            self.collect(cx.now);
         }
-        self.collect(cx.now);
         Ok(decision)
     }
 
@@ -521,6 +526,7 @@ impl Leader {
     }
 
     /// The ID is free again, so a resend that had joined the transfer now has a turn of its own.
+    #[cold]
     fn refuse(&mut self, cx: &mut Context, submission: Submission, refusal: Refusal) {
         cx.counters.refused += 1;
         cx.answer(submission.sender.caller, Err(refusal));
@@ -532,6 +538,7 @@ impl Leader {
         joined.for_each(|watcher| cx.answer(watcher.caller, Err(Refusal::Undecided)));
     }
 
+    #[cold]
     fn resend(&mut self, cx: &mut Context, submission: Submission) -> Result<(), Refusal> {
         let bytes = follow_up_bytes(&submission.transfer, &submission.after);
         let is_stuck = self.peers.is_stuck(cx.books, &submission.transfer);

@@ -80,6 +80,16 @@ impl Proposer {
         speculation.drain_ops(&mut self.queued);
     }
 
+    /// The same for those that it proposes during `work`.
+    #[inline(always)]
+    pub fn take_during<T>(
+        &mut self,
+        speculation: &mut Speculation,
+        work: impl FnOnce(&mut Speculation) -> T,
+    ) -> T {
+        speculation.proposing_into(&mut self.queued, work)
+    }
+
     pub fn push_urgent(&mut self, op: Op) {
         self.queued.push(op);
         self.mark_urgent();

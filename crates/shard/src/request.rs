@@ -45,6 +45,7 @@ pub fn peers_paid(books: &Books, transfer: &Transfer) -> impl Iterator<Item = Sh
     })
 }
 
+#[inline]
 pub fn check_transfer(
     books: &Books,
     transfer: &Transfer,

@@ -299,7 +299,7 @@ impl<K, V> Index<usize> for RingMap<K, V> {
 }
 
 impl<K, V> IndexMut<usize> for RingMap<K, V> {
-    #[inline]
+    #[inline(always)]
     fn index_mut(&mut self, slot: usize) -> &mut V {
         &mut self.slots[slot].entry.as_mut().expect("it is in use").1
     }

@@ -24,7 +24,7 @@ mod unshown;
 
 use std::{
     collections::VecDeque,
-    iter,
+    iter, mem,
     time::{Duration, Instant},
 };
 
@@ -265,6 +265,16 @@ impl Speculation {
         ops.append(&mut self.effects.ops);
     }
 
+    /// Has the ops that `work` proposes made at the end of `ops`, which spares [moving](Self::drain_ops) them.
+    #[inline(always)]
+    pub fn proposing_into<T>(&mut self, ops: &mut Vec<Op>, work: impl FnOnce(&mut Self) -> T) -> T {
+        assert!(self.effects.ops.is_empty(), "an op was left behind later ones");
+        mem::swap(&mut self.effects.ops, ops);
+        let result = work(self);
+        mem::swap(&mut self.effects.ops, ops);
+        result
+    }
+
     /// What has become of payments to other shards since the last call, in order.
     pub fn drain_peer_updates(&mut self) -> impl Iterator<Item = (ShardId, PeerUpdate)> {
         self.effects.peer_updates.drain(..)
@@ -471,6 +481,7 @@ impl Speculation {
     }
 
     /// How a wallet will stand once everything proposed has committed.
+    #[inline(always)]
     fn standing(&self, books: &Books, id: WalletId) -> Standing {
         match books.wallet(id) {
             Some(wallet) if wallet.closed || self.closing.contains(&id) => Standing::Closed,
@@ -480,6 +491,7 @@ impl Speculation {
     }
 
     /// Why a transfer of this asset cannot be paid, as far as this shard can tell. A split always can.
+    #[inline(always)]
     fn unpayable(&self, books: &Books, transfer: &Transfer, asset: Asset) -> Option<Reason> {
         let payee = transfer.payee().filter(|&payee| books.remote(payee).is_none())?;
         match self.standing(books, payee) {

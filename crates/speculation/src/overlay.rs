@@ -7,7 +7,7 @@
 
 use std::{collections::VecDeque, mem, ops};
 
-use tollgate_ledger::{Amount, TransferId, WalletId};
+use tollgate_ledger::{Amount, TransferId, WalletId, prefetch};
 use tollgate_slots::{AHEAD, RingMap};
 
 use crate::{Speculation, lot_set::LotSet};
@@ -236,6 +236,7 @@ impl WalletOverlays {
         let (number, next) =
             (self.credited, self.credits.pop_front().expect("it was proposed").next);
         self.credited = number.wrapping_add(1);
+        self.credits.get(2 * AHEAD).into_iter().for_each(prefetch);
         self.commit(id, |overlay| {
             assert!(overlay.first_credit == number, "credits commit in the order proposed");
             overlay.crediting.take(amount);

@@ -63,6 +63,7 @@ impl Books {
     }
 
     /// Takes the money of one part, which has left its source, as far as this shard can.
+    #[inline(always)]
     fn deliver(&mut self, part: &Transfer, attempt: Option<Attempt>, at_ms: u64) -> Step {
         match self.destination(part.carried()) {
             // Only a leg that comes back can fail here.
@@ -145,15 +146,17 @@ impl Books {
         Ok(())
     }
 
+    #[inline(always)]
     pub(super) fn open_wallet(&mut self, id: WalletId) -> Result<&mut Wallet, Breach> {
         self.wallets.get_mut(id).filter(|wallet| !wallet.closed).ok_or(NOT_OPEN)
     }
 
-    #[inline]
+    #[inline(always)]
     fn wallet_of(&mut self, id: WalletId, asset: Asset) -> Result<&mut Wallet, Breach> {
         Some(self.open_wallet(id)?).filter(|wallet| wallet.asset == asset).ok_or(OTHER_ASSET)
     }
 
+    #[inline(always)]
     fn withdraw(&mut self, source: Account, amount: Amount, asset: Asset) -> Result<(), Breach> {
         match source {
             Account::Wallet(id) => {
@@ -169,6 +172,7 @@ impl Books {
         Ok(())
     }
 
+    #[inline(always)]
     fn deposit(&mut self, id: WalletId, amount: Amount, asset: Asset) -> Result<(), Breach> {
         let wallet = self.wallet_of(id, asset)?;
         wallet.balance = wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;

@@ -23,6 +23,7 @@ pub type Outcome = (Transfer, Status, SmallVec<[PartOutcome; 1]>);
 
 impl Books {
     /// Whether this ID has been decided, and not forgotten.
+    #[inline(always)]
     pub fn knows(&self, id: &TransferId, archive: &dyn Archive) -> bool {
         self.find(Mark::Decision, id, archive).is_some()
     }
@@ -100,6 +101,7 @@ impl Books {
         transfer.parts().all(|it| self.find(Mark::superseded(&it), &it.id, archive).is_some())
     }
 
+    #[inline(always)]
     pub(super) fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         let (last, horizon) = (self.last_event(), self.horizon());
         archive.find(mark, id).filter(|&number| number <= last && horizon.keeps(id, number))

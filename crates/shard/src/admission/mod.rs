@@ -212,6 +212,7 @@ impl Admission {
     }
 
     /// The offer or the receipt of this transfer has arrived, or it was accepted here.
+    #[inline]
     pub fn note_payment(&mut self, now: Instant, id: &TransferId, posting: Posting) {
         if let Account::Wallet(to) = posting.to
             && let Some(line) = self.lines.get_mut(&to)
