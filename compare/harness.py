@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import shlex
 import signal
@@ -167,26 +168,34 @@ def trial(args: argparse.Namespace, rate: int) -> Result:
     return result
 
 
-def highest_rate(args: argparse.Namespace) -> int:
-    """Bisects for the highest rate that Tollgate sustains."""
+def highest_rate(args: argparse.Namespace, until: float = math.inf) -> int:
+    """Bisects for the highest rate that Tollgate sustains, and begins no trial after `until`."""
     low, high = args.search
-    while high > low * SEARCH_RATIO + 1:
+    rate = round((low * high) ** 0.5)
+    while high > low * SEARCH_RATIO + 1 and time.monotonic() < until:
+        result = trial(args, rate)
+        low, high = (rate, high) if result["sustained"] else (low, rate)
         rate = round((low * high) ** 0.5)
-        low, high = (rate, high) if trial(args, rate)["sustained"] else (low, rate)
-    return int(low)
+        # What an overloaded shard completes is a better guess than the middle.
+        if low * SEARCH_RATIO < result["per_s"] < high / SEARCH_RATIO:
+            rate = result["per_s"]
+    return int(rate)
 
 
-def best_near(args: argparse.Namespace, rate: int) -> Result:
+def best_near(args: argparse.Namespace, rate: int, until: float = math.inf) -> Result:
     """The fastest run that is sustained, in steps up from `rate`, or else down from it.
 
-    One stall misleads a bisection for good, so each scored run finds its own limit.
+    One stall misleads a bisection for good, so each scored run finds its own limit. After `until`
+    it takes no step up, and its steps down are three times as long.
     """
     best = trial(args, rate)
-    if best["sustained"]:
-        while (higher := trial(args, round(best["offered"] * SEARCH_RATIO)))["sustained"]:
-            best = higher
+    while best["sustained"] and time.monotonic() < until:
+        if not (higher := trial(args, round(best["offered"] * SEARCH_RATIO)))["sustained"]:
+            break
+        best = higher
     while not best["sustained"] and best["offered"] > args.search[0]:
-        best = trial(args, round(best["offered"] / SEARCH_RATIO))
+        step = SEARCH_RATIO if time.monotonic() < until else SEARCH_RATIO**3
+        best = trial(args, round(best["offered"] / step))
     return best
 
 

@@ -4,6 +4,7 @@
 import argparse
 import json
 import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,6 +37,11 @@ FLAGS = (
 )
 DISK_GIB = 30
 WAITS = ("p50_ms", "p99_ms", "p999_ms")
+# The shares of --minutes after which each side's search begins no more trials.
+TOLLGATE_SEARCH_SHARE = 0.1
+TIGERBEETLE_SEARCH_SHARE = 0.35
+# What is kept at the end of each run's time for a trial that has just begun.
+TRIAL_S = 30
 
 
 def tigerbeetle(args: argparse.Namespace, flags: str, clients: int | None = None) -> list[Result]:
@@ -67,20 +73,29 @@ def start_cluster(stage: Stage, args: argparse.Namespace, flags: str) -> str:
     return addresses
 
 
-def best_settings(args: argparse.Namespace) -> list[tuple[str, int]]:
-    """The flags and numbers of clients that did best: first all numbers, and then all flags."""
+def best_settings(args: argparse.Namespace, until: float) -> dict[tuple[str, int], float]:
+    """The rate of each setting that there was time to try, the best first.
+
+    It tries another number of clients and other flags in turn, each with the best of the other.
+    """
+    untried_flags, untried_clients = list(args.flags or FLAGS), list(args.clients)
+    flags, clients = untried_flags.pop(0), untried_clients.pop(0)
     rates: dict[tuple[str, int], float] = {}
-
-    def ranked(settings: list[tuple[str, int]]) -> list[tuple[str, int]]:
-        for flags, clients in settings:
-            (result,) = tigerbeetle(args, flags, clients)
-            print(f"trial of TigerBeetle with {flags}: {result}", flush=True)
-            rates[flags, clients] = result["per_s"]
-        return sorted(rates, key=rates.__getitem__, reverse=True)
-
-    first, *others = args.flags or FLAGS
-    _, clients = ranked([(first, clients) for clients in args.clients])[0]
-    return ranked([(flags, clients) for flags in others])[: args.finalists]
+    while True:
+        (result,) = tigerbeetle(args, flags, clients)
+        print(f"trial of TigerBeetle with {flags}: {result}", flush=True)
+        rates[flags, clients] = result["per_s"]
+        flags, clients = max(rates, key=rates.__getitem__)
+        if not (untried_flags or untried_clients):
+            break
+        if time.monotonic() >= until:
+            print(f"no time to try {untried_flags + untried_clients}; pass more --minutes")
+            break
+        if len(untried_clients) > len(untried_flags):
+            clients = untried_clients.pop(0)
+        else:
+            flags = untried_flags.pop(0)
+    return dict(sorted(rates.items(), key=lambda item: -item[1]))
 
 
 def best_of(pacings: list[Result]) -> Result:
@@ -90,12 +105,12 @@ def best_of(pacings: list[Result]) -> Result:
 
 
 def main() -> None:
-    parser = arguments(__doc__, seconds=6)
+    parser = arguments(__doc__, seconds=5)
     rate_arguments(parser)
     parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17 or 0.18")
     parser.add_argument("library", type=Path, help="libtb_client.so of the same release")
     parser.add_argument(
-        "--clients", type=int, nargs="+", default=[1, 2, 4, 8, 16], help="of full batches, to try"
+        "--clients", type=int, nargs="+", default=[4, 8, 2, 16, 1], help="of full batches, to try"
     )
     parser.add_argument(
         "--finalists", type=int, default=2, help="how many of its best settings each run repeats"
@@ -104,35 +119,45 @@ def main() -> None:
         "--gather-us",
         type=int,
         nargs="+",
-        default=[100, 5_000, 10_000, 20_000, 40_000, 80_000],
+        default=[100, 10_000, 20_000, 40_000, 80_000],
         help="how long transfers gather at the peak. The best for each figure counts",
     )
     parser.add_argument(
         "--flags", action="append", help=f"for `tigerbeetle start`, to try in place of {FLAGS}"
     )
+    parser.add_argument(
+        "--minutes", type=float, default=11.5, help="the searches are cut short to end by then"
+    )
     args, table = parser.parse_args(), Table()
+    began, budget_s = time.monotonic(), 60 * args.minutes
     if shutil.disk_usage(args.dir).free < DISK_GIB << 30:
         parser.error(f"its five data files need {DISK_GIB} GiB; pass another --dir")
     args.driver = driver("tigerbeetle")
     print(run(args.binary.resolve(), "version").strip())
 
-    rate, finalists = args.rate or highest_rate(args), best_settings(args)
-    for _ in range(args.runs):
-        pacings = tigerbeetle(args, flags=finalists[0][0])
-        flat_out = [tigerbeetle(args, *settings)[0] for settings in finalists]
+    rate = args.rate or highest_rate(args, began + budget_s * TOLLGATE_SEARCH_SHARE)
+    tried = best_settings(args, began + budget_s * TIGERBEETLE_SEARCH_SHARE)
+    first, *others = list(tried)[: args.finalists]
+    for runs_left in range(args.runs, 0, -1):
+        now = time.monotonic()
+        until = now + (began + budget_s - now) / runs_left - TRIAL_S
+        with Tollgate(args) as tollgate:
+            table.add("Tollgate, 50,000/s", sustain(tollgate, PEAK, args.seconds))
+        pacings = tigerbeetle(args, flags=first[0])
+        flat_out = tigerbeetle(args, *first)
+        flat_out += [tigerbeetle(args, *it)[0] for it in others if time.monotonic() < until]
         for result in pacings:
             table.add(f"TigerBeetle, gathering for {result.pop('gather_us') / 1000:g} ms", result)
         table.add("TigerBeetle, 50,000/s", best_of(pacings))
         table.add("TigerBeetle, best", max(flat_out, key=lambda result: result["per_s"]))
-        table.add("Tollgate, best", best := best_near(args, rate))
+        table.add("Tollgate, best", best := best_near(args, rate, until))
         rate = best["offered"]
-        with Tollgate(args) as tollgate:
-            table.add("Tollgate, 50,000/s", sustain(tollgate, PEAK, args.seconds))
 
     table.summarize("per_s", *WAITS)
     for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):
         ours, its = (table.median(f"{side}, {load}", column) for side in SIDES)
         print(f"{load}: Tollgate's {column} is {ours / its:.3g} times TigerBeetle's")
+    print(f"TigerBeetle's best trial in the search had {tried[first]:,.0f} a second.")
     print("Every balance was right after every run.")
 
 
