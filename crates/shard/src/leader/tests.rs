@@ -67,8 +67,8 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(0), Tier::Safe, Interest::Sender);
-        leader.inflight.open_posted(transfer.clone(), sender);
-        leader.inflight.tell(cx, &transfer, tollgate_ledger::Status::Debited);
+        leader.inflight.open_posted(&transfer, sender);
+        leader.inflight.tell(cx, &transfer, &tollgate_ledger::Status::Debited);
 
         // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
         let claim = Interest::Resender(Box::new(transfer.clone()), true, Box::default());
@@ -164,7 +164,7 @@ fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64
         let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(number), tier, Interest::Sender);
-        leader.inflight.open_posted(transfer.clone(), sender);
+        leader.inflight.open_posted(&transfer, sender);
         leader.inflight.debited(cx, &transfer, leader.peers.get(1));
     }
 }
