@@ -109,3 +109,22 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_longest_op_and_event_have_room() {
+    let (most, wallet) = (u64::MAX, WalletId::new(u64::MAX).unwrap());
+    let id = TransferId { wallet, key: "k".repeat(64).parse().unwrap() };
+    let transfer = Transfer::new(id, Kind::Payment(wallet), Amount(most));
+    let (head, attempt) =
+        (Head { sequence: most, hash: most }, Some(Attempt { term: most, number: most }));
+    let receipt = Receipt { head, transfer: transfer.clone(), attempt, returned: None };
+    let batch =
+        Batch { at_ms: most, ops: vec![Op::Credit { source: u16::MAX, term: most, receipt }] };
+    assert_eq!(batch.encode(), postcard::to_stdvec(&batch).unwrap());
+
+    let (step, payer_earlier, payee_earlier) = (Step::Debited(most), most, most);
+    let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
+    let (event, mut bytes) = (Event { by: TokenId::of(&[7; 32]), at_ms: most, fact }, Vec::new());
+    event.encode(&mut bytes);
+    assert_eq!(bytes, postcard::to_stdvec(&event).unwrap());
+}
