@@ -96,6 +96,12 @@ export const wallet = z.object({
 /** A wallet, now. Only `final` is money, since `pending` may be withdrawn. */
 export type Wallet = z.infer<typeof wallet>;
 
+export const pastBalance = wallet
+  .pick({ id: true, final: true, asset: true })
+  .extend({ at_ms: count, complete: z.boolean() });
+/** A wallet's final balance after all events through `at_ms`. Once `complete`, it cannot change. */
+export type PastBalance = z.infer<typeof pastBalance>;
+
 export const wallets = z.object({ wallets: z.array(wallet.nullable()) });
 export const opened = z.object({ count, created_count: count });
 export const closed = z.object({ id: exact, closed: z.literal(true) });
@@ -149,6 +155,8 @@ export const transferEvent = z.object({
   caused_by: text.nullable(),
   debit: exact.nullable(),
   credit: exact.nullable(),
+  /** In a history: the wallet's final balance after this event. */
+  balance_after: exact.optional(),
   /** For `held`. */
   expires_at_ms: count.optional(),
   /** For `released`: the part of `amount` that was not captured. */

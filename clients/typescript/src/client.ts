@@ -7,6 +7,7 @@ import type {
   ClusterStatus,
   Hold,
   Outcome,
+  PastBalance,
   Readiness,
   StreamEvent,
   Tier,
@@ -57,6 +58,14 @@ export interface CallOptions {
 export interface OpenOptions extends CallOptions {
   /** What they hold, for life, such as `EUR`. One that holds another gives `asset_mismatch`. */
   asset?: string | undefined;
+}
+
+export interface HistoryOptions extends CallOptions {
+  /** Only the events from this Unix time on, and before that one. */
+  fromMs?: number | undefined;
+  toMs?: number | undefined;
+  /** Which come first. The default is `newest`. */
+  order?: "newest" | "oldest" | undefined;
 }
 
 export interface LookupOptions extends CallOptions {
@@ -147,10 +156,27 @@ export class Client {
     return found;
   }
 
-  /** A wallet's committed events, newest first. Each page has its own deadline. */
-  async *history(id: Whole, options?: CallOptions): AsyncGenerator<TransferEvent, void> {
+  /** A wallet's final balance at the end of a Unix millisecond. */
+  async balanceAt(id: Whole, atMs: number, options?: CallOptions): Promise<PastBalance> {
+    const call: Call<PastBalance> = {
+      ...aboutWallet(id),
+      method: "GET",
+      query: { at_ms: encode(requests.unixMs, atMs, "atMs") },
+      answer: answers.pastBalance,
+      matches: (balance) => balance.id === BigInt(id) && balance.at_ms === atMs,
+    };
+    return this.#call(call, options);
+  }
+
+  /** A wallet's committed events, with the balance after each. Each page has its own deadline. */
+  async *history(id: Whole, options: HistoryOptions = {}): AsyncGenerator<TransferEvent, void> {
     const path = `${aboutWallet(id).path}/history`;
-    const query: { limit: number; cursor?: string } = { limit: 100 };
+    const query: Record<string, string | number | undefined> = {
+      limit: 100,
+      from_ms: encode(requests.unixMs.optional(), options.fromMs, "fromMs"),
+      to_ms: encode(requests.unixMs.optional(), options.toMs, "toMs"),
+      order: options.order,
+    };
     for (;;) {
       const page = await this.#call(
         { method: "GET", path, query, answer: answers.history },

@@ -7,6 +7,7 @@ export type {
   Hold,
   LegOutcome,
   Outcome,
+  PastBalance,
   Readiness,
   Status,
   StreamEvent,
@@ -19,6 +20,7 @@ export {
   type CallOptions,
   Client,
   type ClientOptions,
+  type HistoryOptions,
   type LookupOptions,
   type OpenOptions,
 } from "./client.js";

@@ -79,6 +79,7 @@ function isWhole(value: unknown): value is Whole {
 export const whole = z
   .custom<Whole>(isWhole, "must be a whole number from 1 to 2^64-1, and a bigint above 2^53-1")
   .transform(String);
+export const unixMs = z.int().nonnegative();
 export const wholes = z.array(whole);
 export const transferId = z
   .string()

@@ -46,10 +46,7 @@ impl Backup {
     pub fn export(&self, dir: &Path) -> Result<Exported> {
         let mut balances =
             Table::create(dir, "balances", format_args!("wallet,final,closed,asset"))?;
-        let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
-        );
-        let mut history = Table::create(dir, "history", columns)?;
+        let mut history = create_history(dir)?;
         let mut escrow = Escrow::default();
         let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,asset,reference");
         let mut holds = Table::create(dir, "holds", columns)?;
@@ -67,7 +64,7 @@ impl Backup {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
-                write_event(&mut history, &books, number, &event?)?;
+                write_event(&mut history, (shard, books.shards()), number, &event?)?;
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
@@ -76,6 +73,13 @@ impl Backup {
         durable::sync_folder(dir).with_context(|| unwritable(dir))?;
         Ok(Exported { balances, history, escrow, holds, frozen })
     }
+}
+
+pub(crate) fn create_history(dir: &Path) -> Result<Table> {
+    let columns = format_args!(
+        "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
+    );
+    Table::create(dir, "history", columns)
 }
 
 fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
@@ -133,8 +137,13 @@ fn bring_forward(
     })
 }
 
-/// One row for each wallet that the event concerns.
-fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> Result<()> {
+/// One row for each wallet that the event concerns, on one of so many shards.
+pub(crate) fn write_event(
+    table: &mut Table,
+    (shard, shards): (ShardId, u16),
+    number: u64,
+    event: &Event,
+) -> Result<()> {
     let (transfer, step) = match event.fact {
         Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
         Fact::Freeze(wallet, frozen, _) => {
@@ -149,9 +158,8 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
     let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
     for wallet in step.histories(transfer).into_iter().flatten() {
-        let changes = step.changes(transfer).flat_map(Change::signed);
-        let change: i128 = changes.filter(|&(id, _)| id == wallet).map(|(_, by)| by).sum();
-        if change == 0 && books.remote(wallet).is_some() {
+        let change = event.change_of(wallet);
+        if change == 0 && wallet.shard(shards) != shard {
             continue;
         }
         table.row(format_args!(
@@ -219,7 +227,7 @@ impl Escrow {
 }
 
 /// A file that gets its name once it is whole.
-struct Table {
+pub(crate) struct Table {
     path: PathBuf,
     draft: PathBuf,
     file: BufWriter<File>,
@@ -248,7 +256,7 @@ impl Table {
     }
 
     /// Gives the number of rows below the header.
-    fn finish(mut self) -> Result<u64> {
+    pub fn finish(mut self) -> Result<u64> {
         let named = self.sync().and_then(|()| std::fs::rename(&self.draft, &self.path));
         named.with_context(|| unwritable(&self.path)).map(|()| self.lines - 1)
     }
@@ -271,7 +279,7 @@ impl Display for Columns<'_> {
 }
 
 /// A reference as a field that no spreadsheet runs, and no terminal obeys.
-struct Quoted<'a>(&'a Reference);
+pub struct Quoted<'a>(pub &'a Reference);
 
 impl Display for Quoted<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -20,6 +20,7 @@ mod export;
 mod file;
 mod history;
 mod manifest;
+mod period;
 mod restore;
 mod take;
 #[cfg(test)]
@@ -29,9 +30,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 pub use chain::Base;
-pub use export::Exported;
+pub use export::{Exported, Quoted};
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
+pub use period::{ExportedPeriod, export_period};
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{BadPage, Binder, Books, Cut, ShardId, Totals};
 use tollgate_wire::Cursor;

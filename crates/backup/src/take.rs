@@ -96,7 +96,7 @@ async fn fetch(
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let ends = each_shard(&checkpoint, |shard, cut| {
-            fetch_page(patient, shard, cut, after(cut.last_event.saturating_sub(1)))
+            fetch_page(patient, shard, cut.last_event, after(cut.last_event.saturating_sub(1)))
         });
         let Some(ends) = ends.await? else { continue };
         let starts = each_shard(&checkpoint, |shard, cut| {
@@ -161,8 +161,7 @@ async fn resume(
     }
     if start.event <= cut.last_event {
         // A feed from the event before does not wait for news, and its cursor names that event's leader.
-        let through = Cut { last_event: start.event, ..cut.clone() };
-        let page = fetch_page(client, shard, &through, after(start.event - 1)).await?;
+        let page = fetch_page(client, shard, start.event, after(start.event - 1)).await?;
         let Some((_, ours)) = page else { return Ok(None) };
         // Backups of format 6 name no leader.
         if start.term == 0 || (start.term, start.nonce) == (ours.term, ours.nonce) {
@@ -208,7 +207,7 @@ async fn fetch_events(
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
     while cursor.event < cut.last_event {
-        let Some((events, next)) = fetch_page(client, shard, cut, cursor).await? else {
+        let Some((events, next)) = fetch_page(client, shard, cut.last_event, cursor).await? else {
             return file.finish().await.map(|_| None);
         };
         cursor = Cursor { notice: (0, 0), ..next };
@@ -219,22 +218,22 @@ async fn fetch_events(
 }
 
 /// A cursor that fits any history.
-fn after(event: u64) -> Cursor {
+pub(crate) fn after(event: u64) -> Cursor {
     Cursor { event, ..Cursor::default() }
 }
 
-/// The cut's next events, at least one if it has any, and the cursor at the last of them. Gives
-/// none if the shard no longer has them, or has lost the event of `cursor`.
-async fn fetch_page(
+/// The next events through number `last`, at least one if there are any, and the cursor at the last of
+/// them. Gives none if the shard no longer has them, or has lost the event of `cursor`.
+pub(crate) async fn fetch_page(
     client: &Client,
     shard: ShardId,
-    cut: &Cut,
+    last: u64,
     mut cursor: Cursor,
 ) -> Result<Option<(Vec<Event>, Cursor)>> {
     let (after, mut events) = (cursor.event, Vec::new());
-    // No page goes beyond the cut, so the last cursor names the leader of the cut's last event.
-    let limit = u16::try_from(cut.last_event - after).unwrap_or(u16::MAX);
-    while events.is_empty() && after < cut.last_event {
+    // No page goes beyond that event, so the last cursor names its leader.
+    let limit = u16::try_from(last - after).unwrap_or(u16::MAX);
+    while events.is_empty() && after < last {
         let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
             Err(error)
                 if matches!(
@@ -246,9 +245,7 @@ async fn fetch_page(
             }
             feed => feed?,
         };
-        if feed.items.is_empty()
-            && client.feed(shard, None, None).await?.cursor.event < cut.last_event
-        {
+        if feed.items.is_empty() && client.feed(shard, None, None).await?.cursor.event < last {
             return Ok(None);
         }
         for item in feed.items {

@@ -3,7 +3,6 @@
 use std::{
     fmt::Display,
     io::{self, Write},
-    time::{Duration, UNIX_EPOCH},
 };
 
 use anstyle::{AnsiColor, Style};
@@ -39,7 +38,8 @@ impl Format {
         say(self.line(json, text));
     }
 
-    fn line(self, json: &impl Serialize, text: impl Display) -> String {
+    /// The line that [`print`](Self::print) would print.
+    pub fn line(self, json: &impl Serialize, text: impl Display) -> String {
         if !self.json {
             return text.to_string();
         }
@@ -145,7 +145,7 @@ fn style_of(status: &Status) -> Style {
 }
 
 /// A user's text in quotes, with whatever could steer a terminal or end the quotes spelt out.
-fn quoted(text: &str) -> String {
+pub fn quoted(text: &str) -> String {
     let mut line = String::from('"');
     for character in text.chars() {
         if steers_terminal(character) || matches!(character, '"' | '\\') {
@@ -191,10 +191,13 @@ fn movement(movement: &api::Movement) -> String {
 
 /// When an event was committed, or as wide a note that it is not.
 pub fn time(at_ms: Option<u64>) -> String {
-    let time = at_ms.map_or("(not committed)".into(), |at_ms| {
-        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at_ms)).to_string()
-    });
-    format!("{DIM}{time:24}{DIM:#}")
+    format!("{DIM}{:24}{DIM:#}", at_ms.map_or("(not committed)".into(), rfc3339))
+}
+
+/// A Unix time in UTC, or its number if it is beyond the year 9999.
+pub fn rfc3339(at_ms: u64) -> String {
+    let time = at_ms.try_into().ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(|| at_ms.to_string(), |time| format!("{time:.3}"))
 }
 
 /// The equation of one asset other than the default.

@@ -59,6 +59,7 @@ pub mod router;
 mod shard;
 mod socket;
 mod spacing;
+mod statements;
 mod wallets;
 
 pub use acknowledgment::{Acknowledgment, AnswerSlot};

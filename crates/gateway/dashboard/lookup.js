@@ -63,7 +63,7 @@ async function wallet(id) {
     dependencies(found.depends_on),
     events.length > 0 && [
       h("h3", "Latest events"),
-      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each), reference(each)])),
+      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)])),
     ],
   ];
 }

@@ -28,4 +28,6 @@ pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,
     RedemptionRequest, Status, TransferKind, TransferRequest,
 };
-pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet, WalletChange, Wallets};
+pub use wallet::{
+    Closed, OpenRequest, Opened, PastBalance, Range, Wallet, WalletChange, WalletRead, Wallets,
+};

@@ -4,6 +4,7 @@ mod cluster;
 mod dashboard;
 mod events;
 mod faults;
+mod history;
 mod holds;
 mod ready;
 pub mod transfers;
@@ -79,7 +80,7 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(holds::void))
         .routes(routes!(wallets::open, wallets::wallets))
         .routes(routes!(wallets::wallet, wallets::change, wallets::close))
-        .routes(routes!(wallets::history))
+        .routes(routes!(history::history))
         .routes(routes!(events::events))
         .routes(routes!(cluster::status))
         .routes(routes!(cluster::checkpoint))

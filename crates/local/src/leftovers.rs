@@ -22,7 +22,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// After so many sweeps the operator is told of a folder that stays. Most go in the first or second.
 const SWEEPS_BEFORE_WARNING: u64 = 5;
 /// The only folders that a sound replica makes in its own.
-const ARCHIVE_FOLDERS: [&str; 6] = ["archive", "events", "index", "undated", "tables", "settled"];
+const ARCHIVE_FOLDERS: [&str; 7] =
+    ["archive", "markers", "events", "index", "undated", "tables", "settled"];
 
 /// Keeps removing the leftovers among the replicas' folders in `data`.
 pub(crate) async fn sweep(data: PathBuf, client: Client) {

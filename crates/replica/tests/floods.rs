@@ -56,7 +56,10 @@ impl CountingArchive {
     fn first_of(&self, query: &Query) -> Option<u64> {
         match query {
             Query::Transfer(id) => self.inner.find(Mark::Decision, id),
-            Query::Events { .. } | Query::History { .. } | Query::Refunds(_) => query.first(),
+            Query::Events { .. }
+            | Query::History { .. }
+            | Query::Refunds(_)
+            | Query::Markers { .. } => query.first(),
         }
     }
 

@@ -202,6 +202,8 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Freeze(..)
         | Request::Balances(_)
         | Request::History { .. }
+        | Request::Statement(_)
+        | Request::Span(_)
         | Request::Feed { .. }
         | Request::Checkpoint(_)
         | Request::CutFrom { .. }

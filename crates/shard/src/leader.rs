@@ -33,7 +33,7 @@ use crate::{
     },
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
-    reads::{BalancesRead, HistoryRead, Reads, Step, Task},
+    reads::{BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task},
     refunds::Refunds,
     request::{check_overrides, check_transfer, check_wallets, follow_up_bytes, needs_to_confirm},
     retention::Retention,
@@ -305,7 +305,12 @@ impl Leader {
                 check_wallets(cx.books, &[wallet])?;
                 self.read(cx, caller, (Class::History, HistoryRead::bytes(limit)), request)?;
             }
+            Request::Statement(ref query) => {
+                check_wallets(cx.books, &[query.wallet])?;
+                self.read(cx, caller, (Class::History, HistoryRead::bytes(query.limit)), request)?;
+            }
             Request::Lots
+            | Request::Span(_)
             | Request::Grants
             | Request::TokenLimits
             | Request::AdminActs
@@ -1115,6 +1120,10 @@ impl Leader {
                 (read.step(cx.books, &self.speculation, cost), Task::Balances(read))
             }
             Task::History(mut read) => (read.step(cx.books, events, cost)?, Task::History(read)),
+            Task::Statement(mut read) => {
+                (read.step((cx.books, cx.archive), events, cost)?, Task::Statement(read))
+            }
+            Task::Span(mut read) => (read.step(&events, cost)?.map(Reply::Span), Task::Span(read)),
             Task::Feed(mut reader) => {
                 let reply = self.subscriptions.step(cx, events, &mut reader, cost)?;
                 if reply.is_none() && reader.is_at_end(cx.books) {
@@ -1163,6 +1172,13 @@ impl Leader {
             Request::History { wallet, from, limit } => {
                 let read = HistoryRead::new(books, wallet, from, limit)?;
                 self.reads.resume(permit, Task::History(read));
+            }
+            Request::Statement(query) => {
+                self.reads
+                    .resume(permit, Task::Statement(StatementRead::new(books, *query)?.into()));
+            }
+            Request::Span(period) => {
+                self.reads.resume(permit, Task::Span(SpanRead::new(books, period)?.into()));
             }
             Request::Lookup { id, ticket, wait } => {
                 *cost += LOOKUP_COST;

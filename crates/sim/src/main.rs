@@ -33,6 +33,9 @@ struct Args {
     /// Have the clients follow the feeds of some wallets.
     #[arg(long)]
     streams: bool,
+    /// Have the clients read statements.
+    #[arg(long)]
+    statements: bool,
     /// Give the wallets several assets.
     #[arg(long)]
     assets: bool,
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         fuzz,
         cancels,
         streams,
+        statements,
         assets,
         lost,
         rollbacks,
@@ -86,6 +90,7 @@ fn main() -> ExitCode {
         fuzz,
         cancels,
         streams,
+        statements,
         assets,
         lost,
         rollbacks,

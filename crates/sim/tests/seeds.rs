@@ -33,6 +33,11 @@ fn every_promise_holds_with_several_assets() {
     passes(Mode { assets: true, ..Mode::default() }, 0..60);
 }
 
+#[test]
+fn every_promise_holds_while_clients_read_statements() {
+    passes(Mode { statements: true, ..Mode::default() }, 0..60);
+}
+
 /// Each run has hash tables with keys of its own, and starts at another real instant.
 #[test]
 fn a_seed_always_sends_the_same_frames_at_the_same_times() {

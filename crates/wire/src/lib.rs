@@ -15,6 +15,7 @@ mod reply;
 mod request;
 mod settings;
 pub mod spare;
+mod statement;
 mod status;
 pub mod tcp;
 pub mod text;
@@ -37,6 +38,7 @@ pub use reply::{
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use settings::Settings;
+pub use statement::{Order, Statement, StatementLine, StatementQuery};
 pub use status::{
     CopyProgress, Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role,
 };

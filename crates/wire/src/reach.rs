@@ -39,6 +39,7 @@ impl Request {
             Self::History { wallet, .. } | Self::Feed { wallet: Some(wallet), .. } => {
                 check(read, &[*wallet])
             }
+            Self::Statement(query) => check(read, &[query.wallet]),
             // These tell of no wallet.
             Self::Ping
             | Self::Status
@@ -49,6 +50,7 @@ impl Request {
             Self::Feed { wallet: None, .. }
             | Self::Checkpoint(_)
             | Self::CutFrom { .. }
+            | Self::Span(_)
             | Self::Lots => check_all(read),
             Self::Pages { .. }
             | Self::Grant(_)

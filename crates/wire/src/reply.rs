@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Status,
-    Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
+    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Span,
+    Status, Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
 };
 
-use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
+use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat, Statement};
 
 /// The most lots in a list of them, or in a part of a cut that has several channels.
 pub const REPLY_LOTS_MAX: usize = 100_000;
@@ -55,6 +55,8 @@ pub enum Reply {
     TokenLimits(BTreeMap<TokenHash, TokenLimits>),
     /// Oldest first.
     AdminActs(Vec<AdminAct>),
+    Statement(Box<Statement>),
+    Span(Span),
 }
 
 /// How far a transfer has got.
@@ -313,4 +315,8 @@ pub enum Refusal {
         .0, .1.named().map_or("the default asset".into(), |asset| asset.to_string())
     )]
     OtherAsset(WalletId, Asset),
+    #[error(
+        "that time is older than the retention, so its events and balances are no longer known"
+    )]
+    ForgottenTime,
 }

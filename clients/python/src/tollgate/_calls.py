@@ -19,6 +19,7 @@ from ._types import (
     Json,
     Legs,
     Outcome,
+    PastBalance,
     Payment,
     Tier,
     TollgateError,
@@ -72,6 +73,12 @@ class Calls:
         """A wallet's balances."""
         request = Request("GET", _wallet_path(id), matching.is_for_wallet, id, wallet=id)
         return Wallet.from_json(await self._sender.call(request))
+
+    async def balance_at(self, id: int, at_ms: int) -> PastBalance:
+        """A wallet's final balance at the end of a Unix millisecond."""
+        path = with_query(_wallet_path(id), at_ms=format(at_ms))
+        request = Request("GET", path, partial(matching.is_for_past_balance, at_ms), id)
+        return PastBalance.from_json(await self._sender.call(request))
 
     async def wallets(self, ids: Iterable[int]) -> list[Wallet | None]:
         """Any number of wallets, in order, with None for one that was never opened.
@@ -326,10 +333,10 @@ class Calls:
 
 
 async def history_page(
-    sender: Sender, id: int, cursor: str | None
+    sender: Sender, id: int, cursor: str | None, selection: Json
 ) -> tuple[list[Event], str | None]:
     """A page's events, and the cursor of the next page if there is one."""
-    path = with_query(f"{_wallet_path(id)}/history", cursor=cursor)
+    path = with_query(f"{_wallet_path(id)}/history", cursor=cursor, **selection)
     page = await sender.call(Request("GET", path, matching.is_for_history, id))
     return [Event.from_json(event) for event in page["events"]], page["next"]
 

@@ -15,7 +15,7 @@ from ._events import Events
 from ._loop import LoopWaiter
 from ._sender import Sender
 from ._settings import Settings
-from ._types import Event
+from ._types import Event, Order
 from ._waiting import BlockingWaiter, T, finish
 
 P = ParamSpec("P")
@@ -74,6 +74,7 @@ class Client:
     open_wallets = _blocking(Calls.open_wallets, is_bulk=True)
     close_wallet = _blocking(Calls.close_wallet)
     wallet = _blocking(Calls.wallet)
+    balance_at = _blocking(Calls.balance_at)
     wallets = _blocking(Calls.wallets, is_bulk=True)
     issue = _blocking(Calls.issue)
     redeem = _blocking(Calls.redeem)
@@ -87,11 +88,21 @@ class Client:
     void = _blocking(Calls.void)
     set_frozen = _blocking(Calls.set_frozen)
 
-    def history(self, id: int) -> Generator[Event, None, None]:
-        """A wallet's committed events, newest first."""
-        cursor = None
+    def history(
+        self,
+        id: int,
+        *,
+        from_ms: int | None = None,
+        to_ms: int | None = None,
+        order: Order | None = None,
+    ) -> Generator[Event, None, None]:
+        """A wallet's committed events, newest first unless `order` is "oldest".
+
+        It gives those from the Unix time `from_ms` on, and before `to_ms`.
+        """
+        cursor, selection = None, {"from_ms": from_ms, "to_ms": to_ms, "order": order}
         while True:
-            events, cursor = finish(history_page(self._sender, id, cursor))
+            events, cursor = finish(history_page(self._sender, id, cursor, selection))
             yield from events
             if cursor is None:
                 return
@@ -139,11 +150,18 @@ class AsyncClient(Calls):
         """Closes its connections."""
         await self._sender.close()
 
-    async def history(self, id: int) -> AsyncGenerator[Event, None]:
-        """A wallet's committed events, newest first."""
-        cursor = None
+    async def history(
+        self,
+        id: int,
+        *,
+        from_ms: int | None = None,
+        to_ms: int | None = None,
+        order: Order | None = None,
+    ) -> AsyncGenerator[Event, None]:
+        """As `Client.history`."""
+        cursor, selection = None, {"from_ms": from_ms, "to_ms": to_ms, "order": order}
         while True:
-            events, cursor = await history_page(self._sender, id, cursor)
+            events, cursor = await history_page(self._sender, id, cursor, selection)
             for event in events:
                 yield event
             if cursor is None:

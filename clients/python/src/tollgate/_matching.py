@@ -58,6 +58,10 @@ def is_for_wallet(id: int, answer: Json) -> bool:
     return int(answer["id"]) == int(id)
 
 
+def is_for_past_balance(at_ms: int, id: int, answer: Json) -> bool:
+    return is_for_wallet(id, answer) and answer["at_ms"] == int(at_ms)
+
+
 def is_for_wallets(ids: list[int], answer: Json) -> bool:
     pairs = zip(ids, answer["wallets"], strict=True)
     return all(wallet is None or is_for_wallet(id, wallet) for id, wallet in pairs)

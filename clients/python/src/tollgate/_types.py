@@ -12,6 +12,7 @@ from typing import Any, Literal, NamedTuple
 
 Json = dict[str, Any]
 Tier = Literal["instant", "fast", "safe"]
+Order = Literal["newest", "oldest"]
 Status = Literal[
     "tentative", "debited", "completed", "refunded", "partly_refunded", "reverted", "rejected"
 ]
@@ -218,6 +219,23 @@ class Wallet:
 
 
 @dataclass(frozen=True, kw_only=True)
+class PastBalance:
+    """A wallet's final balance after all events through `at_ms`."""
+
+    id: int
+    final: int
+    asset: str | None
+    at_ms: int
+    complete: bool
+    """Whether its shard has committed something later, so that this can no longer change."""
+
+    @classmethod
+    def from_json(cls, json: Json) -> PastBalance:
+        same = {name: json[name] for name in ("asset", "at_ms", "complete")}
+        return cls(**same, id=int(json["id"]), final=int(json["final"]))
+
+
+@dataclass(frozen=True, kw_only=True)
 class Hold:
     """A hold, now. Unless rejected, `captured`, `released` and `remaining` add up to `amount`."""
 
@@ -264,6 +282,8 @@ class Event:
     """The name of the token whose request caused it."""
     by_id: str | None = None
     asset: str | None = None
+    balance_after: int | None = None
+    """In a history: the wallet's final balance after this event."""
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
@@ -287,6 +307,7 @@ class Event:
             payer=_optional(json.get("from")),
             payee=_optional(json.get("to")),
             amount=_optional(json.get("amount")),
+            balance_after=_optional(json.get("balance_after")),
             cursor=cursor,
             json=json,
         )

@@ -1,16 +1,18 @@
-//! `tollgate export`: balances, history and escrow at one checkpoint, as CSV.
+//! `tollgate export`: balances, history and escrow at one checkpoint, or the history of a period, as CSV.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use tempfile::TempDir;
-use tollgate_backup::{Backup, Exported, create_empty};
+use tollgate_backup::{Backup, Exported, ExportedPeriod, create_empty, export_period};
+use tollgate_ledger::Period;
 use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
     output::{Format, counted, note, time},
+    period::{PeriodArgs, note_if_incomplete},
 };
 
 #[derive(clap::Args)]
@@ -21,14 +23,29 @@ pub struct Args {
     #[arg(long, value_name = "BACKUP")]
     from: Option<PathBuf>,
     #[command(flatten)]
+    period: PeriodArgs,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
+pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exit> {
+    let period = period.period()?;
     create_empty(&dir)?;
     let scratch = claim(&dir)?;
+    let line = |name, rows: u64| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));
+    if period != Period::default() {
+        let ExportedPeriod { rows, is_complete } = match from {
+            Some(from) => Backup::open(&from)?.export_period(period, &dir)?,
+            None => export_period(&remote.connect().await?, period, &dir).await?,
+        };
+        let report = json!({ "from_ms": period.from_ms, "to_ms": period.to_ms,
+            "complete": is_complete, "rows": { "history": rows } });
+        format.report(&report, line("history.csv", rows));
+        note_if_incomplete(period, is_complete);
+        return Ok(Exit::Done);
+    }
     let (backup, checkpoint) = match from {
         Some(from) => {
             let backup = Backup::open(&from)?;
@@ -39,7 +56,6 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
     let Exported { balances, history, escrow, holds, frozen } = backup.export(&dir)?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
-    let line = |name, rows| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));
     let lines = [
         format!("checkpoint {checkpoint} at {}", time(Some(at_ms))),
         line("balances.csv", balances),

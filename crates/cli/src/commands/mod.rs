@@ -19,6 +19,7 @@ mod relocate;
 mod restore;
 mod server;
 mod set;
+mod statement;
 mod status;
 mod token;
 mod transfer;
@@ -59,6 +60,8 @@ pub enum Command {
     NewKey,
     /// Find out what became of a transfer
     Lookup(lookup::Args),
+    /// Print what entered and left a wallet in a period, with running balances
+    Statement(statement::Args),
     /// Print events as they happen
     Watch(watch::Args),
     /// Deliver committed events to a URL, signed, at least once and in each shard's order
@@ -147,6 +150,7 @@ impl Command {
             Self::Issue(args) => light(transfer::issue(args)),
             Self::Redeem(args) => light(transfer::redeem(args)),
             Self::Transfer(args) => light(transfer::run(args)),
+            Self::Statement(args) => light(statement::run(args)),
             Self::Hold(command) => light(hold::run(command)),
             Self::NewKey => transfer::print_new_key(),
             Self::Lookup(args) => light(lookup::run(args)),

@@ -4,10 +4,10 @@ use std::{io::ErrorKind, ops::RangeInclusive, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_client::Client;
-use tollgate_gateway::api::{self, Place};
-use tollgate_ledger::{Asset, Fact, WalletId};
+use tollgate_gateway::api;
+use tollgate_ledger::{Asset, Period, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::{Balance, Refusal, Request};
+use tollgate_wire::{Balance, Order, Refusal, Request, StatementQuery};
 
 use crate::{
     exit::Exit,
@@ -186,16 +186,14 @@ async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format)
 async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format) -> Result<Exit> {
     let (shard, mut from, mut left) = (client.shard_of(wallet), None, limit);
     while left > 0 {
-        let page = client.history(wallet, from, left.min(HISTORY_PAGE) as u16).await;
+        let (period, limit) = (Period::default(), left.min(HISTORY_PAGE) as u16);
+        let page = client
+            .statement(StatementQuery { wallet, period, order: Order::Newest, from, limit })
+            .await;
         let page = page.with_context(|| format!("wallet {wallet}"))?;
-        left = if page.next.is_some() { left.saturating_sub(page.events.len()) } else { 0 };
+        left = if page.next.is_some() { left.saturating_sub(page.lines.len()) } else { 0 };
         from = page.next;
-        for (number, event) in page.events {
-            let place = Place::new(shard, number, &event, &page.names);
-            let Fact::Transfer { transfer, step, .. } = event.fact else { continue };
-
-            format.event(&api::Event::committed(place, transfer, step, Some(wallet)))?;
-        }
+        api::Event::of_statement(shard, wallet, page).try_for_each(|event| format.event(&event))?;
     }
     Ok(Exit::Done)
 }

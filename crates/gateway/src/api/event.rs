@@ -6,8 +6,8 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, Step, TokenNames, Transfer, TransferId, WalletId};
-use tollgate_wire::Notice;
+use tollgate_ledger::{Fact, ShardId, Step, TokenNames, Transfer, TransferId, WalletId};
+use tollgate_wire::{Notice, Statement};
 use utoipa::ToSchema;
 
 use super::{Movement, Positive, Status, Sum, Text};
@@ -106,6 +106,9 @@ pub struct Event {
     pub debit: Option<Positive>,
     /// The wallet whose final balance this step raised by `amount`.
     pub credit: Option<Positive>,
+    /// In a wallet's history: its final balance after this step.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub balance_after: Option<Sum>,
     /// For `held`: when the hold expires, in Unix time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at_ms: Option<u64>,
@@ -202,6 +205,20 @@ impl Event {
         }
     }
 
+    /// The steps on a page of a wallet's statement, which leaves out its freezes.
+    pub fn of_statement(
+        shard: ShardId,
+        wallet: WalletId,
+        page: Statement,
+    ) -> impl Iterator<Item = Self> {
+        page.lines.into_iter().filter_map(move |line| {
+            let place = Place::new(shard, line.number, &line.event, &page.names);
+            let Fact::Transfer { transfer, step, .. } = line.event.fact else { return None };
+            let balance_after = Some(line.balance_after.into());
+            Some(Self { balance_after, ..Self::committed(place, transfer, step, Some(wallet)) })
+        })
+    }
+
     /// News of speculation.
     pub fn notice(shard: ShardId, notice: Notice, transfer: Transfer) -> Self {
         let r#type = match notice {
@@ -221,6 +238,7 @@ impl Event {
             caused_by: None,
             debit: None,
             credit: None,
+            balance_after: None,
             expires_at_ms: None,
             released: None,
             refundable: None,
@@ -267,8 +285,14 @@ impl Freeze {
 /// One page of a wallet's committed events.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct History {
-    /// Newest first.
+    /// In the order asked for.
     pub events: Vec<Event>,
     /// The `cursor` for the next page. Null on the last.
     pub next: Option<String>,
+    /// The final balance before this page's oldest event.
+    pub opening_balance: Sum,
+    /// The final balance after its newest.
+    pub closing_balance: Sum,
+    /// Whether the shard has committed something at `to_ms` or later, so that the period can get no more events.
+    pub complete: bool,
 }

@@ -253,7 +253,7 @@ impl From<Refusal> for Problem {
             Refusal::WalletLimit(_) => Code::WalletLimit,
             Refusal::OtherAsset(..) => Code::AssetMismatch,
             Refusal::ForgedTicket => Code::InvalidTicket,
-            Refusal::Expired => Code::Expired,
+            Refusal::Expired | Refusal::ForgottenTime => Code::Expired,
             Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,
             Refusal::Forgotten(..) | Refusal::LostHistory => Code::CursorExpired,
             Refusal::Invalid(_) => Code::InvalidInput,

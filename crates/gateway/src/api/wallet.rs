@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Asset, TransferId, WalletId};
-use tollgate_wire::Balance;
+use tollgate_wire::{Balance, Statement};
 use utoipa::ToSchema;
 
 use super::{Positive, Sum, Text};
@@ -96,6 +96,37 @@ pub struct Wallet {
     /// What it holds. Null for the default asset.
     #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
     pub asset: Option<Text<Asset>>,
+}
+
+/// A wallet's final balance at a given time.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PastBalance {
+    /// Its number.
+    pub id: Positive,
+    /// The balance after all events through `at_ms`.
+    pub r#final: Sum,
+    /// What it holds. Null for the default asset.
+    #[schema(value_type = Option<String>)]
+    pub asset: Option<Text<Asset>>,
+    /// The time that was asked for.
+    pub at_ms: u64,
+    /// Whether the shard has committed something later, so that this answer can no longer change.
+    pub complete: bool,
+}
+
+impl PastBalance {
+    pub(crate) fn new(id: Positive, at_ms: u64, page: &Statement) -> Self {
+        let asset = page.asset.named().map(Text);
+        Self { id, r#final: page.closing.into(), asset, at_ms, complete: page.is_complete }
+    }
+}
+
+/// A `Wallet`, unless `at_ms` was given.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum WalletRead {
+    Now(Wallet),
+    Past(PastBalance),
 }
 
 /// Many wallets, each as it was at some moment during the request.

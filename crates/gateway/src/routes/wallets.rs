@@ -1,21 +1,21 @@
 //! Opening, reading and closing wallets.
 
-use std::{fmt, str::FromStr, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
-    extract::{Request, State},
+    extract::{FromRequestParts, Request, State},
     http::HeaderMap,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use serde::Deserialize;
-use tollgate_ledger::{Fact, Scope, WalletId};
+use tollgate_ledger::{Scope, WalletId};
 use utoipa::IntoParams;
 
 use crate::{
     Gateway,
     api::{
-        Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
-        Wallet, WalletChange, Wallets, asset_or_default,
+        Closed, Code, OpenRequest, Opened, PastBalance, Positive, Problem, Range, Wallet,
+        WalletChange, WalletRead, Wallets, asset_or_default,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
@@ -28,8 +28,6 @@ const WALLET_BYTES: usize = 32;
 const READ_MAX: usize = 1_000;
 /// About what one wallet holds while it is being read.
 const BALANCE_BYTES: usize = 256;
-const PAGE_DEFAULT: u16 = 100;
-const PAGE_MAX: u16 = 1_000;
 
 /// Open wallets
 ///
@@ -78,20 +76,36 @@ pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
     Err(Problem::new(code, format_args!("a request opens 1 to {OPEN_MAX} wallets")))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Moment {
+    /// Gives only the final balance, as it was at the end of this Unix millisecond.
+    at_ms: Option<u64>,
+}
+
 /// Read a wallet
 ///
 /// Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/wallets/{id}", tag = "wallets",
-    params(("id" = Positive, Path, description = "The wallet's number")),
-    responses((status = 200, description = "Its balances", body = Wallet,
+    params(("id" = Positive, Path, description = "The wallet's number"), Moment),
+    responses((status = 200, description = "Its balances", body = WalletRead,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn wallet(
     State(gateway): State<Arc<Gateway>>,
     path: Result<Path<Positive>, Problem>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (Caller(client), _place) = Caller::on_own_thread(&request.into_parts().0, &gateway)?;
+    let (mut parts, _) = request.into_parts();
+    let (Caller(client), _place) = Caller::on_own_thread(&parts, &gateway)?;
     let Path(id) = path?;
+    if parts.uri.query().is_some()
+        && let Query(Moment { at_ms: Some(at_ms) }) =
+            Query::from_request_parts(&mut parts, &()).await?
+    {
+        let page = Box::pin(client.balance_at(id.into(), at_ms)).await?;
+        return Ok(Json(PastBalance::new(id, at_ms, &page)).into_response());
+    }
+    drop(parts);
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
     let balance = client.balance(id.into()).await?.ok_or_else(never)?;
     Ok(gateway.hints.add(&client, id.into(), Wallet::new(id.into(), balance)))
@@ -172,82 +186,4 @@ pub async fn close(
 ) -> Result<Json<Closed>, Problem> {
     client.close(id.into()).await?;
     Ok(Json(Closed { id, closed: true }))
-}
-
-/// Where a page of history begins: `<event>-<wallet>`. An event can be in two wallets' histories, so
-/// its number alone would let one wallet's cursor skip part of the other's history.
-struct HistoryCursor {
-    event: u64,
-    /// Cursors that the first release gave have none.
-    wallet: Option<WalletId>,
-}
-
-impl HistoryCursor {
-    fn event_of(self, wallet: WalletId) -> Result<u64, Problem> {
-        let Some(other) = self.wallet.filter(|&it| it != wallet) else { return Ok(self.event) };
-        let detail = format_args!("that cursor is from the history of wallet {other}");
-        Err(Problem::new(Code::InvalidCursor, detail))
-    }
-}
-
-impl FromStr for HistoryCursor {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (event, wallet) = text.split_once('-').unzip();
-        match (event.unwrap_or(text).parse(), wallet.map(str::parse).transpose()) {
-            (Ok(event), Ok(wallet)) => Ok(Self { event, wallet }),
-            _ => Err("pass a page's `next` as it was given"),
-        }
-    }
-}
-
-impl fmt::Display for HistoryCursor {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.event)?;
-        self.wallet.map_or(Ok(()), |wallet| write!(f, "-{wallet}"))
-    }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct Paging {
-    /// The previous page's `next`.
-    #[param(value_type = Option<String>)]
-    cursor: Option<Text<HistoryCursor>>,
-    /// The most events in the page: 100 unless given.
-    #[param(minimum = 1, maximum = 1_000)]
-    limit: Option<u16>,
-}
-
-/// Read a wallet's history
-///
-/// Its committed events, newest first. Needs the `read` scope.
-#[utoipa::path(get, path = "/v1/wallets/{id}/history", tag = "wallets",
-    params(("id" = Positive, Path, description = "The wallet's number"), Paging),
-    responses((status = 200, description = "One page", body = History)))]
-pub async fn history(
-    Caller(client): Caller,
-    Path(id): Path<Positive>,
-    Query(paging): Query<Paging>,
-) -> Result<Json<History>, Problem> {
-    let (wallet, limit) = (WalletId::from(id), paging.limit.unwrap_or(PAGE_DEFAULT));
-    if !(1..=PAGE_MAX).contains(&limit) {
-        return Err(Problem::new(
-            Code::InvalidInput,
-            format_args!("limit is from 1 to {PAGE_MAX}"),
-        ));
-    }
-    let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet)).transpose()?;
-    let page = client.history(wallet, from, limit).await?;
-    let shard = client.shard_of(wallet);
-    let events = page.events.into_iter().filter_map(|(number, event)| {
-        let place = Place::new(shard, number, &event, &page.names);
-        let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
-
-        Some(Event::committed(place, transfer, step, Some(wallet)))
-    });
-    let next = page.next.map(|event| HistoryCursor { event, wallet: Some(wallet) }.to_string());
-    Ok(Json(History { events: events.collect(), next }))
 }

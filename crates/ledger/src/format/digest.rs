@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::pages::VERSION;
-use crate::{Books, Wallet, wallets::BUCKETS};
+use super::pages::{VERSION, write_front};
+use crate::{Books, Wallet, books::Front, wallets::BUCKETS};
 
 /// A hash of the whole books. It is made from their pages, and so has the version of those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,11 +23,17 @@ impl Digest {
 impl Books {
     /// It reads every wallet, and shows each to `visit`.
     pub(crate) fn digest(&self, mut visit: impl FnMut(&Wallet)) -> Digest {
-        let hash = (0..BUCKETS).fold(xxh3_64(&self.page(0)), |hash, bucket| {
+        let hash = (0..BUCKETS).fold(self.hash_front(), |hash, bucket| {
             let seed = hash.wrapping_add(self.hash_wallets(bucket, &mut visit));
             xxh3_64_with_seed(&self.beside_wallets(bucket).finish(&[]), seed)
         });
         Digest { version: VERSION, hash }
+    }
+
+    /// It leaves out the clock's steps back. `d3b4137` noted none, so a replica that replays its log may know
+    /// of one that a peer with a later snapshot does not.
+    fn hash_front(&self) -> u64 {
+        xxh3_64(&write_front(&Front { setbacks: Vec::new(), ..self.front.clone() }))
     }
 
     /// A sum, so that the wallets need no sorting. The digests of all versions use it, so a new field

@@ -45,6 +45,7 @@ mod tag {
     pub const LINEAGES: Tag = 9;
     pub const TERMS: Tag = 10;
     pub const ASSETS: Tag = 11;
+    pub const SETBACKS: Tag = 12;
     pub const STAGE: Tag = 30;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
@@ -123,7 +124,7 @@ impl Books {
 }
 
 /// It takes the front apart, so that a new field cannot be left out of snapshots unnoticed.
-fn write_front(front: &Front) -> Vec<u8> {
+pub(super) fn write_front(front: &Front) -> Vec<u8> {
     let &Front {
         shard,
         issued,
@@ -145,6 +146,7 @@ fn write_front(front: &Front) -> Vec<u8> {
         ref lineages,
         ref terms,
         ref assets,
+        ref setbacks,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -165,6 +167,7 @@ fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::LINEAGES, lineages);
     page.put(tag::TERMS, terms);
     page.put(tag::ASSETS, assets);
+    page.put(tag::SETBACKS, setbacks);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -193,6 +196,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         lineages: page.take(tag::LINEAGES)?,
         terms: page.take(tag::TERMS)?,
         assets: page.take(tag::ASSETS)?,
+        setbacks: page.take(tag::SETBACKS)?,
     };
     page.finish().map(|()| front)
 }

@@ -60,6 +60,8 @@ impl DiskReads {
 fn cost(query: &Query) -> Cost {
     match *query {
         Query::Events { limit, .. } => LOOKUP_COST + ITEM_COST * limit,
+        // It searches each of a few files.
+        Query::Markers { .. } => 8 * LOOKUP_COST,
         Query::History { limit, .. } => LINK_COST * limit,
         Query::Transfer(_) | Query::Refunds(_) => LOOKUP_COST,
     }

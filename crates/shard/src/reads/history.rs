@@ -10,8 +10,8 @@ use tollgate_wire::{Refusal, Reply};
 use crate::scheduler::{Cost, LINK_COST};
 
 /// The most events in a page.
-const PAGE_EVENTS_MAX: u16 = 256;
-const STEP_EVENTS: usize = 32;
+pub(super) const PAGE_EVENTS_MAX: u16 = 256;
+pub(super) const STEP_EVENTS: usize = 32;
 /// A page ends early once it has passed so many events of other wallets, in the chain that this one
 /// shared before it was opened.
 const PASSED_MAX: usize = 256;
@@ -23,6 +23,8 @@ pub(crate) struct HistoryRead {
     wallet: WalletId,
     limit: usize,
     next: u64,
+    /// It goes no further back than to the event after this one.
+    floor: u64,
     passed: usize,
     events: Vec<(u64, Event)>,
 }
@@ -46,19 +48,31 @@ impl HistoryRead {
                 Err(Refusal::Forgotten(forgotten, 0, 0))
             }
             Some(from) if from > newest => Err(strange_cursor()),
-            _ => {
-                let (next, limit) = (from.unwrap_or(newest), limit.min(PAGE_EVENTS_MAX).into());
-                Ok(Self { wallet, limit, next, passed: 0, events: Vec::new() })
-            }
+            _ => Ok(Self::between(wallet, 0, from.unwrap_or(newest), limit)),
         }
+    }
+
+    /// Reads from event `next` of the wallet's chain, and stops above event `floor`.
+    pub(super) fn between(wallet: WalletId, floor: u64, next: u64, limit: u16) -> Self {
+        Self {
+            wallet,
+            limit: limit.min(PAGE_EVENTS_MAX).into(),
+            next,
+            floor,
+            passed: 0,
+            events: Vec::new(),
+        }
+    }
+
+    fn floor(&self, books: &Books) -> u64 {
+        self.floor.max(books.horizon().forgotten())
     }
 
     /// The events that its next step needs, unless the page is complete.
     pub fn query(&self, books: &Books) -> Option<Query> {
         let limit = (self.limit - self.events.len()).min(STEP_EVENTS);
         let query = Query::History { wallet: self.wallet, from: self.next, limit };
-        (limit > 0 && self.passed < PASSED_MAX && self.next > books.horizon().forgotten())
-            .then_some(query)
+        (limit > 0 && self.passed < PASSED_MAX && self.next > self.floor(books)).then_some(query)
     }
 
     /// Takes the events of its [query](Self::query), and gives the page once it is complete.
@@ -72,9 +86,9 @@ impl HistoryRead {
         if events.is_empty() && self.query(books).is_some() {
             return Err(strange_cursor());
         }
-        let forgotten = books.horizon().forgotten();
+        let floor = self.floor(books);
         for event in events {
-            if self.next <= forgotten {
+            if self.next <= floor {
                 break;
             }
             let earlier = event.earlier_in_chain(self.wallet).ok_or_else(strange_cursor)?;
@@ -87,13 +101,13 @@ impl HistoryRead {
         if self.query(books).is_some() {
             return Ok(None);
         }
-        let next = Some(self.next).filter(|&next| next > forgotten);
+        let next = Some(self.next).filter(|&next| next > floor);
         let names = books.token_names(self.events.iter().map(|(_, event)| event.by));
         Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next, names }))
     }
 }
 
-fn strange_cursor() -> Refusal {
+pub(super) fn strange_cursor() -> Refusal {
     Refusal::Invalid("that cursor is not from this wallet's history".into())
 }
 

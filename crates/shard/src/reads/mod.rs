@@ -3,6 +3,8 @@
 mod balances;
 mod disk;
 mod history;
+mod seek;
+mod statement;
 
 use postcard::ser_flavors::Size;
 use tollgate_ledger::{Event, Query, WalletId};
@@ -13,6 +15,7 @@ use self::disk::DiskReads;
 pub(crate) use self::{
     balances::{BalancesRead, read_balance},
     history::HistoryRead,
+    statement::{SpanRead, StatementRead},
 };
 use crate::{
     Caller, Context,
@@ -36,6 +39,8 @@ pub(crate) enum Task {
     Inquiry(Inquiry),
     Balances(BalancesRead),
     History(HistoryRead),
+    Statement(Box<StatementRead>),
+    Span(Box<SpanRead>),
     Feed(Reader),
 }
 
@@ -107,6 +112,8 @@ impl Reads {
         while let Some((permit, mut task)) = self.scheduler.next() {
             let query = match &mut task {
                 Task::History(read) => read.query(cx.books),
+                Task::Statement(read) => read.query(cx.books),
+                Task::Span(read) => read.query(),
                 Task::Feed(reader) => feed_query(reader),
                 // A ticket is how a payer hears of a revert, so it does not queue behind readers.
                 Task::Request(Request::Lookup { id, ticket: None, .. } | Request::Void(id)) => {

@@ -50,6 +50,9 @@ impl Oracle {
         }
         self.check_restraints(asked, &question.request, &response.result)?;
         match (&question.request, &response.result) {
+            (Request::Statement(query), result) => {
+                self.check_statement((shard, asked), query, result)
+            }
             (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
                 request,
@@ -296,7 +299,7 @@ impl Oracle {
     }
 
     /// A shard's numbered events, after one number and through another.
-    fn events(
+    pub(super) fn events(
         &self,
         shard: ShardId,
         after: u64,
@@ -310,7 +313,7 @@ impl Oracle {
 
 /// Whether a wallet must be told of an event on its own shard. The books have a rule for this too,
 /// and to borrow that would be to share its mistakes.
-fn concerns(event: &Event, wallet: WalletId) -> bool {
+pub(super) fn concerns(event: &Event, wallet: WalletId) -> bool {
     if let Fact::Freeze(frozen, ..) = event.fact {
         return frozen == wallet;
     }

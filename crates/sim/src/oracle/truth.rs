@@ -21,6 +21,7 @@ use super::{
     legs::{self, Part},
     refunds::Refunds,
     sources::Sources,
+    statements::Heights,
 };
 use crate::paths::Path;
 
@@ -52,6 +53,7 @@ struct Shard {
     /// By log index: the books after that entry, and since when.
     states: Vec<(Tick, State)>,
     cuts: Vec<Cut>,
+    heights: Heights,
 }
 
 /// The gist of some books, far cheaper to keep and to compare.
@@ -77,6 +79,13 @@ pub struct Fate {
     pub parts: Vec<Part>,
 }
 
+impl Shard {
+    fn states_since(&self, asked: Tick) -> impl Iterator<Item = &State> {
+        let first = self.states.partition_point(|(since, _)| *since < asked) - 1;
+        self.states[first..].iter().map(|(_, state)| state)
+    }
+}
+
 impl State {
     fn of(books: &Books, wallets: &[WalletId]) -> Self {
         let channels = (0..books.shards()).map(|peer| books.channel(peer));
@@ -95,7 +104,14 @@ impl Truth {
         let shard = |shard| {
             let books = Books::new(shard, shards);
             let (states, archive) = (vec![(0, State::of(&books, &[]))], MemoryArchive::default());
-            Shard { books, archive, wallets: Vec::new(), states, cuts: Vec::new() }
+            Shard {
+                books,
+                archive,
+                wallets: Vec::new(),
+                states,
+                cuts: Vec::new(),
+                heights: Heights::default(),
+            }
         };
         Self {
             shards: (0..shards).map(shard).collect(),
@@ -128,6 +144,15 @@ impl Truth {
 
     pub fn archive(&self, shard: ShardId) -> &MemoryArchive {
         &self.shard(shard).archive
+    }
+
+    pub fn heights(&self, shard: ShardId) -> &Heights {
+        &self.shard(shard).heights
+    }
+
+    /// The shard's last event and its last forgotten one, at each time since `asked`.
+    pub fn moments_since(&self, shard: ShardId, asked: Tick) -> impl Iterator<Item = (u64, u64)> {
+        self.shard(shard).states_since(asked).map(|state| (state.last_event, state.horizon.1))
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<&Fate> {
@@ -174,9 +199,8 @@ impl Truth {
         asked: Tick,
         fits: impl Fn(&dyn Fn(WalletId) -> Option<Wallet>) -> bool,
     ) -> bool {
-        let Shard { states, wallets, .. } = self.shard(shard);
-        let first = states.partition_point(|(since, _)| *since < asked) - 1;
-        states[first..].iter().any(|(_, state)| {
+        let wallets = &self.shard(shard).wallets;
+        self.shard(shard).states_since(asked).any(|state| {
             fits(&|id| *state.wallets.get(wallets.iter().position(|&other| other == id)?)?)
         })
     }
@@ -378,9 +402,10 @@ impl Oracle {
     }
 
     fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
-        let Shard { books, archive, .. } = &mut self.truth.shards[usize::from(shard)];
+        let Shard { books, archive, heights, .. } = &mut self.truth.shards[usize::from(shard)];
         let (before, result) = (books.last_event(), books.apply(op, at_ms, archive));
         ensure!(result.is_ok(), "books", "shard {shard} committed {op:?}: {result:?}");
+        heights.note(books, before);
         let (events, mut touched) = (archive.read(before + 1, usize::MAX), Vec::new());
         if let Op::Post(transfer, _) | Op::Reject(transfer, ..) | Op::Revert(transfer, ..) = op {
             self.truth.decide(transfer, self.tick);

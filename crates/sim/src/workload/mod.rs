@@ -7,6 +7,7 @@ mod keys;
 mod legs;
 mod probes;
 mod refunds;
+mod statements;
 mod streams;
 
 use foldhash::HashMap;
@@ -126,6 +127,8 @@ pub struct Workload {
     pub cancels: bool,
     /// Whether some wallets' feeds are followed.
     pub streams: bool,
+    /// Whether each act is followed by the read of a statement.
+    pub statements: bool,
     /// How likely a new wallet is to hold each asset. With none, all have the default.
     pub assets: Vec<(Asset, u32)>,
     mix: Mix,
@@ -159,6 +162,7 @@ impl Workload {
             dated: false,
             cancels: false,
             streams: false,
+            statements: false,
             assets: Vec::new(),
             wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
             mix,
@@ -374,6 +378,9 @@ impl Workload {
                 self.ask(world, shard, request, Purpose::Errand);
             }
             Act::Audit => self.audit(world),
+        }
+        if self.statements {
+            self.read_statement(world, actor);
         }
     }
 

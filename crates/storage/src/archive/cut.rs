@@ -11,7 +11,10 @@ use std::io;
 
 use tollgate_wire::LOST_EVENTS;
 
-use super::store::{Store, Writer};
+use super::{
+    markers::Markers,
+    store::{Store, Writer},
+};
 use crate::{
     Error, Folder,
     error::{Result, damaged},
@@ -33,7 +36,12 @@ pub(super) fn request(folder: &Folder, last: u64) -> Error {
 }
 
 /// Makes the cut that was asked for, if any.
-pub(super) fn carry_out(folder: &Folder, store: &Store, writer: &mut Writer) -> Result<()> {
+pub(super) fn carry_out(
+    folder: &Folder,
+    store: &Store,
+    writer: &mut Writer,
+    markers: &Markers,
+) -> Result<()> {
     let files = &*folder.0;
     let Some(request) = files.read(ARCHIVE_CUT)? else { return Ok(()) };
     let Some(last) = verified(&request).and_then(|it| it.try_into().ok()).map(u64::from_le_bytes)
@@ -46,6 +54,7 @@ pub(super) fn carry_out(folder: &Folder, store: &Store, writer: &mut Writer) -> 
     // The events to be cut off may never have reached the disk.
     if last < writer.last() {
         let name = save_lost_events(files, store, last + 1, writer.last())?;
+        markers.clear();
         writer.cut_back(store, last)?;
         tracing::error!("the shard has lost the events after number {last}; they are in {name}");
     }

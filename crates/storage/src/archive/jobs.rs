@@ -16,6 +16,7 @@ pub(super) enum Kind {
     Write,
     Compact,
     BuildFilter,
+    SaveMarkers,
     Scrub,
     MarkDamaged,
     Close,

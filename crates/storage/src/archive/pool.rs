@@ -148,7 +148,7 @@ impl Pool {
             Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
-            Kind::BuildFilter => &self.long_jobs,
+            Kind::BuildFilter | Kind::SaveMarkers => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
     }

@@ -24,6 +24,9 @@ impl Shared {
 
     /// Reads the store alone, which has whatever has left memory, and all that came before it.
     fn answer(self: &Arc<Self>, query: &Query) -> Vec<Event> {
+        if let Query::Markers { wallet, after, found } = query {
+            found.get_or_init(|| self.markers.after(*wallet, *after));
+        }
         let recent = self.recent();
         let stored = recent.floor.dropped + 1..=recent.durable();
         drop(recent);

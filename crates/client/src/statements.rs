@@ -1,0 +1,53 @@
+//! Statements, past balances, and the events of a period.
+
+use futures::{Stream, stream};
+use tollgate_ledger::{Period, ShardId, Span, WalletId};
+use tollgate_wire::{Order, Reply, Request, Statement, StatementQuery};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// One page of a wallet's events in a period, with the balance after each.
+    pub async fn statement(&self, query: StatementQuery) -> Result<Statement, Error> {
+        let reply = self.ask(self.shard_of(query.wallet), Request::Statement(query.into())).await?;
+        self.unpack_statement(reply)
+    }
+
+    /// That page and all that follow it. It waits out an overloaded shard.
+    pub fn statement_pages(
+        &self,
+        first: StatementQuery,
+    ) -> impl Stream<Item = Result<Statement, Error>> {
+        stream::try_unfold(Some(first), async move |query| {
+            let Some(query) = query else { return Ok(None) };
+            let reply =
+                self.insist(self.shard_of(query.wallet), Request::Statement(query.into())).await?;
+            let page = self.unpack_statement(reply)?;
+            let next = page.next.map(|_| StatementQuery { from: page.next, ..query });
+            Ok(Some((page, next)))
+        })
+    }
+
+    /// A page without events, whose `closing` is the final balance at the end of this Unix millisecond.
+    pub async fn balance_at(&self, wallet: WalletId, at_ms: u64) -> Result<Statement, Error> {
+        let period = Period { from_ms: None, to_ms: at_ms.checked_add(1) };
+        self.statement(StatementQuery {
+            limit: 0,
+            ..StatementQuery::new(wallet, period, Order::Newest)
+        })
+        .await
+    }
+
+    /// Which of a shard's events a period has. The [feed](Self::feed) then gives them.
+    pub async fn span(&self, shard: ShardId, period: Period) -> Result<Span, Error> {
+        match self.insist(shard, Request::Span(period)).await? {
+            Reply::Span(span) => Ok(span),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    fn unpack_statement(&self, reply: Reply) -> Result<Statement, Error> {
+        let Reply::Statement(page) = reply else { return Err(Error::wrong_reply()) };
+        Ok(Statement { names: page.names.with_root(self.cluster().root_token()), ..*page })
+    }
+}

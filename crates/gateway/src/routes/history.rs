@@ -1,0 +1,114 @@
+//! Pages of a wallet's history.
+
+use std::{fmt, str::FromStr};
+
+use serde::Deserialize;
+use tollgate_ledger::{Period, WalletId};
+use tollgate_wire::{Order, StatementQuery};
+use utoipa::IntoParams;
+
+use crate::{
+    api::{Code, Event, History, Positive, Problem, Text},
+    extract::{Caller, Path, Query},
+    json::Json,
+};
+
+const PAGE_DEFAULT: u16 = 100;
+const PAGE_MAX: u16 = 1_000;
+/// Ends the cursor of a history that is read oldest first.
+const OLDEST: &str = "-oldest";
+
+/// Where a page of history begins: `<event>-<wallet>`. An event can be in two wallets' histories, so
+/// its number alone would let one wallet's cursor skip part of the other's history.
+struct HistoryCursor {
+    event: u64,
+    /// Cursors that the first release gave have none.
+    wallet: Option<WalletId>,
+    order: Order,
+}
+
+impl HistoryCursor {
+    fn event_of(self, wallet: WalletId, order: Order) -> Result<u64, Problem> {
+        if self.order != order {
+            let detail = "that cursor is of the other order; repeat the first page's parameters";
+            return Err(Problem::new(Code::InvalidCursor, detail));
+        }
+        let Some(other) = self.wallet.filter(|&it| it != wallet) else { return Ok(self.event) };
+        let detail = format_args!("that cursor is from the history of wallet {other}");
+        Err(Problem::new(Code::InvalidCursor, detail))
+    }
+}
+
+impl FromStr for HistoryCursor {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (text, order) =
+            text.strip_suffix(OLDEST).map_or((text, Order::Newest), |it| (it, Order::Oldest));
+        let (event, wallet) = text.split_once('-').unzip();
+        match (event.unwrap_or(text).parse(), wallet.map(str::parse).transpose()) {
+            (Ok(event), Ok(wallet)) => Ok(Self { event, wallet, order }),
+            _ => Err("pass a page's `next` as it was given"),
+        }
+    }
+}
+
+impl fmt::Display for HistoryCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.event)?;
+        self.wallet.map_or(Ok(()), |wallet| write!(f, "-{wallet}"))?;
+        f.write_str(if self.order == Order::Oldest { OLDEST } else { "" })
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The previous page's `next`. Repeat the period and the order with it.
+    #[param(value_type = Option<String>)]
+    cursor: Option<Text<HistoryCursor>>,
+    /// The most events in the page: 100 unless given.
+    #[param(minimum = 1, maximum = 1_000)]
+    limit: Option<u16>,
+    /// Only the events from this Unix time on.
+    from_ms: Option<u64>,
+    /// Only the events before this Unix time.
+    to_ms: Option<u64>,
+    /// Which events come first: `newest` unless given, or `oldest`.
+    #[param(value_type = Option<String>, pattern = "^(newest|oldest)$")]
+    order: Option<Order>,
+}
+
+/// Read a wallet's history
+///
+/// Its committed events, each with the balance after it. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/wallets/{id}/history", tag = "wallets",
+    params(("id" = Positive, Path, description = "The wallet's number"), Paging),
+    responses((status = 200, description = "One page", body = History)))]
+pub async fn history(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<History>, Problem> {
+    let (wallet, limit) = (WalletId::from(id), paging.limit.unwrap_or(PAGE_DEFAULT));
+    if !(1..=PAGE_MAX).contains(&limit) {
+        return Err(Problem::new(
+            Code::InvalidInput,
+            format_args!("limit is from 1 to {PAGE_MAX}"),
+        ));
+    }
+    let (period, order) =
+        (Period { from_ms: paging.from_ms, to_ms: paging.to_ms }, paging.order.unwrap_or_default());
+    let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet, order)).transpose()?;
+    let page = client.statement(StatementQuery { wallet, period, order, from, limit }).await?;
+    Ok(Json(History {
+        next: page
+            .next
+            .map(|event| HistoryCursor { event, wallet: Some(wallet), order }.to_string()),
+        opening_balance: page.opening.into(),
+        closing_balance: page.closing.into(),
+        complete: page.is_complete,
+        events: Event::of_statement(client.shard_of(wallet), wallet, page).collect(),
+    }))
+}

@@ -1,0 +1,83 @@
+//! Markers: places in a wallet's history at which its balance is known.
+//!
+//! A history is a chain that leads back from its newest event. A marker lets a reader join that chain in the
+//! middle. Markers are derived, and each replica has its own. An archive may lack any of them, which only
+//! makes a read longer. Each bears a hash of its event, so one that is damaged or stale is never used.
+
+use std::sync::{Arc, OnceLock};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Amount, Archive, Books, Change, Event, Fact, WalletId, with_encoding};
+
+/// A wallet's balance after one event of its chain. Markers sort by wallet, and then by event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Marker {
+    pub wallet: WalletId,
+    /// The event's number.
+    pub event: u64,
+    pub balance: Amount,
+    /// A hash of the other fields and of the event itself.
+    pub check: u64,
+}
+
+/// Where an archive leaves its answer to [`Query::Markers`](crate::Query::Markers).
+pub type FoundMarkers = Arc<OnceLock<Vec<Marker>>>;
+
+impl Marker {
+    /// One in so many of a wallet's events has a marker, on average.
+    pub const SPACING: u64 = 128;
+    /// A query gives this many, in case the first are stale.
+    pub const FOUND_MAX: usize = 4;
+
+    pub fn new(wallet: WalletId, (number, event): (u64, &Event), balance: Amount) -> Self {
+        let check = with_encoding(&(wallet, number, balance, event), xxh3_64);
+        Self { wallet, event: number, balance, check }
+    }
+
+    /// Whether the event with this number gets markers. That follows from its number alone, so no wallet
+    /// needs a counter. Multiples of the golden ratio keep a wallet with a steady rhythm from missing them all.
+    #[inline]
+    pub fn is_due(number: u64) -> bool {
+        number.wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / Self::SPACING
+    }
+
+    /// Whether it is whole, and was made for this very event.
+    pub fn fits(&self, event: &Event) -> bool {
+        *self == Self::new(self.wallet, (self.event, event), self.balance)
+    }
+}
+
+impl Event {
+    /// What it has added to a wallet's final balance.
+    pub fn change_of(&self, wallet: WalletId) -> i128 {
+        let Fact::Transfer { transfer, step, .. } = &self.fact else { return 0 };
+        let changes = step.changes(transfer).flat_map(Change::signed);
+        changes.filter(|&(id, _)| id == wallet).map(|(_, change)| change).sum()
+    }
+
+    /// A wallet's balance before it, given that after. There is none if that cannot have followed from it.
+    pub fn balance_before(&self, wallet: WalletId, after: Amount) -> Option<Amount> {
+        u64::try_from(i128::from(after.0) - self.change_of(wallet)).ok().map(Amount)
+    }
+}
+
+impl Books {
+    /// Gives the archive a marker for each wallet of the event that is being written.
+    #[cold]
+    pub(crate) fn note_markers(&self, number: u64, event: &Event, archive: &dyn Archive) {
+        let Fact::Transfer { transfer, step, .. } = &event.fact else { return };
+        let [mut payer, payee] = step.histories(transfer);
+        // A split takes its whole sum at once, so its payer's balance is ahead of all legs but the last.
+        if transfer.leg().is_some_and(|leg| leg.index < leg.count.saturating_sub(1))
+            && !planted::bug("marker-within-a-split")
+        {
+            payer = None;
+        }
+        for id in [payer, payee].into_iter().flatten() {
+            if let Some(wallet) = self.wallet(id) {
+                archive.note_marker(Marker::new(id, (number, event), wallet.balance));
+            }
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Which of a shard's events belong to a period of time.
+//!
+//! Events' times can step back, so a period goes by their order. A time *falls* at the moment when the
+//! books' clock first reached it, and a period has the events between the falls of its two ends. Once a time
+//! has fallen, no later event moves it. So periods that share an end neither miss nor repeat an event.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Books, books::Front};
+
+/// The books' clock stands still for a leader whose own is this little behind it. If the gap is
+/// larger, one of the two was wrong, and to wait would misdate every event until the gap had closed.
+const CLOCK_SKEW_MS: u64 = 5_000;
+/// How many steps back the books remember.
+const SETBACKS_MAX: usize = 1_024;
+
+/// From one Unix time up to another, which is not included. Either end may be open.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Period {
+    pub from_ms: Option<u64>,
+    pub to_ms: Option<u64>,
+}
+
+impl Period {
+    /// What makes this no period at all.
+    pub fn flaw(self) -> Option<&'static str> {
+        (self.from_ms? > self.to_ms?).then_some("the period ends before it begins")
+    }
+}
+
+/// The events of one shard that a period has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    /// They come after the event with this number.
+    pub after: u64,
+    /// The number of the last of them.
+    pub through: u64,
+    /// Whether the period has ended, so that it can get no more.
+    pub is_complete: bool,
+}
+
+impl Front {
+    /// Moves the clock to the time of the next op.
+    #[inline]
+    pub(crate) fn set_clock(&mut self, at_ms: u64) {
+        if at_ms >= self.clock_ms {
+            self.clock_ms = at_ms;
+        } else if self.clock_ms - at_ms > CLOCK_SKEW_MS {
+            self.set_clock_back(at_ms);
+        }
+    }
+
+    #[cold]
+    fn set_clock_back(&mut self, at_ms: u64) {
+        let is_highest = self.setbacks.last().is_none_or(|&(_, peak_ms)| peak_ms < self.clock_ms);
+        if is_highest && !planted::bug("periods-trust-the-clock") {
+            self.setbacks.push((self.last_event, self.clock_ms));
+            self.setbacks.drain(..self.setbacks.len().saturating_sub(SETBACKS_MAX));
+        }
+        self.clock_ms = at_ms;
+    }
+}
+
+/// A binary search for the last event before a time falls, which is one of `low..=high`.
+#[derive(Clone, Copy, Debug)]
+struct Fall {
+    at_ms: u64,
+    low: u64,
+    high: u64,
+    /// An answer below this cannot be trusted, since the time may fall among forgotten events.
+    sure_from: u64,
+}
+
+impl Fall {
+    fn known(event: u64) -> Self {
+        Self { at_ms: 0, low: event, high: event, sure_from: 0 }
+    }
+
+    /// Gives none if the time has not fallen yet.
+    fn search(
+        Front { setbacks, last_event, clock_ms, horizon, .. }: &Front,
+        at_ms: u64,
+    ) -> Option<Self> {
+        let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
+        let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
+        let forgotten = horizon.forgotten();
+        let is_old = forgotten > 0 && at_ms < horizon.at_ms().saturating_add(CLOCK_SKEW_MS);
+        Some(Self {
+            at_ms,
+            low: forgotten.min(high),
+            high,
+            sure_from: forgotten + u64::from(is_old),
+        })
+    }
+
+    /// The roundest number in binary, and not the middle, so that the search takes the same turns however
+    /// the history grows. That keeps the answer fixed across a step back that an earlier release did not note.
+    fn needs(&self) -> Option<u64> {
+        let bits = (self.low ^ self.high).checked_ilog2()?;
+        Some(self.high >> bits << bits)
+    }
+}
+
+/// A search for the [`Span`] of a period. Its caller reads the archive, and so need not wait for it.
+#[derive(Clone, Copy, Debug)]
+pub struct SpanSearch {
+    ends: [Fall; 2],
+    is_complete: bool,
+}
+
+impl Books {
+    /// Begins to look for the events of a period. One without a start has all that is not forgotten.
+    pub fn search_span(&self, period: Period) -> SpanSearch {
+        let (fall, now) =
+            (|at_ms| Fall::search(&self.front, at_ms), Fall::known(self.last_event()));
+        let start = period.from_ms.map_or(Some(Fall::known(self.horizon().forgotten())), fall);
+        let end = period.to_ms.and_then(fall);
+        SpanSearch { ends: [start, end].map(|it| it.unwrap_or(now)), is_complete: end.is_some() }
+    }
+}
+
+impl SpanSearch {
+    /// The number of the event whose time it must be [given](Self::take) next, unless it has ended.
+    pub fn needs(&self) -> Option<u64> {
+        self.ends.iter().find_map(Fall::needs)
+    }
+
+    /// Takes the time of the event that it needs.
+    pub fn take(&mut self, at_ms: u64) {
+        let Some(number) = self.needs() else { return };
+        for end in self.ends.iter_mut().filter(|end| end.needs() == Some(number)) {
+            if at_ms < end.at_ms { end.low = number } else { end.high = number - 1 }
+        }
+    }
+
+    /// What it has found once it has ended, unless the period may reach into what is forgotten.
+    pub fn found(&self) -> Option<Span> {
+        let [after, through] = self.ends.map(|end| (end.low >= end.sure_from).then_some(end.low));
+        Some(Span { after: after?, through: through?, is_complete: self.is_complete })
+    }
+}
