@@ -12,7 +12,7 @@ from conftest import BINARY, PATIENCE_S, ROOT
 from tollgate import AsyncClient, Client, TollgateError
 
 
-@pytest.mark.parametrize("page", ["holds", "marketplace", "refunds", "assets"])
+@pytest.mark.parametrize("page", ["holds", "marketplace", "refunds", "assets", "statements"])
 def test_a_pages_commands_give_the_answers_shown(dev, page):
     text = (ROOT / f"docs/{page}.md").read_text().replace("127.0.0.1:7400", dev.url)
     blocks = re.findall(r"```sh\n(.*?)```(?:\n```json\n(.*?)```)?", text, re.S)
