@@ -146,7 +146,10 @@ fn damage_to_any_file_of_a_small_archive_is_found_on_opening() {
             let victim = dir.join(file.strip_prefix(&original).unwrap());
             at.map_or_else(|| fs::remove_file(&victim).unwrap(), |at| flip(&victim, at));
             let opened = open(&dir);
-            assert_eq!((opened.disk, opened.archive.last()), (Disk::Lost, 0), "{file:?} {at:?}");
+            // A marker is checked when it is used, and a bad one must not cost the replica its events.
+            let is_hint = file.starts_with(original.join("archive/markers"));
+            let expected = if is_hint { (Disk::Copied, 100) } else { (Disk::Lost, 0) };
+            assert_eq!((opened.disk, opened.archive.last()), expected, "{file:?} {at:?}");
         }
     }
 }
