@@ -11,7 +11,7 @@ import { connect, deadUrl, serve, take } from "./cluster.js";
 
 const PAYMENT = { key: "k", from: 1, to: 2, amount: 5 };
 const WALLET =
-  '{"id":1,"final":7,"reserved":0,"pending":0,"depends_on":[],"closed":false,"held":0,"frozen":false}';
+  '{"id":1,"final":7,"reserved":0,"pending":0,"depends_on":[],"closed":false,"held":0,"frozen":false,"asset":null}';
 const STREAM = { "content-type": "text/event-stream" };
 
 function message(type: string, key: string, cursor: string): string {
