@@ -181,7 +181,7 @@ mod tests {
     #[test]
     fn also_if_they_lie_deeper_or_are_named_much_like_a_servers() {
         let ours = "events/current events/current.draft events/tables/7 events/tables/8.draft \
-                    index/tables/0-4 index/tables/4-5.draft index/settled/3 undated/0-1";
+                    index/tables/0-4 index/tables/4-5.draft index/settled/3 undated/0-1 markers/2";
         let others = "archive/notes archive/2026-12/1 archive/events/tables/7.bak order/1 log-2026";
         for name in others.split(' ') {
             let folder = marked_folder();

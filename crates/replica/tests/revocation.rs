@@ -12,7 +12,8 @@ use tollgate_ledger::{
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
-    Call, Cluster, Cursor, Fault, Machine, Move, Node, Refusal, Reply, Request, Ticket, Token,
+    Call, Cluster, Cursor, Fault, Machine, Move, Node, Order, Refusal, Reply, Request,
+    StatementQuery, Ticket, Token,
 };
 
 const SEATS: usize = 3;
@@ -235,11 +236,16 @@ fn requests() -> Vec<Request> {
         Request::Lookup { id: id("funds"), ticket: None, wait: Tier::Instant },
         Request::Cancel(Transfer::new(id("funds"), Kind::Issue, Amount(1))),
         Request::Open(vec![wallet(4)]),
+        Request::OpenAs(vec![wallet(5)], "EUR".parse().unwrap()),
         Request::Close(wallet(3)),
         Request::Void(id("cart")),
         Request::Freeze(wallet(1), true),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
+        Request::Statement(
+            StatementQuery::new(wallet(1), Default::default(), Order::Oldest).into(),
+        ),
+        Request::Span(Default::default()),
         Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },
         Request::Checkpoint(1),
         Request::Checkpoint(2),
