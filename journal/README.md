@@ -11,6 +11,7 @@ in the repository.
 | [job-and-target](job-and-target.md) | The number that counts is the share of all offered transfers that is answered on time, at the tier asked for |
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
 | [leader-parts](leader-parts.md) | The leader only routes events between parts with private state, which costs 1% in instructions and a fifth more lines |
+| [recovery-folders](recovery-folders.md) | How recovery was separated from Raft, and what still joins them |
 | [fault-points](fault-points.md) | Planted bugs are named conditions that only one build of the simulator can switch on |
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
 | [roll-call](roll-call.md) | A transfer is rejected for lack of funds only once the other shards have shown that none are on their way |

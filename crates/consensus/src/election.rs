@@ -31,8 +31,8 @@ use std::time::{Duration, Instant};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::entry::BySeat;
 use crate::message::Ballot;
-use crate::record::BySeat;
 use crate::{Config, Seat};
 
 /// How often a request for votes is sent again, and how many times that could be in one timeout.

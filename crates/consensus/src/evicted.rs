@@ -9,7 +9,7 @@
 
 use std::collections::{VecDeque, vec_deque::Iter};
 
-use crate::record::BySeat;
+use crate::entry::BySeat;
 use crate::{Entry, Position, Read, Seat};
 
 #[derive(Clone, Debug, Default)]

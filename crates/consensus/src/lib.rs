@@ -29,6 +29,7 @@ mod backfill;
 mod config;
 mod consensus;
 mod election;
+mod entry;
 mod evicted;
 mod follower;
 mod leadership;
@@ -47,10 +48,11 @@ mod writer;
 
 pub use config::{Config, Limits};
 pub use consensus::{
-    Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, UnconfirmedRead, View,
-    WaitingFor,
+    Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, View, WaitingFor,
 };
+pub use entry::{Entry, MAX_SEATS, Position, Read, Seat};
+pub use leadership::UnconfirmedRead;
 pub use message::Message;
-pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
+pub use record::{Answer, Holder, Record, Standing, Write};
 pub use recovered::{Disk, Recovered};
 pub use sync_delay::sync_delay;

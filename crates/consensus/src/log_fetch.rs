@@ -22,10 +22,10 @@
 
 use std::time::{Duration, Instant};
 
+use crate::entry::BySeat;
 use crate::message::{Body, LogChunk};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
-use crate::record::BySeat;
 use crate::{Config, Position, Seat};
 
 pub(crate) struct LogFetch {

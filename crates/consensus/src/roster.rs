@@ -26,8 +26,9 @@
 //! start that nothing vouches for makes a claim too. Otherwise a clone is taken for a restart, and only
 //! the server stands in its way, by hearing no process but the one that listens at the seat's address.
 
+use crate::entry::BySeat;
 use crate::message::{Body, Incarnation, Message, STRANGER};
-use crate::record::{BySeat, Holder, Known};
+use crate::record::{Holder, Known};
 use crate::{Config, Disk, Position, Recovered, Seat};
 
 pub(crate) struct Roster {

@@ -8,7 +8,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::record::{BySeat, Doubt, Holder};
+use crate::entry::BySeat;
+use crate::record::{Doubt, Holder};
 use crate::{Entry, Position, Record, Seat, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.

@@ -11,8 +11,8 @@ use crate::{
     echo::EchoMessage,
     fetch::CatchUp,
     joiner::CopyReport,
+    replica::recovery::messages::{Progress, Question, Testimony},
     routing::RoutingMessage,
-    witnesses::{Progress, Question, Testimony},
 };
 
 /// A message from one replica to another.

@@ -9,8 +9,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Consensus, Role};
-use crate::record::BySeat;
-use crate::{Holder, Seat};
+use crate::entry::BySeat;
+use crate::{Holder, Seat, UnconfirmedRead};
 
 /// Whom a replica follows, and whom it takes to hold each seat. It changes only in elections and restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,15 +20,6 @@ pub struct View {
     holders: BySeat<Holder>,
     /// Its own process, and the last that it has met in each other seat.
     processes: BySeat<u64>,
-}
-
-/// A read index that no majority has confirmed yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct UnconfirmedRead {
-    pub term: u64,
-    pub number: u64,
-    /// Whether appends have left whose acknowledgments would confirm it.
-    pub is_carried: bool,
 }
 
 impl View {

@@ -22,7 +22,7 @@ use tollgate_ledger::{
 };
 
 use super::{tests::cluster, *};
-use crate::{PeerMessage, Snapshot, witnesses::short_nonce};
+use crate::{PeerMessage, Snapshot, replica::recovery::short_nonce};
 
 const STEPS: u64 = 2_000;
 const STEP_MS: u64 = 20;

@@ -568,8 +568,8 @@ fn it_bears_witness_to_what_its_evicted_entries_say() {
         replica.search_log(find).unwrap();
         replica.poll(now, 0, &mut Output::default());
         assert!(replica.usage().log_bytes <= 200);
-        let Replica { witnesses, state, consensus, .. } = &mut replica;
-        assert_eq!(witnesses.testimony(&state.books, consensus, 1).index, 99);
+        let Replica { recovery, state, consensus, .. } = &mut replica;
+        assert_eq!(recovery.testimony(&state.books, consensus, 1).index, 99);
     }
 }
 

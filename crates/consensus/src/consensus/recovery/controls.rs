@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::{Consensus, PeerSummary, Recovering, forgotten_terms};
+use crate::entry::BySeat;
 use crate::outbox::Outbox;
-use crate::record::BySeat;
 use crate::{Entry, Position};
 
 impl Consensus {

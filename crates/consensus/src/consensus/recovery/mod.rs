@@ -28,8 +28,9 @@ use self::rejoin::Rejoin;
 pub use self::rejoin::{Evidence, PeerSummary, Recovering};
 pub use self::vacancy::Objection;
 use super::Consensus;
+use crate::entry::BySeat;
 use crate::leadership::Leadership;
-use crate::record::{BySeat, Doubt};
+use crate::record::Doubt;
 use crate::{Config, Position, Seat};
 
 pub(super) struct Recovery {

@@ -56,8 +56,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use crate::entry::BySeat;
 use crate::message::{RecoveryReport, STRANGER};
-use crate::record::{BySeat, Doubt};
+use crate::record::Doubt;
 use crate::roster::Roster;
 use crate::{Config, Holder, Position, Seat};
 

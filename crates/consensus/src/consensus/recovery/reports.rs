@@ -3,9 +3,10 @@
 use std::time::Instant;
 
 use super::{Ask, Consensus, Recovering};
+use crate::entry::BySeat;
 use crate::message::{Append, Body, RecoveryReport};
 use crate::outbox::After;
-use crate::record::{BySeat, Doubt, Known};
+use crate::record::{Doubt, Known};
 use crate::{Holder, Message, Position, Seat};
 
 impl Consensus {

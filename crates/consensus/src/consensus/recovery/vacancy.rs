@@ -19,7 +19,8 @@ use std::time::{Duration, Instant};
 
 use super::Consensus;
 use crate::Seat;
-use crate::record::{BySeat, Doubt};
+use crate::entry::BySeat;
+use crate::record::Doubt;
 
 /// Why a replica has not vacated any seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

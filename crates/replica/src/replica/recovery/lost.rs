@@ -24,8 +24,10 @@ impl<A: Archive> Replica<A> {
 
     /// Once it hears that it was declared lost, it hands out the transfers at the end of its log, before a
     /// leader can replace them. If two other disks have gone back, they may be the only record of a commit.
-    pub(super) fn save_tail_if_lost(&mut self) {
-        if !self.consensus.is_declared_lost() || std::mem::replace(&mut self.has_saved_tail, true) {
+    pub(crate) fn save_tail_if_lost(&mut self) {
+        if !self.consensus.is_declared_lost()
+            || std::mem::replace(&mut self.recovery.has_saved_tail, true)
+        {
             return;
         }
         let (committed, mut text) = (self.consensus.commit_index(), String::new());

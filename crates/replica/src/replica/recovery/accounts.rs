@@ -8,10 +8,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId};
+use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId};
 pub(crate) use tollgate_shard::Record;
 
-use crate::witnesses::short_nonce;
+/// A nonce takes four bytes of a cursor for each shard, and the largest cluster's must fit a header.
+const NONCES: u64 = (1 << 28) - 1;
+
+/// The nonce of a leader's entries, as the books keep it.
+pub(crate) fn short_nonce(nonce: u64) -> Nonce {
+    (nonce % NONCES + 1) as Nonce
+}
 
 /// Whether the `books` know of the leader whose entry was `applied` last. A term's first entry is empty, and
 /// only the next tells them where the term before has ended. Until then they cannot show that a commit is lost.

@@ -1,0 +1,440 @@
+//! Asking the other shards how far this one had got, before a disk is trusted.
+//!
+//! Every frame on a link names a position that its sender has committed, and a leader logs that
+//! position with whatever it does on the frame's word. So any replica of another shard can tell,
+//! from its books, its log or the frames that it has read, of a commit that must still exist here. Receipts also bring
+//! along what their sender has recorded of third shards, whose money they may pass on. A witness is asked
+//! only by a replica that is about to go on without some of its peers' word, or with too few marks.
+//!
+//! During a grace, whoever answers is heard and nobody is waited for. But at a first start, and under
+//! `strict` when no majority has marks, the shard holds an *inquiry*, which every other shard must answer:
+//!
+//! - through all its replicas, whatever state they are in, so that shards which wait for each other return; or
+//! - through its leader and a majority in that leader's term. That log holds all that can ever commit there.
+//!
+//! A mere majority would not do. Its disks may have gone back too, and an entry that only an absent
+//! replica holds may yet commit. "Why the other shards' answers are enough", in `docs/disks.md`, has the
+//! whole argument and its assumptions. Each field of a [`Testimony`] serves one step of it.
+//!
+//! An inquiry takes one connection for each pair of shards, and not one for each pair of replicas. The
+//! askers share out the other shards and tell each other who has answered, and the replica that is asked
+//! collects the answers of its peers, and through them that of a leader which it cannot reach itself.
+//! While no answers come, each asker tries one other path at a time, and more as such paths succeed.
+//! So a slow cluster gets few more connections, and a broken one is soon got round.
+//! Once it has tried them all, it also asks for the answers to come back by other ways, one way at a time.
+//! A replica that waits for nothing itself helps the peers that do, since it may be the only one with a path.
+//!
+//! Those answers cover only the disks that gave them, and any disk may be exchanged at a reboot. So before
+//! the leader that is then elected serves, it holds a second inquiry, the *reconciliation*. In that, each
+//! other shard must agree with its books on the receipts between them (see `accounts`). All the replicas are
+//! enough for this only if their shard is bound to reconcile too, since a disk may yet return to it.
+//! Their logs must then fit, or else all end on the way to a commit of theirs that our books record.
+//! A leader answers whether or not it serves, so shards that have rebooted together do not wait for each other.
+//!
+//! Money can move on between two answers, and the shard that passed it on can then go back. So a reconciliation
+//! is a double collect: it asks all the shards in *rounds*, until each has answered two in a row through the same
+//! leader or the same processes.
+//!
+//! Two shards may also hold the same money from two histories of a third. So leaders tell what they record of third
+//! shards. A record that is not known to share a history with ours is *in doubt*, and a further round asks that shard for both.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::{Consensus, Entry, Position, Role};
+use tollgate_ledger::{Batch, Books, Op, ShardId, Term};
+use tollgate_wire::{Cluster, Node, Seat, Trouble};
+
+use super::{
+    accounts::{has_begun_term, short_nonce},
+    inquiry::{Inquiry, LostMachines, inquiry_pause, other_shards, replicas, summons},
+    messages::{Progress, Round, Source, Speakers, Testimony},
+};
+use crate::{Output, message::Body};
+
+/// How many times in a grace one seat of each shard is asked: enough to get round them all.
+const ASKS_PER_GRACE: u32 = 8;
+/// With more shards than this, a replica asks only its share of them during a grace, unless its disk may be
+/// trusted after that. Otherwise every two processes of the cluster would connect after a power cut.
+const SHARDS_ASKED_IN_FULL: ShardId = 8;
+const PAUSE_MIN: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Witnesses {
+    /// The seat to ask next in a grace, and when. The preferred leader's books are the freshest.
+    next: Option<(Seat, Instant)>,
+    /// Whether a mark or an operator has spoken for this disk.
+    is_spoken_for: bool,
+    inquiry: Option<Inquiry>,
+    reconciliation: Option<Inquiry>,
+    /// The latest commit of our own shard that any witness has told of.
+    committed: Position,
+    /// The latest term and index of each shard that its frames or our unapplied entries have named, and
+    /// the last entry that was searched. Many replicas may ask at once, so no entry is decoded twice.
+    told: BTreeMap<ShardId, (Term, u64)>,
+    searched: Position,
+    lost: LostMachines,
+}
+
+impl Witnesses {
+    /// There is no timer: a replica that is rejoining is polled at every heartbeat.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        place: (&Cluster, Node),
+        consensus: &mut Consensus,
+        out: &mut Output,
+    ) {
+        consensus.spare_superseded_log(|entry| !rests_on_another_shard(entry));
+        self.open_inquiry(consensus.inquiry(), place);
+        self.lost.note(place.0, place.1.shard, consensus.vacancies());
+        let is_waiting = consensus.inquiry().is_some();
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.conclude(consensus);
+            if is_waiting || inquiry.is_wanted {
+                inquiry.ask(now, place, None, &self.lost, out);
+            }
+            inquiry.follow_up(now, place, None, out);
+            inquiry.tell_progress(place, (false, is_waiting), self.committed, out);
+        }
+        if consensus.wants_witnesses() && !is_waiting && !consensus.is_founding() {
+            self.ask_during_grace(now, place, out);
+        } else {
+            self.next = None;
+        }
+    }
+
+    /// Holds a reconciliation if this replica `leads` and needs one, or else helps with its leader's.
+    /// Says whether its own has just ended, with every other shard in agreement.
+    pub fn reconcile(
+        &mut self,
+        now: Instant,
+        place: (&Cluster, Node),
+        (applied, books): (Position, &Books),
+        leads: bool,
+        out: &mut Output,
+    ) -> bool {
+        if !has_begun_term(applied, books) && !planted::bug("helper-compares-too-early") {
+            return false;
+        }
+        let name = reconciliation_name(applied);
+        if leads && self.reconciliation.as_ref().is_none_or(|old| old.name != name) {
+            let inquiry = Inquiry::new(name, other_shards(place.0, place.1));
+            self.reconciliation = Some(Inquiry { owes_progress: true, ..inquiry });
+        }
+        let is_current = |it: &&mut Inquiry| it.name == name;
+        let Some(inquiry) = self.reconciliation.as_mut().filter(is_current) else { return false };
+        // Only a snapshot is sure to have raised every doubt, so one round of asking about them is enough.
+        let is_complete = leads && inquiry.unheard.is_empty();
+        let Round { asked, raised, .. } = &inquiry.round;
+        let has_doubts =
+            is_complete && inquiry.is_snapshot() && asked.0.is_empty() && !raised.0.is_empty();
+        if has_doubts || (is_complete && !inquiry.is_snapshot()) {
+            let Round { number, heard, asked, raised, .. } = std::mem::take(&mut inquiry.round);
+            let asked = if has_doubts { raised } else { asked };
+            let leaderless = heard.iter().filter(|(_, it)| {
+                it.leader.is_none() && !planted::bug("no-fence-for-leaderless-shards")
+            });
+            let leaderless = leaderless.map(|(&shard, it)| (shard, it.processes)).collect();
+            inquiry.begin_round(number + 1, leaderless, asked, place);
+            (inquiry.heard_before, inquiry.owes_progress) = (heard, true);
+        }
+        if leads || inquiry.is_wanted {
+            inquiry.ask(now, place, Some(books), &self.lost, out);
+        }
+        for node in std::mem::take(&mut inquiry.to_ask) {
+            out.peers.push(summons(place.1, node, inquiry.question(node.shard, Some(books))));
+        }
+        inquiry.follow_up(now, place, Some(books), out);
+        inquiry.tell_progress(place, (true, leads), self.committed, out);
+        leads && (inquiry.unheard.is_empty() || planted::bug("no-reconciliation"))
+    }
+
+    /// Takes an answer to a reconciliation. The books do not change while their leader waits for that,
+    /// so any replica whose books have begun the term can compare them.
+    fn note_account(
+        &mut self,
+        from: Node,
+        mut testimony: Box<Testimony>,
+        place: (&Cluster, Node),
+        (applied, books): (Position, &Books),
+    ) {
+        if !has_begun_term(applied, books) && !planted::bug("helper-compares-too-early") {
+            return;
+        }
+        let name = reconciliation_name(applied);
+        let is_current =
+            |it: &&mut Inquiry| it.name == name && testimony.inquiry == Some(it.round_name());
+        let Some(inquiry) = self.reconciliation.as_mut().filter(is_current) else { return };
+        if let Some(account) = &mut testimony.account {
+            // No commit that we still have is of a later term than the one which asks.
+            let is_of_later_term =
+                account.recorded.commit.0 > applied.term && !planted::bug("asker-in-a-lower-term");
+            account.has_parted |= is_of_later_term || account.recorded.contradicts(books);
+            account.has_parted &= !planted::bug("only-receipts-are-compared");
+        }
+        let sources = std::mem::take(&mut testimony.sources);
+        let Some(witness) = inquiry.keep(from, testimony, place.0) else { return };
+        let is_third = |it: &Source| it.shard < books.shards() && it.shard != books.shard();
+        for source in sources.into_iter().filter(is_third) {
+            inquiry.round.raised.compare(books, source);
+        }
+        let (cluster, shard, ours) = (place.0, from.shard, books.channel(from.shard));
+        let testimony = inquiry.answer_of(witness);
+        let answers = || inquiry.seated_answers(shard, testimony);
+        if inquiry.answers_of(shard).count() <= usize::from(cluster.seat_count() / 2) {
+            return;
+        }
+        // Whatever disk takes a vacant seat is doubted, and so is reconciled only by a leader that is.
+        let will_reconcile = answers().filter(|it| it.will_reconcile).count()
+            + testimony.vacancy_count()
+            > usize::from(cluster.seat_count() / 2);
+        // A disk that has no account counts as an empty one if it is doubted. Nor does it matter if a log
+        // that has one holds all of its log.
+        let is_covered = |last: Position| {
+            let mut compared = answers().filter(|it| it.account.is_some());
+            compared.any(|it| it.last.has_leader_of(last) && it.last.index >= last.index)
+        };
+        let rests_on_ours = |it: &Testimony| match it.account {
+            Some(account) => account.fits_or_lags(ours),
+            None => it.is_doubted || is_covered(it.last),
+        };
+        // A log that has gone on in a term below the lost one shows no gap, but it ends too soon.
+        let reaches_record =
+            |it: &Testimony| (it.last.term, it.last.index) >= (ours.peer_term, ours.peer_index);
+        let do_all_fit = answers().all(rests_on_ours)
+            && answers().any(|it| it.account.is_some_and(|it| it.fits(ours)))
+            && answers().any(|it| it.account.is_some() && reaches_record(it));
+        // Such logs have gone back, and elect nobody. Had they gone on, they would end with another
+        // leader, or a majority of them would reach beyond the end of a leader that was replaced.
+        let stretch_of = |last: Position| {
+            let leader = (last.term, short_nonce(last.nonce));
+            books.lineage_of(shard).iter().find(|it| (it.term, it.nonce) == leader)
+        };
+        let has_gone_back = |it: &Testimony| {
+            !reaches_record(it) && (it.last.index == 0 || stretch_of(it.last).is_some())
+        };
+        let is_within_lineage = |it: &&Testimony| {
+            let end = stretch_of(it.last).and_then(|it| it.end);
+            !it.is_doubted && end.is_none_or(|end| it.last.index <= end)
+        };
+        let lack_a_commit = answers().all(has_gone_back)
+            && answers().filter(is_within_lineage).count() > usize::from(cluster.seat_count() / 2)
+            && answers().filter_map(|it| it.account).all(|it| it.fits_or_lags(ours));
+        let ends_doubts = |it: &Testimony| it.account.is_some_and(|it| !it.lacks_doubted);
+        let is_in_doubt = inquiry.round.asked.0.contains_key(&shard);
+        // A shard that serves has been compared with every other that does.
+        let is_beyond_doubt = |leader: &Testimony| leader.may_serve || ends_doubts(leader);
+        let does_leader_fit = inquiry.leader(shard, cluster).and_then(|it| {
+            Some(it.account?.fits(ours) && reaches_record(it) && is_beyond_doubt(it))
+        });
+        // That promise binds only later leaders. One that is in place may serve on, so it must fit.
+        let is_bound = |it: &Testimony| !it.leads || it.account.is_some_and(|it| it.fits(ours));
+        let is_enough = will_reconcile
+            && answers().all(is_bound)
+            && (do_all_fit || lack_a_commit)
+            && (!is_in_doubt || answers().any(ends_doubts))
+            && inquiry.have_all_answered(shard, testimony, cluster);
+        if does_leader_fit.unwrap_or(is_enough) {
+            let leader = inquiry.leader(shard, cluster);
+            let processes = leader.unwrap_or(testimony).incarnations.iter().fold(0, |a, b| a ^ b);
+            let leader = leader.map(|it| (it.last.term, it.last.nonce));
+            inquiry.round.heard.insert(shard, Speakers { processes, leader });
+            inquiry.note_heard(from, place);
+        } else if does_leader_fit.is_some() {
+            inquiry.owes_progress |= inquiry.disagreeing.insert(shard);
+        }
+    }
+
+    /// `asker` has asked about a reconciliation of its own, so its shard can now answer ours.
+    /// It is not asked while our first question may still be on its way.
+    pub fn note_elected(&mut self, asker: Node, name: u64) {
+        if let Some(inquiry) = &mut self.reconciliation
+            && inquiry.unheard.contains(&asker.shard)
+            && (inquiry.repeats > 0 || inquiry.answers.contains_key(&asker.shard))
+            && inquiry.elections.insert(asker.shard, name) != Some(name)
+        {
+            inquiry.to_ask.retain(|node| node.shard != asker.shard);
+            inquiry.to_ask.push(asker);
+        }
+    }
+
+    /// What holds up the reconciliation of the term in which it has `applied` an entry.
+    pub fn reconciliation_trouble(&self, applied: Position) -> Option<Trouble> {
+        let name = reconciliation_name(applied);
+        let inquiry = self.reconciliation.as_ref().filter(|it| it.name == name)?;
+        let shards = Vec::from_iter(inquiry.disagreeing.intersection(&inquiry.unheard).copied());
+        if !shards.is_empty() {
+            return Some(Trouble::BooksDisagree { shards });
+        }
+        let shards = Vec::from_iter(inquiry.unheard.iter().copied());
+        (!shards.is_empty()).then_some(Trouble::AwaitsShards { shards })
+    }
+
+    /// A mark or an operator has spoken for this disk. Only other shards can then show that it is old,
+    /// so each must have had a whole grace to answer this very replica.
+    pub fn note_word_for_disk(&mut self, cluster: &Cluster, consensus: &mut Consensus) {
+        if !self.asks_in_full(cluster) {
+            consensus.restart_grace();
+        }
+        self.is_spoken_for = true;
+    }
+
+    fn asks_in_full(&self, cluster: &Cluster) -> bool {
+        self.is_spoken_for
+            || !cluster.settings.strict
+            || cluster.shard_count() <= SHARDS_ASKED_IN_FULL
+    }
+
+    fn ask_during_grace(
+        &mut self,
+        now: Instant,
+        (cluster, own): (&Cluster, Node),
+        out: &mut Output,
+    ) {
+        let pause = Duration::from_millis(cluster.settings.rejoin_grace_ms) / ASKS_PER_GRACE;
+        let (seat, at) = *self.next.get_or_insert((0, now + pause));
+        if now >= at {
+            let summons = || Body::Summons { asker: own, inquiry: None, via: None }.into();
+            let mut pause = pause.max(PAUSE_MIN);
+            if self.asks_in_full(cluster) {
+                let nodes = other_shards(cluster, own).map(|shard| Node { shard, seat });
+                out.peers.extend(nodes.map(|node| (node, summons())));
+            } else {
+                let path = |shard| self.lost.first_path(shard, (cluster, own));
+                out.peers
+                    .extend(other_shards(cluster, own).filter_map(path).map(|it| (it, summons())));
+                let peers = replicas(cluster, own.shard).filter(|&peer| peer != own);
+                out.peers.extend(peers.map(|peer| (peer, Body::Witnessed(self.committed).into())));
+                pause = pause.max(inquiry_pause(cluster));
+            }
+            self.next = Some(((seat + 1) % cluster.seat_count(), now + pause));
+        }
+    }
+
+    /// Answers to one inquiry do not count for another.
+    fn open_inquiry(&mut self, name: Option<u64>, (cluster, own): (&Cluster, Node)) {
+        if let Some(name) =
+            name.filter(|&it| self.inquiry.as_ref().is_none_or(|old| old.name != it))
+        {
+            self.inquiry = Some(Inquiry::new(name, other_shards(cluster, own)));
+        }
+    }
+
+    /// Takes an answer to any of our questions.
+    pub fn note_answer(
+        &mut self,
+        from: Node,
+        testimony: Box<Testimony>,
+        place: (&Cluster, Node),
+        applied: (Position, &Books),
+        consensus: &mut Consensus,
+    ) {
+        self.note_commit(testimony.committed, consensus);
+        self.lost.note(place.0, from.shard, testimony.vacancies);
+        let Some(inquiry) = self.inquiry.as_mut().filter(|it| Some(it.name) == testimony.inquiry)
+        else {
+            return self.note_account(from, testimony, place, applied);
+        };
+        if let Some(witness) = inquiry.keep(from, testimony, place.0)
+            && (inquiry.leader(from.shard, place.0).is_some()
+                || inquiry.have_all_answered(from.shard, inquiry.answer_of(witness), place.0))
+        {
+            inquiry.note_heard(from, place);
+        }
+        inquiry.conclude(consensus);
+    }
+
+    pub fn note_progress(
+        &mut self,
+        theirs: &Progress,
+        place: (&Cluster, Node),
+        consensus: &mut Consensus,
+    ) {
+        self.note_commit(theirs.committed, consensus);
+        if theirs.is_reconciliation {
+            let is_known = self.reconciliation.as_ref().is_some_and(|it| it.name == theirs.inquiry);
+            // A deposed leader may still be asking, and must not undo what its successor has heard.
+            if !is_known && theirs.is_waiting && consensus.role() != Role::Leader {
+                let shards = other_shards(place.0, place.1);
+                self.reconciliation = Some(Inquiry::new(theirs.inquiry, shards));
+            }
+            let inquiry = self.reconciliation.as_mut().filter(|it| it.name == theirs.inquiry);
+            let Some(inquiry) = inquiry else { return };
+            if theirs.round.number > inquiry.round.number {
+                let Round { number, leaderless, asked, .. } = theirs.round.clone();
+                inquiry.begin_round(number, leaderless, asked, place);
+            }
+            if theirs.round.number == inquiry.round.number {
+                inquiry.note_progress(theirs);
+            }
+            return;
+        }
+        self.open_inquiry(consensus.inquiry().or(Some(theirs.inquiry)), place);
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.name == theirs.inquiry) {
+            inquiry.note_progress(theirs);
+            inquiry.conclude(consensus);
+        }
+    }
+
+    pub fn note_commit(&mut self, committed: Position, consensus: &mut Consensus) {
+        self.committed = self.committed.max(committed);
+        consensus.handle_testimony(committed);
+    }
+
+    /// The shards whose answer an inquiry still lacks.
+    pub fn awaited(&self) -> Vec<ShardId> {
+        self.inquiry.iter().flat_map(|inquiry| &inquiry.unheard).copied().collect()
+    }
+
+    /// The silent replicas of the first of those.
+    pub fn silent(&self, cluster: &Cluster) -> Vec<Node> {
+        let Some(inquiry) = &self.inquiry else { return Vec::new() };
+        let nodes = inquiry.unheard.first().into_iter().flat_map(|&it| replicas(cluster, it));
+        nodes.filter(|node| inquiry.answers_of(node.shard).all(|it| it.seat != node.seat)).collect()
+    }
+
+    /// A position that `shard` has committed, by the books, the log and the memory of a replica of another.
+    ///
+    /// A replica that has just restarted cannot apply its last entries until it has a leader. What they
+    /// say of `shard` is true whether or not they commit here.
+    pub fn testimony(&mut self, books: &Books, consensus: &Consensus, shard: ShardId) -> Position {
+        for entry in consensus.unapplied_after(self.searched) {
+            self.search(entry);
+            self.searched = entry.position;
+        }
+        let (channel, told) = (books.channel(shard), self.told.get(&shard).copied());
+        let (term, index) = told.unwrap_or_default().max((channel.peer_term, channel.peer_index));
+        Position { term, index, nonce: 0 }
+    }
+
+    /// Takes note of what an unapplied entry says that other shards have committed.
+    pub fn search(&mut self, entry: &Entry) {
+        for op in Batch::decode(&entry.data).into_iter().flat_map(|batch| batch.ops) {
+            for (peer, (term, index)) in op.witnessed() {
+                self.note_word(peer, term, index);
+            }
+        }
+    }
+
+    /// The leader of `shard` in `term` has said that it had committed `index`. Most such frames are
+    /// never logged, and the rest only after a while.
+    pub fn note_word(&mut self, shard: ShardId, term: Term, index: u64) {
+        let latest = self.told.entry(shard).or_default();
+        *latest = (term, index).max(*latest);
+    }
+}
+
+/// Whatever a leader does on a frame's word follows an [`Op::Witness`], though perhaps in a later entry.
+/// The other two ops are those that a reconciliation compares.
+fn rests_on_another_shard(entry: &Entry) -> bool {
+    let mut ops = Batch::decode(&entry.data).into_iter().flat_map(|batch| batch.ops);
+    ops.any(|op| op.is_witness() || matches!(op, Op::Credit { .. } | Op::Settle(..)))
+}
+
+/// It is named after the leader of the last entry that was applied, so no answer to it can be older than that leader's term.
+fn reconciliation_name(applied: Position) -> u64 {
+    applied.nonce.wrapping_add(applied.term)
+}
