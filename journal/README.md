@@ -74,6 +74,7 @@ in the repository.
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | [background](background.md) | Snapshots, compaction, catching up and cascades go in slices, and the log in memory is level |
 | [cold-start](cold-start.md) | A snapshot is due by the work that a start would replay, and a replay goes in slices |
+| [increments](increments.md) | Snapshots and checkpoints follow the wallets that have changed, and wallets are stored as packed columns |
 | [many-books](many-books.md) | A server replays logs and adds up checkpoints on other threads, and its followers apply in batches |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |

@@ -59,7 +59,7 @@ The writer still decodes each event to find its key. Only a format whose index c
 
 ## Snapshots and checkpoints
 
-**Both still read every wallet.** A snapshot is due once for every eight wallets' worth of ops, so over time its cost follows the work. That ends at about six million wallets a shard, or on a shard that runs flat out, where `snapshot_bytes` decides.
+**Both still read every wallet**, which [has changed since](increments.md). A snapshot is due once for every eight wallets' worth of ops, so over time its cost follows the work. That ends at about six million wallets a shard, or on a shard that runs flat out, where `snapshot_bytes` decides.
 
 A file of changes beside the snapshot was designed, and not built. By arithmetic it would write a third of the snapshots' bytes, which is 30% less for the whole server. But a start would read up to 30% more, and [a slow disk's start](bugs/bug-41-start-on-a-slow-disk.md) has no such room.
 Keeping a sum for each bucket would not help a checkpoint, since a minute's traffic touches every bucket. A running sum could no longer notice a damaged balance.

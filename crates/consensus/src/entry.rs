@@ -26,6 +26,12 @@ pub struct Position {
     pub nonce: u64,
 }
 
+impl From<Position> for [u64; 3] {
+    fn from(Position { term, index, nonce }: Position) -> Self {
+        [term, index, nonce]
+    }
+}
+
 impl Position {
     /// Whether one leader proposed both entries. A log that has the later one then has the earlier too.
     pub fn has_leader_of(self, other: Self) -> bool {

@@ -25,7 +25,7 @@ mod tick;
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Read, Write};
-use tollgate_ledger::Books;
+use tollgate_ledger::Unsummed;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
 use tollgate_wire::{Cluster, LoopId, Node, Response};
 
@@ -78,7 +78,7 @@ pub struct Output {
     /// To save, and report with [`Host::handle_snapshot_ended`]. A replica has one at a time.
     pub snapshots: Vec<SnapshotOrder>,
     /// To [add up](Books::cut) on another thread, and report with [`Host::handle_summed`].
-    pub books_to_sum: Vec<(Node, Books)>,
+    pub books_to_sum: Vec<(Node, Unsummed)>,
     /// To keep in those replicas' folders, before the batch is written.
     pub tails: Vec<(Node, tollgate_replica::SavedTail)>,
     /// These replicas have been dropped. Close their sessions and their ports.

@@ -2,7 +2,7 @@
 //!
 //! Usage: `cargo run --release -p tollgate-ledger --example cost WALLETS`
 
-use std::{hint::black_box, time::Instant};
+use std::{hint::black_box, ops::Range, time::Instant};
 
 use tollgate_ledger::{
     Acceptance, Amount, Archive, Batch, Binder, Books, Event, Kind, Mark, Op, PAGES, Transfer,
@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const ENTRIES: u64 = 20_000;
 const OPS_PER_ENTRY: u64 = 64;
+/// How many entries lie between two snapshots.
+const PERIOD_ENTRIES: u64 = 1_000;
 
 /// Encodes each event and keeps none, so that no index is timed.
 #[derive(Default)]
@@ -76,8 +78,11 @@ fn main() {
         post(payer, key, Kind::Payment(wallet(payee, (key % 10 < 3).into())), 1 + dice % 999)
     };
     let [ours, theirs] = &mut shards;
-    time("a payment", ENTRIES * OPS_PER_ENTRY, || {
-        for entry in 1..=ENTRIES {
+    let mut pay = |ours: &mut (Books, Sink), entries: Range<u64>| {
+        for entry in entries {
+            if entry % PERIOD_ENTRIES == 1 {
+                ours.0.note_snapshot([entry; 3]);
+            }
             commit(
                 ours,
                 (0..OPS_PER_ENTRY).map(|it| payment(entry * OPS_PER_ENTRY + it)).collect(),
@@ -89,8 +94,16 @@ fn main() {
             );
             commit(ours, vec![Op::Settle(1, theirs.0.channel(0).report())]);
         }
-    });
+    };
+    time("a payment", ENTRIES * OPS_PER_ENTRY, || pay(ours, 1..ENTRIES + 1));
+    ours.0.freeze_for_checkpoint().cut();
+    pay(ours, ENTRIES + 1..ENTRIES + 1 + PERIOD_ENTRIES);
+    let frozen = time("freezing the books", 1, || ours.0.freeze_for_checkpoint());
     let books = &ours.0;
+    time("a checkpoint after one period", 1, || frozen.cut());
+    let changed = time("its changed pages", 1, || books.changed_pages().unwrap_or_default());
+    println!("those: {} bytes", changed.iter().map(Vec::len).sum::<usize>());
+    time("letting the books go", 1, || drop(frozen));
     time("a wallet's part of a checkpoint", rows, || books.cut());
     let pages =
         time("of writing the pages", rows, || Vec::from_iter((0..PAGES).map(|it| books.page(it))));

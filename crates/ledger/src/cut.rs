@@ -1,13 +1,13 @@
 //! Checkpoints: each shard's cut, and the sum over all of them.
 //!
-//! Nothing here is a running counter. A cut adds up the real balances and lists the real receipts,
-//! so the equation can fail.
+//! Nothing here is a running counter. A cut [adds up](crate::sums) the real balances and lists the real
+//! receipts, so the equation can fail.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Asset, Books, Digest, ShardId, Term};
+use crate::{Amount, Asset, Books, Digest, ShardId, Term, sums::WalletSums};
 
 /// The most receipts in a [part](Cut::part) of several channels.
 const PART_RECEIPTS_MAX: usize = 100_000;
@@ -91,13 +91,12 @@ impl ChannelCut {
 impl Books {
     /// Adds up books that have just been cut. It reads every wallet.
     pub fn cut(&self) -> Cut {
-        let (mut balances, mut balances_by_asset) = (0, BTreeMap::new());
-        let digest =
-            self.digest(|wallet| match (wallet.asset.named(), u128::from(wallet.balance.0)) {
-                (None, balance) => balances += balance,
-                (Some(_), 0) => {}
-                (Some(asset), balance) => *balances_by_asset.entry(asset).or_default() += balance,
-            });
+        self.cut_with(&WalletSums::of(&self.wallets))
+    }
+
+    pub(crate) fn cut_with(&self, wallets: &WalletSums) -> Cut {
+        let (mut balances_by_asset, digest) = (wallets.balances(), self.digest(wallets));
+        let balances = balances_by_asset.remove(&Asset::DEFAULT).unwrap_or(0);
         let front = &self.front;
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),

@@ -17,6 +17,8 @@ use crate::{Wallet, WalletId, copy_on_write::CopyOnWrite, prefetch};
 const SLOTS_MIN: usize = 4;
 /// What the reference counts and the alignment take of an allocation.
 const OVERHEAD_SLOTS: usize = 2;
+/// How many slots one word has a bit for.
+const GROUP: usize = u64::BITS as usize;
 
 /// Keys the hash of wallets' numbers. Clients pick those, and must not be able to pick ones that collide.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -68,9 +70,24 @@ impl Table {
         Self { slots: iter::repeat_n(Slot::default(), count).collect(), len: 0, random }
     }
 
-    /// A table that takes so many wallets without growing.
-    pub fn with_room_for(wallets: usize) -> Self {
-        Self::with_slots(SLOTS_MIN + wallets * 10 / 7)
+    /// A table of these wallets, whose keys must all differ.
+    pub fn of(wallets: impl ExactSizeIterator<Item = (Hashed, Wallet)>) -> Self {
+        let mut table = Self::with_slots(SLOTS_MIN + wallets.len() * 10 / 7);
+        table.len = wallets.len() as u32;
+        // With a bit for each free slot, a search reads no slots and seldom mispredicts a branch.
+        let mut free = vec![u64::MAX; table.slots.len() / GROUP];
+        free.push((1 << (table.slots.len() % GROUP)) - 1);
+        for (key, wallet) in wallets {
+            let home = table.home(key.hash);
+            let (mut group, mut candidates) = (home / GROUP, u64::MAX << (home % GROUP));
+            while free[group] & candidates == 0 {
+                (group, candidates) = ((group + 1) % free.len(), u64::MAX);
+            }
+            let bit = (free[group] & candidates).trailing_zeros() as usize;
+            free[group] ^= 1 << bit;
+            table.slots.make_mut()[group * GROUP + bit] = Slot { id: Some(key.id), wallet };
+        }
+        table
     }
 
     pub fn len(&self) -> usize {
@@ -111,7 +128,19 @@ impl Table {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
-        self.slots.iter().filter_map(|slot| Some((slot.id?, &slot.wallet)))
+        // Whether a slot is free cannot be predicted, so that is found out without a branch.
+        let taken = self.slots.chunks(GROUP).enumerate().flat_map(|(group, slots)| {
+            // The processor's own prefetching stops at the end of each page.
+            self.slots.iter().skip((group + 2) * GROUP).take(GROUP).step_by(2).for_each(prefetch);
+            let bits = (0..).zip(slots).map(|(place, it)| u64::from(it.id.is_some()) << place);
+            let mut mask = bits.fold(0_u64, |mask, bit| mask | bit);
+            iter::from_fn(move || {
+                let slot = slots.get(mask.trailing_zeros() as usize)?;
+                mask &= mask - 1;
+                Some(slot)
+            })
+        });
+        taken.filter_map(|slot| Some((slot.id?, &slot.wallet)))
     }
 
     /// Prefetches the two cache lines in which the search for a wallet most likely ends.
@@ -120,6 +149,11 @@ impl Table {
         let home = self.home(hash);
         prefetch(&self.slots[home]);
         prefetch(&self.slots[(home + 2).min(self.slots.len() - 1)]);
+    }
+
+    /// Prefetches the start of its allocation, where its clones are counted.
+    pub fn anticipate_clone(&self) {
+        prefetch(&self.slots[0]);
     }
 
     /// The slot at which the search for a wallet starts.

@@ -1,6 +1,6 @@
 //! Turning cuts in the log into sums for the audit, and digests for the other replicas.
 //!
-//! Summing reads every wallet, and all shards cut at the same moment. So a replica only freezes its
+//! Summing takes milliseconds, and all shards cut at the same moment. So a replica only freezes its
 //! books, and hands them out to be summed on another thread.
 //!
 //! Sums are not part of the books. A replica that restarts has none for earlier checkpoints, and
@@ -12,7 +12,7 @@ use std::{
 };
 
 use tollgate_consensus::{MAX_SEATS, Position};
-use tollgate_ledger::{Books, Cut, Digest};
+use tollgate_ledger::{Books, Cut, Digest, Unsummed};
 use tollgate_shard::Sums;
 use tollgate_wire::{Node, Reply, Seat};
 
@@ -43,7 +43,7 @@ pub(crate) struct Checkpoints {
     seats: u8,
     /// The number of the cut that is being summed, and the books of those that come after it.
     summing: Option<Since<u64>>,
-    unsummed: VecDeque<Since<Books>>,
+    unsummed: VecDeque<Since<Unsummed>>,
     cuts: VecDeque<Since<Cut>>,
     /// With the time at which each was last wanted.
     frozen: VecDeque<Since<(Books, Instant)>>,
@@ -72,10 +72,10 @@ impl Checkpoints {
         &mut self,
         now: Instant,
         (after, at): (u64, Position),
-        books: &Books,
+        books: &mut Books,
         leading: bool,
     ) {
-        push_bounded(&mut self.unsummed, Since { after, at, of: books.clone() });
+        push_bounded(&mut self.unsummed, Since { after, at, of: books.freeze_for_checkpoint() });
         if leading {
             push_bounded(&mut self.frozen, Since { after, at, of: (books.clone(), now) });
         }

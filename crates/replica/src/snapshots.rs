@@ -155,7 +155,10 @@ impl Snapshots {
     /// Whether it would freeze its books now, if it were allowed to.
     pub fn is_due(&self, now: Instant, books: &Books) -> bool {
         let is_busy = self.own.is_some() || self.saving_since.is_some();
-        !is_busy && (self.is_overdue || self.schedule.is_due(now, books.size_in_wallets()))
+        // An increment leaves out the wallets that have not changed, but has all of the holds.
+        let left_out = books.changed_since().map_or(0, |_| books.wallet_count());
+        !is_busy
+            && (self.is_overdue || self.schedule.is_due(now, books.size_in_wallets() - left_out))
     }
 
     /// Whether the next snapshot is more than `slack` bytes of log overdue because the disk has not
@@ -231,7 +234,7 @@ impl Snapshots {
     pub fn poll(
         &mut self,
         now: Instant,
-        (applied, books): (Position, &Books),
+        (applied, books): (Position, &mut Books),
         archive: &dyn Archive,
         consensus: &mut Consensus,
         may_freeze: bool,
@@ -264,6 +267,7 @@ impl Snapshots {
                     self.is_overdue |= self.own.take().is_some();
                 } else if may_freeze && self.is_due(now, books) {
                     self.own = Some(Snapshot { position: applied, books: books.clone() });
+                    books.note_snapshot(applied);
                     self.is_overdue = false;
                     self.schedule.restart(now);
                 }

@@ -8,6 +8,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    num::NonZero,
     panic::{self, AssertUnwindSafe},
     path::PathBuf,
     sync::{Arc, Mutex, PoisonError, Weak},
@@ -18,7 +19,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail};
 use tollgate_consensus::{Position, Read};
 use tollgate_host::{SnapshotOrder, Stop};
-use tollgate_ledger::Books;
+use tollgate_ledger::Unsummed;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
 use tollgate_wire::{Cluster, LoopId, Node, ServerId, clock};
@@ -30,8 +31,9 @@ use crate::{
     saved_cluster::SavedCluster,
 };
 
-/// The threads of a shared server that load replicas, and those that save snapshots.
+/// The threads of a shared server that save snapshots. At least as many load replicas.
 const THREADS: usize = 4;
+const LOADERS_MAX: usize = 16;
 /// The pause before a replica is started again. It doubles with each failure in a row.
 const RESTART_PAUSE_MIN: Duration = Duration::from_millis(100);
 const RESTART_PAUSE_MAX: Duration = Duration::from_secs(5);
@@ -78,8 +80,11 @@ pub struct Threads {
 impl Threads {
     pub fn new(server: &ServerId, notifier: &Notifier) -> io::Result<Self> {
         let threads = if server.is_shared() { THREADS } else { 1 };
+        // A start is mostly page faults, which every core can take at once.
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let loaders = if server.is_shared() { cores.clamp(THREADS, LOADERS_MAX) } else { 1 };
         Ok(Self {
-            loaders: Pool::new("loader", threads, || {}, notifier)?,
+            loaders: Pool::new("loader", loaders, || {}, notifier)?,
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, notifier)?,
             readers: Pool::new("log reader", 1, || {}, notifier)?,
             summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, notifier)?,
@@ -287,7 +292,7 @@ impl Lifecycle {
     }
 
     /// Adds up a replica's books at a checkpoint, on another thread.
-    pub fn sum(&self, node: Node, books: Books) {
+    pub fn sum(&self, node: Node, books: Unsummed) {
         self.threads.summer.run(move || Event::Summed(node, Box::new(books.cut())));
     }
 
@@ -340,7 +345,7 @@ fn save(
     is_urgent: bool,
 ) -> Option<Position> {
     let (start, Snapshot { position, books }) = (clock::now(), snapshot);
-    let pages = tollgate_storage::Pages::of(books);
+    let pages = snapshots.upgrade()?.lock().unwrap_or_else(PoisonError::into_inner).encode(books);
     loop {
         let shared = snapshots.upgrade()?;
         let mut snapshots = shared.lock().unwrap_or_else(PoisonError::into_inner);
@@ -357,7 +362,8 @@ fn save(
             }
         }
     }
-    debug!(index = position.index, took = ?clock::now() - start, "saved a snapshot");
+    let (took, is_increment) = (clock::now() - start, pages.is_increment());
+    debug!(index = position.index, ?took, is_increment, "saved a snapshot");
     Some(position)
 }
 

@@ -1,12 +1,13 @@
-//! The books at one position of the log: a [`Header`], each page behind its length, a checksum.
+//! The books at one position of the log, in an [extensible] file.
 //!
-//! Before the checksum there may be the [`seam`] of the archive that the books were saved beside.
+//! Its base has a [`Header`], each page behind its length, and perhaps the [`seam`] of the archive that
+//! the books were saved beside. Later snapshots add an [`Increment`] each, until the file is written anew.
 
 use std::{borrow::Cow, io, mem, sync::Arc, time::Instant};
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_ledger::{Binder, Books, Event, Horizon, PAGES};
+use tollgate_ledger::{Binder, Books, Event, Horizon, PAGES, encode};
 use tollgate_wire::Cluster;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,14 +15,20 @@ use crate::{
     ArchiveHandle, Error,
     background::Pace,
     error::{Result, damaged},
-    files::Files,
+    extensible::{self, BLANK_HEAD, Contents, Extent},
+    files::{Files, Stamp},
     log::{GroupId, SharedLog},
-    whole::{Draft, verified},
+    whole::Draft,
 };
 
 pub(crate) const SNAPSHOT: &str = "snapshot";
-/// About six million wallets.
+/// About eight million wallets.
 const ENCODED_BYTES_MAX: usize = if cfg!(test) { 10 << 10 } else { 64 << 20 };
+/// Increments may add this part to their base. So a start reads at most a quarter more than the books,
+/// and five bytes are written for each byte of changes. See `journal/increments.md`.
+const BASE_BYTES_PER_ADDED: u64 = 4;
+/// Or they may add this much, which costs a start nothing.
+const ADDED_BYTES_FREE: u64 = 32 << 10;
 
 /// Books on their way into a snapshot.
 ///
@@ -33,24 +40,41 @@ pub struct Pages {
     encoded: Vec<Vec<u8>>,
     /// Set if they were too large to encode all at once.
     rest: Option<Books>,
+    /// Set if they hold only the wallets that have changed since the snapshot at this position.
+    since: Option<Position>,
 }
 
 impl Pages {
-    pub fn of(books: Books) -> Self {
+    fn of(books: Books) -> Self {
         let (mut encoded, mut bytes) = (Vec::with_capacity(PAGES), 0);
         while encoded.len() < PAGES && bytes < ENCODED_BYTES_MAX {
             let page = books.page(encoded.len());
             bytes += page.capacity();
             encoded.push(page);
         }
+        Self::new(books, encoded, None)
+    }
+
+    fn new(books: Books, encoded: Vec<Vec<u8>>, since: Option<Position>) -> Self {
         let (last_event, horizon) = (books.last_event(), books.horizon().clone());
-        Self { last_event, horizon, rest: (encoded.len() < PAGES).then_some(books), encoded }
+        Self { last_event, horizon, rest: (encoded.len() < PAGES).then_some(books), encoded, since }
+    }
+
+    pub fn is_increment(&self) -> bool {
+        self.since.is_some()
     }
 
     fn iter(&self) -> impl Iterator<Item = Cow<'_, [u8]>> {
         let rest = (self.encoded.len()..PAGES).filter_map(|it| Some(self.rest.as_ref()?.page(it)));
         self.encoded.iter().map(Cow::from).chain(rest.map(Cow::from))
     }
+}
+
+/// A later snapshot. Its [changed pages](Books::changed_pages) follow, each behind its length.
+#[derive(Serialize, Deserialize)]
+struct Increment {
+    position: Position,
+    seam: Option<Seam>,
 }
 
 /// Whose books a snapshot holds, and when.
@@ -74,7 +98,16 @@ pub struct Snapshots {
     group: GroupId,
     cluster: u64,
     begun_at: Instant,
+    /// None unless the file can be added to.
+    saved: Option<Saved>,
     pub(crate) archive: Option<ArchiveHandle>,
+}
+
+/// The file as it was last read or written.
+struct Saved {
+    position: Position,
+    extent: Extent,
+    stamp: Stamp,
 }
 
 impl Snapshots {
@@ -82,9 +115,11 @@ impl Snapshots {
         files: Arc<dyn Files>,
         log: Arc<SharedLog>,
         group: GroupId,
-        opened: Header,
-    ) -> Self {
-        Self { files, log, group, cluster: opened.cluster, begun_at: Instant::now(), archive: None }
+        (Header { cluster, position }, extent): (Header, Option<Extent>),
+    ) -> io::Result<Self> {
+        let stamp = files.stamp(SNAPSHOT)?;
+        let saved = extent.map(|extent| Saved { position, extent, stamp });
+        Ok(Self { files, log, group, cluster, begun_at: Instant::now(), saved, archive: None })
     }
 
     /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
@@ -92,14 +127,36 @@ impl Snapshots {
         self.begun_at = Instant::now();
     }
 
-    /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
-    /// drops what it makes needless of the log and the archive. An error loses nothing, and the save
+    /// Makes the archive durable through the last event of `books`, replaces the snapshot or adds to it,
+    /// and drops what it makes needless of the log and the archive. An error loses nothing, and the save
     /// can be tried again unless the archive has failed.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
-        self.save_pages(position, &Pages::of(books.clone()))
+        self.save_pages(position, &self.encode(books.clone()))
     }
 
-    /// The same for a caller that can let go of the books.
+    /// Encodes the changes to the books if the file can take them, and otherwise all of the books.
+    pub fn encode(&self, books: Books) -> Pages {
+        match self.increment(&books) {
+            Some((since, encoded)) => Pages::new(books, encoded, Some(since)),
+            None => Pages::of(books),
+        }
+    }
+
+    fn increment(&self, books: &Books) -> Option<(Position, Vec<Vec<u8>>)> {
+        let &Saved { position, ref extent, stamp } = self.saved.as_ref()?;
+        // The books' last snapshot may never have been saved, and somebody may have changed the file.
+        let follows = books.changed_since() == Some(position.into())
+            || planted::bug("increment-on-any-snapshot");
+        if !follows || self.files.stamp(SNAPSHOT).ok()? != stamp {
+            return None;
+        }
+        let pages = books.changed_pages()?;
+        let added = extent.added_bytes + pages.iter().map(|it| it.len() as u64).sum::<u64>();
+        let added_max = (extent.base_bytes / BASE_BYTES_PER_ADDED).max(ADDED_BYTES_FREE);
+        (added <= added_max).then_some((position, pages))
+    }
+
+    /// Saves the pages that were last [encoded](Self::encode), for a caller that has let go of the books.
     pub fn save_pages(&mut self, position: Position, pages: &Pages) -> io::Result<()> {
         let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
         let mut last_event = None;
@@ -107,11 +164,36 @@ impl Snapshots {
             archive.make_durable(pages.last_event)?;
             last_event = archive.event(pages.last_event)?;
         }
-        let header = Header { cluster: self.cluster, position };
-        write_pages(&*self.files, header, pages, last_event.as_ref().map(seam), pace)?;
+        let seam = last_event.as_ref().map(seam);
+        if pages.is_increment() {
+            self.add(Increment { position, seam }, pages, pace)?;
+        } else {
+            self.saved = None;
+            let header = Header { cluster: self.cluster, position };
+            let extent = write_pages(&*self.files, header, pages, seam, pace)?;
+            self.saved = Some(Saved { position, extent, stamp: self.files.stamp(SNAPSHOT)? });
+        }
         self.archive.iter().for_each(|archive| archive.forget(&pages.horizon));
         self.log.note_snapshot(self.group, position.index);
         self.log.remove_dead_segments()
+    }
+
+    fn add(&mut self, increment: Increment, pages: &Pages, pace: Pace) -> io::Result<()> {
+        let saved = self.saved.as_mut().expect("the pages were encoded for this file");
+        // An earlier try may have got this far.
+        if pages.since == Some(saved.position) {
+            let mut bytes = Vec::new();
+            encode(&increment, &mut bytes);
+            for page in pages.iter() {
+                encode(&page.len(), &mut bytes);
+                bytes.extend_from_slice(&page);
+            }
+            saved.extent.add(&*self.files, SNAPSHOT, &bytes, pace)?;
+            saved.position = increment.position;
+        }
+        assert_eq!(saved.position, increment.position, "another snapshot came in between");
+        saved.stamp = self.files.stamp(SNAPSHOT)?;
+        Ok(())
     }
 }
 
@@ -128,7 +210,7 @@ pub(crate) fn write(
     books: &Books,
     seam: Option<Seam>,
     pace: Pace,
-) -> io::Result<()> {
+) -> io::Result<Extent> {
     write_pages(files, header, &Pages::of(books.clone()), seam, pace)
 }
 
@@ -138,8 +220,9 @@ fn write_pages(
     pages: &Pages,
     seam: Option<Seam>,
     pace: Pace,
-) -> io::Result<()> {
+) -> io::Result<Extent> {
     let mut draft = Draft::new(files, SNAPSHOT)?.at(pace);
+    draft.push(&BLANK_HEAD.concat())?;
     draft.push(&postcard::to_stdvec(&header).expect("numbers can be encoded"))?;
     for page in pages.iter() {
         draft.push(&postcard::to_stdvec(&page.len()).expect("numbers can be encoded"))?;
@@ -147,26 +230,54 @@ fn write_pages(
     }
     seam.iter().try_for_each(|seam| draft.push(seam))?;
     draft.push_checksum()?;
-    draft.publish()
+    let extent = Extent::new(draft.len());
+    draft.publish().map(|()| extent)
 }
 
-pub(crate) fn decode(file: &[u8]) -> Result<(Header, Books, Option<Seam>)> {
-    let Some(body) = verified(file) else { return damaged("the snapshot fails its checksum") };
-    decode_body(body)
+/// The latest snapshot in a file.
+pub(crate) struct Decoded {
+    pub header: Header,
+    pub books: Books,
+    pub seam: Option<Seam>,
+    pub extent: Option<Extent>,
+}
+
+pub(crate) fn decode(file: &[u8]) -> Result<Decoded> {
+    let Some(contents) = extensible::read(file) else {
+        return damaged("the snapshot fails its checksum");
+    };
+    decode_contents(contents)
         .map_err(|why| Error::Undecodable(format!("the snapshot cannot be decoded ({why})")))
 }
 
-fn decode_body(body: &[u8]) -> Result<(Header, Books, Option<Seam>), Box<dyn std::error::Error>> {
-    let (header, mut rest) = postcard::take_from_bytes(body)?;
-    let mut binder = Binder::default();
-    for _ in 0..PAGES {
-        let page: &[u8];
-        (page, rest) = postcard::take_from_bytes(rest)?;
-        binder.add(page)?;
-    }
+fn decode_contents(contents: Contents) -> Result<Decoded, Box<dyn std::error::Error>> {
+    let Contents { base, mut added, extent } = contents;
+    let (mut header, pages, rest): (Header, _, _) = take_pages(base)?;
     let seam =
         (!rest.is_empty()).then(|| rest.try_into().or(Err("unknown bytes follow its pages")));
-    Ok((header, binder.finish()?, seam.transpose()?))
+    let (mut seam, mut layers) = (seam.transpose()?, vec![pages]);
+    while !added.is_empty() {
+        let (increment, pages, rest): (Increment, _, _) = take_pages(added)?;
+        (header.position, seam, added) = (increment.position, increment.seam, rest);
+        layers.push(pages);
+    }
+    let mut binder = Binder::default();
+    for number in 0..PAGES {
+        binder.add_changed(layers[0][number], layers[1..].iter().map(|pages| pages[number]))?;
+    }
+    Ok(Decoded { header, books: binder.finish()?, seam, extent })
+}
+
+type PagesAndRest<'a, T> = (T, Vec<&'a [u8]>, &'a [u8]);
+
+/// A value, and the pages that follow it.
+fn take_pages<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> postcard::Result<PagesAndRest<'a, T>> {
+    let (value, mut rest) = postcard::take_from_bytes(bytes)?;
+    let mut pages = vec![&[][..]; PAGES];
+    for page in &mut pages {
+        (*page, rest) = postcard::take_from_bytes(rest)?;
+    }
+    Ok((value, pages, rest))
 }
 
 #[cfg(test)]

@@ -42,6 +42,10 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    pub fn len(&self) -> u64 {
+        self.written + self.write_chunk.len() as u64
+    }
+
     /// Ends the file with a checksum of all of it, for [`verified`].
     pub fn push_checksum(&mut self) -> io::Result<()> {
         self.push(&self.hash.digest().to_le_bytes())

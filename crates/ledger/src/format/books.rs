@@ -18,6 +18,7 @@ stored_as! {
     Terms => StoredTerms,
 }
 
+/// A wallet as pages had it before they had [columns](super::columns).
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Wallet")]
 struct StoredWallet {
@@ -27,7 +28,7 @@ struct StoredWallet {
     /// It follows from the holds and the frozen wallets, which have sections of their own.
     #[serde(skip)]
     restrained: bool,
-    /// It has a section of its own.
+    /// This form is older than assets.
     #[serde(skip)]
     asset: Asset,
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::pages::{VERSION, write_front};
-use crate::{Books, Wallet, books::Front, wallets::BUCKETS};
+use crate::{Books, Wallet, WalletId, books::Front, sums::WalletSums, wallets::BUCKETS};
 
 /// A hash of the whole books. It is made from their pages, and so has the version of those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,10 +21,9 @@ impl Digest {
 }
 
 impl Books {
-    /// It reads every wallet, and shows each to `visit`.
-    pub(crate) fn digest(&self, mut visit: impl FnMut(&Wallet)) -> Digest {
+    pub(crate) fn digest(&self, wallets: &WalletSums) -> Digest {
         let hash = (0..BUCKETS).fold(self.hash_front(), |hash, bucket| {
-            let seed = hash.wrapping_add(self.hash_wallets(bucket, &mut visit));
+            let seed = hash.wrapping_add(wallets.hashes[bucket]);
             xxh3_64_with_seed(&self.beside_wallets(bucket).finish(&[]), seed)
         });
         Digest { version: VERSION, hash }
@@ -35,15 +34,13 @@ impl Books {
     fn hash_front(&self) -> u64 {
         xxh3_64(&write_front(&Front { setbacks: Vec::new(), ..self.front.clone() }))
     }
+}
 
-    /// A sum, so that the wallets need no sorting. The digests of all versions use it, so a new field
-    /// of a wallet may count only where it is set.
-    pub(super) fn hash_wallets(&self, bucket: usize, mut visit: impl FnMut(&Wallet)) -> u64 {
-        self.wallets.bucket(bucket).iter().fold(0, |sum: u64, (id, wallet)| {
-            visit(wallet);
-            let Wallet { balance, last_event, closed, restrained: _, asset } = *wallet;
-            let words = [id.get(), balance.0, last_event, u64::from(closed) | asset.number() << 1];
-            sum.wrapping_add(xxh3_64(words.map(u64::to_le_bytes).as_flattened()))
-        })
-    }
+/// A bucket's hash is the sum of these, so that the wallets need no sorting. The digests of all versions
+/// use it, so a new field of a wallet may count only where it is set.
+#[inline]
+pub(crate) fn hash_wallet(id: WalletId, wallet: &Wallet) -> u64 {
+    let Wallet { balance, last_event, closed, restrained: _, asset } = *wallet;
+    let words = [id.get(), balance.0, last_event, u64::from(closed) | asset.number() << 1];
+    xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }

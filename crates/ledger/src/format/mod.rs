@@ -31,6 +31,7 @@ macro_rules! stored_as {
 mod access;
 mod asset;
 mod books;
+mod columns;
 mod digest;
 mod encode;
 mod event;
@@ -44,5 +45,6 @@ mod sections;
 mod transfer;
 
 pub use digest::Digest;
+pub(crate) use digest::hash_wallet;
 pub use encode::{encode, with_encoding};
 pub use pages::{BadPage, Binder, PAGES};

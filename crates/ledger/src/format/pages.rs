@@ -7,18 +7,19 @@
 //! equal share of every channel's receipts, of the holds and of the frozen wallets.
 //! All are made of [sections](super::sections).
 
+use std::iter;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Digest,
-    asset::WalletAssets,
-    released,
+    Digest, columns, released,
     sections::{Reader, Writer},
 };
 use crate::{
     Books, Escrowed, Hold, ShardId, Wallet, WalletId,
     books::Front,
     restraints::Restraints,
+    sums::WalletSums,
     wallets::{BUCKETS, Wallets},
 };
 
@@ -52,11 +53,12 @@ mod tag {
     pub const TOKEN_LIMITS: Tag = 23;
 
     // On the others.
-    pub const WALLETS: Tag = 64;
+    /// It is only read.
+    pub const WALLET_ROWS: Tag = 64;
     pub const RECEIPTS: Tag = 65;
     pub const HOLDS: Tag = 66;
     pub const FROZEN: Tag = 67;
-    pub const WALLET_ASSETS: Tag = 68;
+    pub const WALLET_COLUMNS: Tag = 68;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -94,11 +96,22 @@ impl Books {
     /// The page with this number, which is below [`PAGES`].
     pub fn page(&self, number: usize) -> Vec<u8> {
         let Some(bucket) = number.checked_sub(1) else { return write_front(&self.front) };
-        let mut page = self.beside_wallets(bucket);
         // The order of the table differs from one process to the next.
-        let wallets = self.wallets.bucket(bucket).sorted();
-        page.put(tag::WALLETS, &wallets);
-        page.put(tag::WALLET_ASSETS, &WalletAssets::of(&wallets));
+        self.page_with(bucket, &self.wallets.bucket(bucket).sorted())
+    }
+
+    /// All the pages, but without the wallets that are as they were in the [last snapshot](Self::changed_since).
+    pub fn changed_pages(&self) -> Option<Vec<Vec<u8>>> {
+        let buckets = self.wallets.changes(self.wallets.journal.unsaved.as_ref()?);
+        let shares = buckets.enumerate().map(|(bucket, changes)| {
+            self.page_with(bucket, &Vec::from_iter(changes.map(|(note, now)| (note.0, now))))
+        });
+        Some([self.page(0)].into_iter().chain(shares).collect())
+    }
+
+    fn page_with(&self, bucket: usize, wallets: &[(WalletId, &Wallet)]) -> Vec<u8> {
+        let mut page = self.beside_wallets(bucket);
+        page.put_bytes(tag::WALLET_COLUMNS, columns::pack(wallets));
         page.finish(&[])
     }
 
@@ -203,13 +216,14 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
 
 fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
     let mut page = Reader::new(sections)?;
-    let mut share = Share {
-        wallets: page.take(tag::WALLETS)?,
+    let share = Share {
+        wallets: page
+            .remove(tag::WALLET_COLUMNS)
+            .map_or_else(|| page.take(tag::WALLET_ROWS), columns::unpack)?,
         receipts: page.take_each(tag::RECEIPTS)?,
         holds: page.take_each(tag::HOLDS)?,
         frozen: page.take_each(tag::FROZEN)?,
     };
-    page.take::<WalletAssets>(tag::WALLET_ASSETS)?.apply(&mut share.wallets)?;
     page.finish().map(|()| share)
 }
 
@@ -232,7 +246,19 @@ impl Binder {
 
     /// Takes the next page.
     pub fn add(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        if self.pages == 0 { self.add_front(page) } else { self.add_share(page) }?;
+        self.add_changed(page, iter::empty())
+    }
+
+    /// The same, with the [changed pages](Books::changed_pages) of that number, oldest first.
+    pub fn add_changed<'a>(
+        &mut self,
+        page: &'a [u8],
+        changes: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), BadPage> {
+        match self.pages {
+            0 => self.add_front(changes.last().unwrap_or(page))?,
+            _ => self.add_share(page, changes)?,
+        }
         self.pages += 1;
         Ok(())
     }
@@ -251,12 +277,21 @@ impl Binder {
         Ok(())
     }
 
-    fn add_share(&mut self, page: &[u8]) -> Result<(), BadPage> {
+    fn add_share<'a>(
+        &mut self,
+        page: &[u8],
+        changes: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<(), BadPage> {
         let read = if self.released.is_some() { released::read_share } else { read_share };
-        let Share { wallets, receipts, holds, frozen } = read(page)?;
+        let mut share = read(page)?;
+        self.wallets.add_bucket(self.pages - 1, &share.wallets);
+        for page in changes {
+            share = read_share(page)?;
+            share.wallets.iter().for_each(|&(id, wallet)| self.wallets.put(id, wallet));
+        }
+        let Share { wallets: _, receipts, holds, frozen } = share;
         holds.into_iter().for_each(|hold| self.restraints.insert(hold));
         frozen.into_iter().for_each(|id| self.restraints.set_frozen(id, true));
-        self.wallets.add_bucket(self.pages - 1, wallets);
         for (peer, escrowed) in receipts {
             let channel = self.front.channels.get_mut(usize::from(peer));
             channel.ok_or(BadPage::Malformed)?.outbox.push_back(escrowed);
@@ -278,7 +313,8 @@ impl Binder {
     /// The same, with the digest that the release which wrote the pages gives to those books.
     pub fn finish_with_digest(mut self) -> Result<(Books, Digest), BadPage> {
         let (released, books) = (self.released.take(), self.finish()?);
-        let digest = released.map_or_else(|| books.digest(|_| {}), |it| it.digest(&books));
+        let sums = WalletSums::of(&books.wallets);
+        let digest = released.map_or_else(|| books.digest(&sums), |it| it.digest(&books, &sums));
         Ok((books, digest))
     }
 }

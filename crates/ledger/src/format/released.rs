@@ -16,7 +16,7 @@ use super::{
     pages::Share,
     sections::{each, next, whole},
 };
-use crate::{Books, Channel, Grant, Horizon, books::Front, wallets::BUCKETS};
+use crate::{Books, Channel, Grant, Horizon, books::Front, sums::WalletSums, wallets::BUCKETS};
 
 /// No shared chain has this number.
 const END_OF_CHAINS: u16 = u16::MAX;
@@ -85,11 +85,11 @@ impl Version1 {
         Self { front_hash: xxh3_64(first_page) }
     }
 
-    pub fn digest(&self, books: &Books) -> Digest {
+    pub fn digest(&self, books: &Books, wallets: &WalletSums) -> Digest {
         let hash = (0..BUCKETS).fold(0, |hash: u64, bucket| {
             let mut receipts = Vec::new();
             books.receipts_beside(bucket).for_each(|it| encode(&it, &mut receipts));
-            xxh3_64_with_seed(&receipts, hash.wrapping_add(books.hash_wallets(bucket, |_| {})))
+            xxh3_64_with_seed(&receipts, hash.wrapping_add(wallets.hashes[bucket]))
         });
         Digest { version: 1, hash: hash ^ self.front_hash }
     }

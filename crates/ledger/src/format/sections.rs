@@ -33,6 +33,11 @@ impl Writer {
     pub fn put_each(&mut self, tag: Tag, items: impl IntoIterator<Item = impl Serialize>) {
         let mut bytes = Vec::new();
         items.into_iter().for_each(|item| encode(&item, &mut bytes));
+        self.put_bytes(tag, bytes);
+    }
+
+    /// Adds a section with these very bytes, if there are any.
+    pub fn put_bytes(&mut self, tag: Tag, bytes: Vec<u8>) {
         if !bytes.is_empty() {
             self.0.push((tag, Body(bytes)));
         }
@@ -72,7 +77,8 @@ impl<'a> Reader<'a> {
         self.0.first().map_or(Ok(()), |&(tag, _)| Err(BadPage::UnknownSection(tag)))
     }
 
-    fn remove(&mut self, tag: Tag) -> Option<&'a [u8]> {
+    /// The bytes of a section.
+    pub fn remove(&mut self, tag: Tag) -> Option<&'a [u8]> {
         let place = self.0.iter().position(|&(found, _)| found == tag)?;
         Some(self.0.remove(place).1)
     }

@@ -2,7 +2,8 @@
 //!
 //! A snapshot bounds two things: the log on the disk, in bytes, and the replay at the next start, in
 //! [work](tollgate_ledger::Op::work). The second bound is the tighter, so it is relaxed where it
-//! would cost more than it saves: for very large books, and for a shard that is running flat out.
+//! would cost more than it saves: for very large books that must be saved whole, and for a shard that is
+//! running flat out.
 
 use std::time::{Duration, Instant};
 

@@ -15,7 +15,7 @@ use tollgate_ledger::{
     ANTICIPATED_MAX, Acceptance, Amount, Archive, Batch, Books, Kind, Op, ShardId, Totals,
     Transfer, TransferId, WalletId,
 };
-use tollgate_storage::{DiskArchive, Opened, Pages};
+use tollgate_storage::{DiskArchive, Opened};
 
 use super::{Keys, LAP, Result, START_MS, Times, figure, found_shared};
 
@@ -58,8 +58,8 @@ impl Follower {
         let (to_save, frozen) = mpsc::sync_channel::<Books>(0);
         thread::Builder::new().name("snapshots".into()).spawn(move || {
             for books in frozen {
-                _ = savers[usize::from(books.shard())]
-                    .save_pages(Position::default(), &Pages::of(books));
+                let saver = &mut savers[usize::from(books.shard())];
+                _ = saver.save_pages(Position::default(), &saver.encode(books));
             }
         })?;
 

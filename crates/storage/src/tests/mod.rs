@@ -5,6 +5,7 @@ mod aside;
 mod crashes;
 mod folder;
 mod forgetting;
+mod increments;
 mod kills;
 mod lost_history;
 mod marks;
