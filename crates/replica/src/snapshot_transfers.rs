@@ -550,7 +550,7 @@ mod tests {
     #[test]
     fn a_page_that_is_larger_than_a_piece_travels_alone() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
-        let wallets = (1..100_000).filter_map(WalletId::new).collect();
+        let wallets = (1..300_000).filter_map(WalletId::new).collect();
         books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
         assert!(books.page(1).len() > PIECE_BYTES_MIN);
 

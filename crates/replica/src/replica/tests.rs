@@ -283,7 +283,7 @@ fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
             if let Some(fetched) = out.snapshot {
                 let mut old = replica.books().clone();
                 old.apply(&Op::Cut(1), 0, &mut MemoryArchive::default()).unwrap();
-                replica.checkpoints.begin(now, (0, replica.applied), &old, true);
+                replica.checkpoints.begin(now, (0, replica.applied), &mut old.clone(), true);
                 replica.handle_snapshot_saved(now, fetched.position);
                 assert!(!replica.checkpoints.is_summing(1));
                 return assert!(replica.checkpoints.pages(now, 1, 0).is_none());
@@ -313,7 +313,7 @@ fn only_the_sum_of_the_books_that_were_handed_out_is_taken() {
     let [first, second] = [1, 2].map(|number| {
         let mut books = replica.books().clone();
         books.apply(&Op::Cut(number), 0, &mut MemoryArchive::default()).unwrap();
-        replica.checkpoints.begin(now, (number - 1, replica.applied), &books, false);
+        replica.checkpoints.begin(now, (number - 1, replica.applied), &mut books, false);
         books
     });
     let mut poll_after = |summed: Option<&Books>| {

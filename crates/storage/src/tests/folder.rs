@@ -238,18 +238,34 @@ fn the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_
     assert_eq!(first_kept(&opened), Some(7));
 }
 
+/// How long a disk takes to read the snapshots of so many wallets, with all the increments that
+/// those may have. Balances are of every size up to 100 million.
+fn seconds_to_read(wallets: u64, mib_a_second: u64) -> u64 {
+    const SAMPLE: u64 = 300_000;
+    let (mut books, mut archive) = (Books::new(0, 8), MemoryArchive::default());
+    for (number, dice) in (1..=SAMPLE).map(|it| (it, xxhash_rust::xxh3::xxh3_64(&it.to_le_bytes())))
+    {
+        let id: TransferId = format!("{}:funding", 8 * number).parse().unwrap();
+        books.apply(&Op::Open(vec![id.wallet]), 0, &mut archive).unwrap();
+        let amount = Amount(1 + (dice >> 8) % 100_u64.pow(dice as u32 % 5));
+        let issue = Op::Post(Transfer::new(id, Kind::Issue, amount), Acceptance::Durable);
+        books.apply(&issue, 0, &mut archive).unwrap();
+    }
+    let bytes = (0..tollgate_ledger::PAGES).map(|it| books.page(it).len() as u64).sum::<u64>();
+    bytes * 5 / 4 * wallets / SAMPLE / (mib_a_second << 20)
+}
+
+#[test]
+fn the_snapshots_of_62_million_wallets_leave_a_disk_of_125_mib_a_second_time_for_the_log() {
+    assert!(seconds_to_read(62_000_000, 125) < 6);
+}
+
 /// Bug 41, which is open for slow disks. A server at the target's size has 40 million wallets, and
 /// no shard serves before its books have been read.
 #[test]
 #[should_panic(expected = "the snapshots alone take")]
 fn a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second() {
-    const WALLETS: u64 = 20_000;
-    let dir = TempDir::new().unwrap();
-    let mut opened = open(dir.path());
-    fund(&mut opened.books, &mut opened.archive, WALLETS);
-    opened.snapshots.save(position(1), &opened.books).unwrap();
-    let bytes = fs::metadata(dir.path().join("snapshot")).unwrap().len();
-    let seconds = bytes * (40_000_000 / WALLETS) / (20 << 20);
+    let seconds = seconds_to_read(40_000_000, 20);
     assert!(seconds < 10, "the snapshots alone take {seconds} s");
 }
 
