@@ -51,6 +51,16 @@ impl fmt::Display for NoVerdict {
     }
 }
 
+/// Why the answer is no, for a command that cannot go on.
+#[derive(Debug)]
+pub struct Declined(pub String);
+
+impl fmt::Display for Declined {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// Prints an error, on one line so that a supervisor can quote it, and classifies it.
 pub fn report(error: &anyhow::Error) -> Exit {
     // The reader of a listing has seen enough, as `head` does.
@@ -63,6 +73,9 @@ pub fn report(error: &anyhow::Error) -> Exit {
         _ => "",
     };
     note(format_args!("{RED}error:{RED:#} {error:#}{remedy}"));
+    if error.is::<Declined>() {
+        return Exit::No;
+    }
     let Some(cause) = cause else { return Exit::Failed };
     match (&cause.kind, cause.effect) {
         (_, Effect::Unknown) => Exit::Unknown,

@@ -157,7 +157,7 @@ pub fn quoted(text: &str) -> String {
     line + "\""
 }
 
-fn movement(movement: &api::Movement) -> String {
+pub fn movement(movement: &api::Movement) -> String {
     let asset = movement.asset.as_ref().map_or(Asset::DEFAULT, |text| text.0);
     let amount = asset.with_amount(movement.amount.0);
     let money = match (movement.from, movement.to) {

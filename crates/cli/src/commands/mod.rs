@@ -14,6 +14,7 @@ mod hold;
 mod init;
 mod lookup;
 mod lost;
+mod payroll;
 mod ready;
 mod relocate;
 mod restore;
@@ -51,7 +52,7 @@ pub enum Command {
     Issue(transfer::IssueArgs),
     /// Take money out of the ledger
     Redeem(transfer::RedeemArgs),
-    /// Pay from one wallet to another
+    /// Pay from one wallet to another, refund a payment, or pay every row of a CSV file
     Transfer(transfer::Args),
     /// Set money aside, and then capture it or let it go
     #[command(subcommand)]

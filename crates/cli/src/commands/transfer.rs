@@ -3,10 +3,11 @@
 use std::{
     io::{self, Write},
     num::NonZeroU64,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{
@@ -16,21 +17,53 @@ use tollgate_ledger::{
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
+use super::payroll::{Payroll, Terms};
 use crate::{
     exit::{Exit, NoVerdict},
     output::{Format, RED, note},
 };
 
 #[derive(clap::Args)]
+#[command(mut_args(unless_csv))]
 pub struct Args {
     /// The payer
-    #[arg(long, value_name = "WALLET")]
-    from: WalletId,
+    #[arg(long, value_name = "WALLET", required_unless_present = "csv")]
+    from: Option<WalletId>,
+    /// Pay each row of this file, or nobody if the sum is not there. Its columns are `to` and `amount`,
+    /// and perhaps `from`, `reference` and `key`. Without a `key` column, --key names the payroll.
+    /// Running it again pays only the rows that are still unpaid
+    #[arg(long, value_name = "FILE", conflicts_with_all = NOT_WITH_CSV)]
+    csv: Option<PathBuf>,
+    /// With --csv: how long the sum stays held if the command is interrupted
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration, conflicts_with_all = NOT_WITH_CSV)]
+    hold_for: Duration,
     /// Take the money from this hold of the payer's, and release the rest
     #[arg(long, value_name = "ID")]
     hold: Option<TransferId>,
     #[command(flatten)]
     payment: Payment,
+}
+
+const NOT_WITH_CSV: [&str; 11] = [
+    "to",
+    "amount",
+    "legs",
+    "hold",
+    "keep",
+    "refund_of",
+    "no_downgrade",
+    "follow",
+    "cancel",
+    "after",
+    "reference",
+];
+
+/// Other commands share these arguments, and have no --csv to stand in for them.
+fn unless_csv(argument: clap::Arg) -> clap::Arg {
+    match argument.get_id().as_str() {
+        "to" | "amount" | "key" => argument.required(false).required_unless_present("csv"),
+        _ => argument,
+    }
 }
 
 #[derive(clap::Args)]
@@ -115,8 +148,8 @@ pub struct Funding {
 pub struct Common {
     /// Names it within the wallet, so that sending it again cannot pay twice. Use something of
     /// your own, such as an order's number, or what `tollgate new-key` prints
-    #[arg(long)]
-    key: Key,
+    #[arg(long, required = true)]
+    key: Option<Key>,
     /// Up to 128 bytes of your own text, which both sides see. A resend must repeat it
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
@@ -146,7 +179,17 @@ fn funding(text: &str) -> Result<TransferId, BadName> {
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
-    pay(args.from, args.hold, args.payment).await
+    let Some(path) = args.csv else {
+        return pay(args.from.expect("it is required"), args.hold, args.payment).await;
+    };
+    let Payment { tier, common, .. } = args.payment;
+    ensure!(
+        tier != Tier::Instant,
+        "a payroll is fast or safe, since an instant row could be reverted"
+    );
+    let payroll = Payroll::read(&path, args.from, common.key)?;
+    let terms = Terms { tier, hold_for: args.hold_for };
+    payroll.run(&common.remote.connect().await?, terms, common.format).await
 }
 
 pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Result<Exit> {
@@ -189,7 +232,8 @@ impl Common {
         wallet: WalletId,
         make: impl FnOnce(TransferId) -> Transfer,
     ) -> Transfer {
-        make(TransferId { wallet, key: self.key.clone() }).with_reference(self.reference.clone())
+        let key = self.key.clone().expect("only a payroll needs none");
+        make(TransferId { wallet, key }).with_reference(self.reference.clone())
     }
 
     async fn cancel(&self, transfer: Transfer) -> Result<Exit> {

@@ -21,6 +21,7 @@ mod loops;
 mod machines;
 mod marks;
 mod overload;
+mod payroll;
 mod readme;
 mod rollback;
 mod saved_files;

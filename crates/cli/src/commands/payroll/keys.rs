@@ -1,0 +1,93 @@
+//! The keys of a payroll's transfers. A later release must give the same ones, or it would pay again.
+
+use anyhow::{Result, ensure};
+use tollgate_ledger::{Key, WalletId};
+use uuid::Builder;
+
+/// That of a row in the payroll with this `name`, which is the payee's `nth`, from 1.
+pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
+    derive(name, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
+}
+
+/// A transfer that fails uses up its key, so a row has another for each time that it has `failed`.
+pub fn of_try(row: &Key, failed: u32) -> Key {
+    if failed == 0 { row.clone() } else { derive(row, &format!("try{}", failed + 1)) }
+}
+
+/// That of a payer's `nth` hold, from 1.
+pub fn of_hold(name: &Key, nth: u32) -> Key {
+    derive(name, &format!("hold{nth}"))
+}
+
+/// `base.suffix`, or else its hash: with the date of `base` if that has one, as a retention demands.
+fn derive(base: &Key, suffix: &str) -> Key {
+    let text = format!("{base}.{suffix}");
+    let hash = || *blake3::hash(text.as_bytes()).as_bytes();
+    match base.date_ms() {
+        0 => text
+            .parse()
+            .unwrap_or_else(|_| Builder::from_custom_bytes(start_of(hash())).into_uuid().into()),
+        date_ms => {
+            Builder::from_unix_timestamp_millis(date_ms, &start_of(hash())).into_uuid().into()
+        }
+    }
+}
+
+fn start_of<const N: usize>(hash: [u8; 32]) -> [u8; N] {
+    std::array::from_fn(|place| hash[place])
+}
+
+/// Fails for a key that a spreadsheet takes for a number, a date or a truth value. It would save `007` as
+/// `7`, and `2027-01` as `Jan-27`, and the row would then be paid again.
+pub fn check_survives_spreadsheets(key: &str) -> Result<()> {
+    const WORDS: &str = "january february march april may june july august september october november december true false";
+    let is_word = |part: &str| part.len() >= 3 && WORDS.split(' ').any(|it| it.starts_with(part));
+    let is_digits = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
+    let is_short_number =
+        is_digits(key) && key.len() <= 11 && (key == "0" || !key.starts_with('0'));
+    let lower = key.to_lowercase();
+    let parts = || lower.split(['-', '.']);
+    let is_date = parts().count() <= 3 && parts().all(|part| is_digits(part) || is_word(part));
+    ensure!(
+        is_short_number || !(is_date || key.parse::<f64>().is_ok()),
+        "`key` is {key:?}, which a spreadsheet may rewrite, and the row would then be paid again; \
+         begin it with a word, as in \"pay-{key}\""
+    );
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_never_change() {
+        let names = ["2027-01", &"k".repeat(64), "01890a5d-ac96-774b-bcce-b302099a8057"];
+        let keys = names.map(|name| {
+            let (name, payee) = (name.parse().unwrap(), "17".parse().unwrap());
+            let (first, second) = (of_row(&name, payee, 1), of_row(&name, payee, 2));
+            format!("{} {} {}", of_try(&first, 0), of_try(&second, 1), of_hold(&name, 1))
+        });
+        let expected = [
+            "2027-01.to17 2027-01.to17_2.try2 2027-01.hold1",
+            "f99b8f0d-3f3e-8602-9881-574d89953003 9ffb55d0-7f67-8b64-83d9-8c92d071e964.try2 \
+             640a47a2-cbe5-8c43-8c0c-e2c8c8ee3b4e",
+            "01890a5d-ac96-711e-9eed-b24eb4f5e945 01890a5d-ac96-7f48-adcf-136840598cf2 \
+             01890a5d-ac96-7885-b5da-4cc4e1204ce7",
+        ];
+        assert_eq!(keys, expected);
+    }
+
+    #[test]
+    fn a_key_that_a_spreadsheet_would_rewrite_is_refused() {
+        for key in "007 123456789012 1e5 1.50 -3 2027-01 2027-01-31 Jan-27 1-march TRUE".split(' ')
+        {
+            assert!(check_survives_spreadsheets(key).is_err(), "{key}");
+        }
+        for key in
+            "0 17 pay-007 jan-alice 2027-01-31-5 01890a5d-ac96-774b-bcce-b302099a8057".split(' ')
+        {
+            check_survives_spreadsheets(key).unwrap();
+        }
+    }
+}
