@@ -43,3 +43,18 @@ fn a_follower_applies_in_batches_and_needs_no_message_to_apply_the_last() {
     shard.run(ms(100));
     assert_eq!(shard.applied(1), shard.process(1).consensus.commit_index());
 }
+
+/// Its clients can bring more than one full entry in a turn, and they wait until it is applied.
+#[test]
+fn a_busy_leader_leaves_no_queue_of_committed_entries() {
+    let recovered = Recovered::new(Disk::Founding, Position::default());
+    let (mut now, mut out) = (Instant::now(), Output::default());
+    let mut leader = Consensus::new(Config::new(0, 1), recovered, 1, now);
+    while out.committed.len() < 500 {
+        now += ms(1);
+        _ = [20_000, 10_000].map(|bytes| leader.propose(vec![0; bytes].into()));
+        out.writes.drain(..).for_each(|write| leader.handle_synced(write.number));
+        leader.poll(now, &mut out);
+    }
+    assert_eq!(out.committed.last().unwrap().position.index, leader.commit_index());
+}
