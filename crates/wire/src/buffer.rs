@@ -80,6 +80,19 @@ impl Buffer {
         Ok(message)
     }
 
+    /// Consumes up to `limit` bytes, and gives them. If they are many and well within that, they are
+    /// not copied, and it keeps room for as many again.
+    pub fn take(&mut self, limit: usize) -> Vec<u8> {
+        let count = self.len().min(limit);
+        if count == self.bytes.len() && (KEPT_BYTES..limit / 2).contains(&count) {
+            self.offset += count as u64;
+            return std::mem::replace(&mut self.bytes, Vec::with_capacity(count + count / 4));
+        }
+        let taken = self.bytes()[..count].to_vec();
+        self.consume(count);
+        taken
+    }
+
     /// Drops the first `count` bytes.
     pub fn consume(&mut self, count: usize) {
         self.consumed += count;

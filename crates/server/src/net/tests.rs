@@ -17,6 +17,7 @@ use tollgate_wire::{
 
 use super::{limits::*, *};
 
+mod busy;
 mod echoes;
 mod loops;
 mod overload;

@@ -1,11 +1,11 @@
-//! A thread that makes the `write` calls of a loop whose one leader is flat out.
+//! A thread that encrypts and writes for a loop whose leader is flat out.
 //!
 //! A write takes 10 to 30 µs, since the kernel sends the packets within the call. That was a fifth of a
 //! busy leader's time. Handing one over costs a wake-up, so a loop with time to spare writes for itself,
 //! and so does one of many replicas, whose server has other loops for its cores.
 //!
-//! The loop still encrypts, so only the socket is shared. It writes to a socket itself only while the
-//! thread owes that socket nothing, which keeps the bytes in order. See `journal/leader-instructions.md`.
+//! The loop writes to a socket itself only while the thread owes that socket nothing, which keeps the
+//! bytes in order. `journal/busy-leader.md` has the figures.
 
 use std::{
     io::{self, ErrorKind, Write},
@@ -13,14 +13,13 @@ use std::{
     net::Shutdown,
     os::fd::AsRawFd,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicUsize, Ordering::SeqCst},
     },
     time::{Duration, Instant},
 };
 
 use mio::{Interest, Registry, Token, net::TcpStream, unix::SourceFd};
-use tollgate_wire::Buffer;
 
 use super::{Incoming, Message, Network};
 use crate::pool::Pool;
@@ -31,33 +30,64 @@ const BUSY_SPELL: Duration = Duration::from_millis(5);
 /// ...unless it has more replicas than this.
 const REPLICAS_MAX: usize = 4;
 
-/// A TCP stream, and what the thread has yet to write to it.
+/// The thread encrypts so much at a time, and lets the loop read in between.
+const RECORD_BYTES: usize = 16 << 10;
+
+/// A TCP stream, with or without TLS, and what the thread has yet to write to it.
 pub struct SharedStream {
     pub tcp: TcpStream,
     token: Token,
-    /// How much has been handed over and not written.
+    /// The thread makes no system call under this lock.
+    tls: Option<Box<Mutex<rustls::Connection>>>,
+    /// How many bytes have been handed over and not written, and one more for each job that has not ended.
     owed: AtomicUsize,
-    /// The part of that for which the socket has had no room. Only the thread takes this lock.
-    refused: Mutex<Buffer>,
+    /// Those that are ready for the socket, if it has had no room for them. Only the thread takes this lock.
+    refused: Mutex<Vec<u8>>,
 }
 
 impl SharedStream {
-    pub fn new(tcp: TcpStream, token: Token) -> Arc<Self> {
-        Arc::new(Self { tcp, token, owed: AtomicUsize::new(0), refused: Mutex::default() })
+    pub fn new(tcp: TcpStream, token: Token, tls: Option<rustls::Connection>) -> Arc<Self> {
+        let tls = tls.map(|it| Box::new(it.into()));
+        Arc::new(Self { tcp, token, tls, owed: AtomicUsize::new(0), refused: Mutex::default() })
+    }
+
+    pub fn tls(&self) -> Option<MutexGuard<'_, rustls::Connection>> {
+        self.tls.as_ref().map(|tls| tls.lock().expect("no holder panics"))
     }
 
     pub fn owed(&self) -> usize {
         self.owed.load(SeqCst)
     }
 
-    /// Writes what was refused earlier, and then `bytes`. Says whether the socket took it all.
-    fn write(&self, bytes: &[u8]) -> io::Result<bool> {
-        let mut refused = self.refused.lock().expect("its only holder has not panicked");
-        let written = self.write_some(refused.bytes())?;
-        refused.consume(written);
-        let written = if refused.is_empty() { self.write_some(bytes)? } else { 0 };
-        refused.extend(&bytes[written..]);
+    /// Writes what was refused earlier, and then `plain`. Says whether the socket took it all.
+    fn write(&self, plain: &[u8]) -> io::Result<bool> {
+        let mut refused = self.refused.lock().expect("no holder panics");
+        let (earlier, mut ready) = (refused.len(), mem::take(&mut *refused));
+        ready.reserve(plain.len() + plain.len() / 256 + 64);
+        self.encrypt(plain, &mut ready)?;
+        self.owed.fetch_add(ready.len() - earlier, SeqCst);
+        let written = self.write_some(&ready)?;
+        *refused = ready[written..].to_vec();
+        self.owed.fetch_sub(written + plain.len() + 1, SeqCst);
         Ok(refused.is_empty())
+    }
+
+    /// Appends whatever TLS has left to say, and then `plain`.
+    fn encrypt(&self, mut plain: &[u8], ready: &mut Vec<u8>) -> io::Result<()> {
+        while let Some(mut tls) = self.tls() {
+            plain = &plain[tls.writer().write(&plain[..plain.len().min(RECORD_BYTES)])?..];
+            if !plain.is_empty() && !tls.wants_write() {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            while tls.wants_write() {
+                tls.write_tls(ready)?;
+            }
+            if plain.is_empty() {
+                break;
+            }
+        }
+        ready.extend_from_slice(plain);
+        Ok(())
     }
 
     /// Says how much the socket took. If that is not all, an event will tell the loop of more room.
@@ -70,7 +100,6 @@ impl SharedStream {
                 Err(error) => return Err(error),
             }
         }
-        self.owed.fetch_sub(written, SeqCst);
         Ok(written)
     }
 }
@@ -116,7 +145,7 @@ impl WriteThread {
     }
 
     pub fn push(&mut self, stream: &Arc<SharedStream>, bytes: Vec<u8>, is_awaited: bool) {
-        stream.owed.fetch_add(bytes.len(), SeqCst);
+        stream.owed.fetch_add(bytes.len() + 1, SeqCst);
         self.jobs.push(Job { stream: stream.clone(), bytes, is_awaited });
     }
 
@@ -159,7 +188,7 @@ mod tests {
     use std::{io::Read, net, thread};
 
     use mio::{Events, Poll, Waker};
-    use tollgate_wire::clock;
+    use tollgate_wire::{Buffer, clock};
 
     use super::*;
     use crate::{events, net::socket::Socket};
@@ -184,7 +213,7 @@ mod tests {
             let pool = Pool::new("writes", 1, || {}, &notifier).unwrap();
             let thread = Some((pool, registry.try_clone().unwrap().into()));
             let thread = WriteThread { thread, ..WriteThread::default() };
-            let socket = Socket::new(SharedStream::new(tcp, Token(0)), None);
+            let socket = Socket::new(SharedStream::new(tcp, Token(0), None));
             (Self { poll, socket, thread, output: Buffer::default() }, listener.accept().unwrap().0)
         }
 
