@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tollgate_ledger::{Asset, Books, Op, WalletId};
+use tollgate_ledger::{Asset, Books, Op, Stage, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request};
 
@@ -113,6 +113,10 @@ impl Admin {
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
         self.mover.into_iter().chain(self.requests.into_iter().map(|(permit, _)| permit.caller))
     }
+}
+
+pub(crate) fn describe_upgrade(stage: Stage) -> String {
+    format!("accept version {}, with {} active", stage.accepted, stage.active)
 }
 
 pub(crate) fn describe_set(changes: &[(String, Option<u64>)]) -> String {

@@ -8,7 +8,10 @@ use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
 use tollgate_wire::{Answer, Refusal, Reply};
 
-use crate::{Caller, Context, budgets::Permit, reads::read_balance};
+use crate::{
+    Caller, Context, budgets::Permit, inflight::InFlightTable, reads::read_balance,
+    retention::KeyRules,
+};
 
 #[derive(Default)]
 pub(crate) struct HoldRequests {
@@ -55,11 +58,21 @@ impl HoldRequests {
     }
 }
 
-/// The answer to a void that has found nothing to end, if its ID has been decided.
-pub(crate) fn answer_late_void(cx: &Context, id: &TransferId) -> Option<Result<Reply, Refusal>> {
-    let (transfer, status, _) = cx.books.outcome(id, cx.archive)?;
+/// The answer to a void that has found nothing to end.
+pub(crate) fn answer_idle_void(
+    cx: &Context,
+    inflight: &InFlightTable,
+    keys: KeyRules,
+    id: &TransferId,
+) -> Result<Reply, Refusal> {
+    let Some((transfer, status, _)) = cx.books.outcome(id, cx.archive) else {
+        if inflight.contains(id) {
+            return Err(Refusal::Undecided);
+        }
+        return keys.check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
+    };
     let state = transfer.is_hold().then(|| cx.books.hold_state(id, cx.archive));
-    Some(state.map(|state| reply(transfer, status, state)).ok_or(Refusal::NotFound))
+    state.map(|state| reply(transfer, status, state)).ok_or(Refusal::NotFound)
 }
 
 fn reply(authorization: Transfer, status: Status, state: Option<HoldState>) -> Reply {

@@ -9,8 +9,8 @@ mod entry;
 
 use foldhash::HashSet;
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Amount, Op, Outcome, PartOutcome, Reason, ShardId, Status, Term, Tier,
-    Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Acceptance, Amount, Destination, Op, Outcome, PartOutcome, Reason, Receipt,
+    ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -193,7 +193,7 @@ impl InFlightTable {
 
     /// Passes the downgrade of a transfer that has just been decided to the resends that joined it.
     #[inline(always)]
-    pub fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
+    fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
         if downgraded.is_some()
             && let Some(entry) = self.entries.get_mut(id)
         {
@@ -241,6 +241,40 @@ impl InFlightTable {
         payments().take(ANTICIPATED_MAX).for_each(|it| self.entries.prefetch_entry(&it.id));
         for transfer in payments() {
             self.tell(cx, &transfer.as_sent(), status);
+        }
+    }
+
+    /// A transfer's debit has committed. Tells those waiting, and the shards that it pays.
+    #[inline]
+    pub fn posted(
+        &mut self,
+        cx: &mut Context,
+        peers: &mut Peers,
+        transfer: &Transfer,
+        acceptance: &Acceptance,
+    ) {
+        self.note_downgrade(&transfer.id, acceptance.downgraded());
+        transfer.for_each_part(|index, part| match cx.books.destination(part.carried()) {
+            Destination::Remote(peer, _) => {
+                let attempt = acceptance.attempt().map(|it| it.of_part(index));
+                let is_awaited = self.debited(cx, part, peers.get(peer));
+                peers.get_mut(peer).debited(cx, attempt, is_awaited);
+            }
+            Destination::Local(payee) => {
+                let returned = cx.books.returns_leg(transfer, payee);
+                cx.counters.refunded += u64::from(returned.is_some());
+                let status = returned.map_or(Status::Completed, Status::Refunded);
+                self.tell(cx, part, &status);
+            }
+            Destination::Supply => _ = self.tell(cx, part, &Status::Completed),
+        });
+    }
+
+    /// A receipt has been credited. It may be one of this shard's that has come back.
+    pub fn credited(&mut self, cx: &mut Context, receipt: &Receipt) {
+        if let Some(returned) = receipt.returned {
+            cx.counters.refunded += 1;
+            self.tell(cx, &receipt.transfer.as_sent(), &Status::Refunded(returned.reason));
         }
     }
 

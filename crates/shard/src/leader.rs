@@ -9,10 +9,10 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Amount, Archive, Asset, Batch, Books, Destination, Grant, Op, Reason, ShardId,
-    Status, Term, Tier, TokenHash, TokenLimits, Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Amount, Archive, Asset, Batch, Books, Grant, Op, Reason, ShardId, Status,
+    Term, Tier, TokenHash, TokenLimits, Transfer, TransferId, WalletId,
 };
-use tollgate_speculation::{Cap, Limits, Speculation};
+use tollgate_speculation::{Cap, Speculation};
 use tollgate_wire::{
     Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Node, Refusal, Reply, Request, Seat,
     Settings,
@@ -25,7 +25,7 @@ use crate::{
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     cuts::{self, Cuts},
     handover::Handover,
-    holds::{HoldRequests, answer_late_void},
+    holds::{HoldRequests, answer_idle_void},
     inflight::{InFlightTable, Need},
     peer::{
         Disagreement, Frame, LinkMessage, Peers, Priority,
@@ -33,12 +33,16 @@ use crate::{
     },
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
-    reads::{BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task},
+    reads::{Reads, Step, Task},
     refunds::Refunds,
-    request::{check_overrides, check_transfer, check_wallets, follow_up_bytes, needs_to_confirm},
+    request::{
+        check_overrides, check_read, check_transfer, check_wallets, follow_up_bytes,
+        needs_to_confirm,
+    },
     retention::Retention,
     roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
+    speculating::{self, limits},
     subscriptions::Subscriptions,
     tokens::{Tokens, check_grant, describe_grant},
     watcher::{Inquiry, Interest, Submission, Wait, Watcher},
@@ -239,18 +243,12 @@ impl Leader {
     }
 
     pub fn status(&self, now: Instant, books: &Books) -> LeaderStatus {
-        let exposure = self.speculation.exposure();
         let wall_ms = self.wall_ms + (now - self.polled_at).as_millis() as u64;
         LeaderStatus {
             wall_ms,
             joiner: self.copy_progress.filter(|&(_, until)| now < until).map(|(it, _)| it),
-            exposure: exposure.total,
-            exposure_count: exposure.count,
-            dependent: self.speculation.dependent_count() as u32,
-            incoming: exposure.incoming,
-            pending: self.speculation.lots().map(|(.., unspent)| unspent.face_value()).sum(),
             strain_us: self.strain().map_or(0, |strain| strain.as_micros() as u64),
-            ..self.peers.status(books, wall_ms)
+            ..speculating::status(&self.speculation, self.peers.status(books, wall_ms))
         }
     }
 }
@@ -277,51 +275,31 @@ impl Leader {
                 result.inspect_err(|_| cx.counters.refused += 1)?;
             }
             Request::Cancel(transfer) => self.cancel(cx, caller, transfer)?,
-            Request::Lookup { ref ticket, .. } => {
-                let permit = match ticket {
-                    Some(ticket) => {
-                        let is_stuck = self.peers.is_stuck(cx.books, &ticket.transfer);
-                        self.budgets.admit_follow_up(
-                            caller,
-                            follow_up_bytes(&ticket.transfer, &[]),
-                            is_stuck,
-                        )?
-                    }
-                    None => self.budgets.admit(caller, Class::Lookup, 0)?,
-                };
+            Request::Lookup { ticket: Some(ref ticket), .. } => {
+                let is_stuck = self.peers.is_stuck(cx.books, &ticket.transfer);
+                let bytes = follow_up_bytes(&ticket.transfer, &[]);
+                let permit = self.budgets.admit_follow_up(caller, bytes, is_stuck)?;
                 self.reads.add(permit, Task::Request(request));
             }
-            Request::Balances(ref wallets) => {
-                check_wallets(cx.books, wallets)?;
-                let bytes = BalancesRead::bytes(wallets.len());
-                if let [wallet] = wallets[..] {
-                    let permit = self.budgets.admit(caller, Class::Balance, bytes)?;
-                    self.read_index.defer(cx.now, Deferred::Balance(permit, wallet));
-                } else {
-                    self.read(cx, caller, (Class::Balances, bytes), request)?;
-                }
+            Request::Lookup { ticket: None, .. } => {
+                self.reads
+                    .add(self.budgets.admit(caller, Class::Lookup, 0)?, Task::Request(request));
             }
-            Request::History { wallet, limit, .. } => {
-                check_wallets(cx.books, &[wallet])?;
-                self.read(cx, caller, (Class::History, HistoryRead::bytes(limit)), request)?;
-            }
-            Request::Statement(ref query) => {
-                check_wallets(cx.books, &[query.wallet])?;
-                self.read(cx, caller, (Class::History, HistoryRead::bytes(query.limit)), request)?;
-            }
-            Request::Lots
+            Request::Balances(_)
+            | Request::History { .. }
+            | Request::Statement(_)
+            | Request::Lots
             | Request::Span(_)
             | Request::Grants
             | Request::TokenLimits
             | Request::AdminActs
-            | Request::CutFrom { .. } => {
-                self.read(cx, caller, (Class::Audit, 0), request)?;
-            }
-            Request::Close(wallet)
-            | Request::Freeze(wallet, _)
-            | Request::Void(TransferId { wallet, .. }) => {
-                check_wallets(cx.books, &[wallet])?;
-                self.read(cx, caller, (Class::Wallets, 0), request)?;
+            | Request::CutFrom { .. }
+            | Request::Close(_)
+            | Request::Freeze(..)
+            | Request::Void(_) => {
+                let (class, bytes) = check_read(cx.books, &request)?;
+                let permit = self.budgets.admit(caller, class, bytes)?;
+                self.read_index.defer(cx.now, Deferred::read(permit, request));
             }
             Request::Open(wallets) => self.open(cx, caller, wallets, Asset::DEFAULT)?,
             Request::OpenAs(wallets, asset) => self.open(cx, caller, wallets, asset)?,
@@ -335,9 +313,7 @@ impl Leader {
             }
             Request::Upgrade(stage) => {
                 self.admin.begin(self.budgets.admit(caller, Class::Admin, 0)?, None);
-                let what =
-                    format!("accept version {}, with {} active", stage.accepted, stage.active);
-                self.record(cx.now, caller, what);
+                self.record(cx.now, caller, admin::describe_upgrade(stage));
                 self.proposer.push_urgent(Op::Upgrade(stage));
             }
             Request::Checkpoint(number) => {
@@ -381,19 +357,6 @@ impl Leader {
             | Request::Ready
             | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }
-        Ok(())
-    }
-
-    /// Admits a request to its budget, and serves it after a read index.
-    fn read(
-        &mut self,
-        cx: &Context,
-        caller: Caller,
-        (class, bytes): (Class, usize),
-        request: Request,
-    ) -> Result<(), Refusal> {
-        let permit = self.budgets.admit(caller, class, bytes)?;
-        self.read_index.defer(cx.now, Deferred::Client(permit, Task::Request(request)));
         Ok(())
     }
 
@@ -501,12 +464,8 @@ impl Leader {
     fn conclude(&mut self, cx: &mut Context, submission: Submission, decision: Decision) {
         match decision {
             Decision::Tentative(depends_on) => {
-                self.inflight.open_tentative(
-                    cx,
-                    &submission.transfer,
-                    submission.sender,
-                    depends_on,
-                );
+                let Submission { transfer, sender, .. } = submission;
+                self.inflight.open_tentative(cx, &transfer, sender, depends_on);
             }
             Decision::Posted => {
                 self.proposer.mark_urgent();
@@ -717,13 +676,7 @@ impl Leader {
     ) -> Result<(), Refusal> {
         let (class, bytes) = needs_to_confirm(&request);
         let permit = self.budgets.admit(caller, class, bytes);
-        let deferred = if let Request::Submit { .. } = request {
-            // This may be a resend, and `Overloaded` would suggest that the transfer did not happen.
-            Deferred::Payment(permit.map_err(|_| Refusal::Undecided)?, request)
-        } else {
-            Deferred::Client(permit?, Task::Confirmed(request))
-        };
-        self.read_index.defer(now, deferred);
+        self.read_index.defer(now, Deferred::unconfirmed(permit, request)?);
         Ok(())
     }
 
@@ -833,7 +786,18 @@ impl Leader {
                     return Err(Disagreement);
                 }
             }
-            Item::Offer(item) => self.take_offer_item(cx, peer, item),
+            Item::Offer(item) => {
+                if let OfferItem::Fresh(offer) | OfferItem::Stale(offer) = &item {
+                    self.admission.note_payment(now, &offer.transfer.id, offer.posting());
+                }
+                speculating::take_offer_item(
+                    cx,
+                    &mut self.speculation,
+                    &mut self.peers,
+                    peer,
+                    item,
+                );
+            }
             Item::Control(item) => {
                 if let Some(receipts) = self.peers.take_control_item(cx, from, item) {
                     self.inflight.tell_all(cx, peer, receipts, &Status::Debited);
@@ -862,26 +826,6 @@ impl Leader {
             }
         }
         Ok(())
-    }
-
-    fn take_offer_item(&mut self, cx: &mut Context, peer: ShardId, item: OfferItem) {
-        let (now, books) = (cx.now, cx.books);
-        if let OfferItem::Fresh(offer) | OfferItem::Stale(offer) = &item {
-            self.admission.note_payment(now, &offer.transfer.id, offer.posting());
-        }
-        match item {
-            OfferItem::Fresh(offer) => self.speculation.show(now, books, peer, offer),
-            OfferItem::Stale(offer) => self.speculation.expect(peer, &offer),
-            OfferItem::Withdrawal(attempt) => {
-                let was_shown = self.speculation.withdraw(books, peer, attempt);
-                cx.counters.lots_withdrawn += u64::from(was_shown);
-            }
-            OfferItem::Live(live) => {
-                cx.counters.lots_withdrawn += self.speculation.align(books, peer, live) as u64;
-                // This is a new link, which starts with the least allowance.
-                self.peers.grant(now, peer, Amount::ZERO);
-            }
-        }
     }
 
     /// Completes the transfers that `peer` has reported.
@@ -975,40 +919,17 @@ impl Leader {
         self.speculation.applied(cx.books, op);
         match op {
             Op::Post(transfer, acceptance) => {
-                self.inflight.note_downgrade(&transfer.id, acceptance.downgraded());
-                transfer.for_each_part(|index, part| match cx.books.destination(part.carried()) {
-                    Destination::Remote(peer, _) => {
-                        let attempt = acceptance.attempt().map(|it| it.of_part(index));
-                        let is_awaited = self.inflight.debited(cx, part, self.peers.get(peer));
-                        self.peers.get_mut(peer).debited(cx, attempt, is_awaited);
-                    }
-                    Destination::Local(payee) => {
-                        let returned = cx.books.returns_leg(transfer, payee);
-                        cx.counters.refunded += u64::from(returned.is_some());
-                        let status = returned.map_or(Status::Completed, Status::Refunded);
-                        self.inflight.tell(cx, part, &status);
-                    }
-                    Destination::Supply => _ = self.inflight.tell(cx, part, &Status::Completed),
-                });
+                self.inflight.posted(cx, &mut self.peers, transfer, acceptance);
                 if transfer.capture().is_some() {
                     self.holds.applied(cx);
                 }
             }
             Op::Credit { source, receipt, .. } => {
-                if let Some(returned) = receipt.returned {
-                    cx.counters.refunded += 1;
-                    self.inflight.tell(
-                        cx,
-                        &receipt.transfer.as_sent(),
-                        &Status::Refunded(returned.reason),
-                    );
-                }
+                self.inflight.credited(cx, receipt);
                 self.peers.get_mut(*source).credited(cx, receipt);
                 self.settle(cx, *source);
             }
-            Op::Reject(transfer, reason, cap) => {
-                self.inflight.rejected(cx, transfer, *reason, *cap)
-            }
+            Op::Reject(transfer, why, cap) => self.inflight.rejected(cx, transfer, *why, *cap),
             Op::Revert(transfer, reason, cause) => {
                 self.inflight.reverted(cx, transfer, *reason, cause.clone())
             }
@@ -1102,44 +1023,36 @@ impl Leader {
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         self.tokens.check_unrevoked(permit.caller)?;
-        let (reply, task) = match task {
-            Task::Request(request) => return self.first_step(cx, sums, permit, request, cost),
+        match task {
+            Task::Request(request) => self.first_step(cx, sums, permit, request, cost),
             Task::Confirmed(request) => {
                 if matches!(request, Request::Pages { .. } | Request::Reconfigure(_)) {
                     *cost += BULK_COST;
                 }
                 self.tokens.push_confirmed(permit.caller, request);
-                return Ok(None);
+                Ok(None)
             }
             Task::Inquiry(inquiry) => {
                 *cost += LOOKUP_COST;
                 self.inquire(cx, inquiry.with_permit(permit));
-                return Ok(None);
+                Ok(None)
             }
-            Task::Balances(mut read) => {
-                (read.step(cx.books, &self.speculation, cost), Task::Balances(read))
-            }
-            Task::History(mut read) => (read.step(cx.books, events, cost)?, Task::History(read)),
-            Task::Statement(mut read) => {
-                (read.step((cx.books, cx.archive), events, cost)?, Task::Statement(read))
-            }
-            Task::Span(mut read) => (read.step(&events, cost)?.map(Reply::Span), Task::Span(read)),
             Task::Feed(mut reader) => {
                 let reply = self.subscriptions.step(cx, events, &mut reader, cost)?;
                 if reply.is_none() && reader.is_at_end(cx.books) {
                     self.subscriptions.park(permit, reader);
-                    return Ok(None);
+                } else if reply.is_none() {
+                    self.reads.resume(permit, Task::Feed(reader));
                 }
-                (reply, Task::Feed(reader))
+                Ok(reply)
             }
-        };
-        if reply.is_none() {
-            self.reads.resume(permit, task);
+            Task::Balances(_) | Task::History(_) | Task::Statement(_) | Task::Span(_) => {
+                self.reads.step(cx, &self.speculation, Step { permit, task, events }, cost)
+            }
         }
-        Ok(reply)
     }
 
-    #[expect(clippy::wildcard_enum_match_arm, reason = "`serve` schedules no other request")]
+    #[expect(clippy::wildcard_enum_match_arm, reason = "the rest only read the books")]
     fn first_step(
         &mut self,
         cx: &mut Context,
@@ -1150,35 +1063,8 @@ impl Leader {
     ) -> Result<Option<Reply>, Refusal> {
         let books = cx.books;
         match request {
-            Request::Balances(wallets) => {
-                let task = Task::Balances(BalancesRead::new(wallets));
-                return self.step(cx, sums, Step { permit, task, events: Vec::new() }, cost);
-            }
             Request::CutFrom { checkpoint, from } => {
                 return self.cuts.read(books, sums, checkpoint, from, cost).map(Some);
-            }
-            Request::Lots => return cuts::read_lots(cx.now, &self.speculation, cost).map(Some),
-            Request::TokenLimits => {
-                *cost += BULK_COST;
-                return Ok(Some(Reply::TokenLimits(books.token_limits().clone())));
-            }
-            Request::AdminActs => {
-                *cost += BULK_COST;
-                return Ok(Some(Reply::AdminActs(books.admin_acts().clone().into())));
-            }
-            Request::Grants => {
-                return Ok(Some(Reply::Grants(books.grants().values().cloned().collect())));
-            }
-            Request::History { wallet, from, limit } => {
-                let read = HistoryRead::new(books, wallet, from, limit)?;
-                self.reads.resume(permit, Task::History(read));
-            }
-            Request::Statement(query) => {
-                self.reads
-                    .resume(permit, Task::Statement(StatementRead::new(books, *query)?.into()));
-            }
-            Request::Span(period) => {
-                self.reads.resume(permit, Task::Span(SpanRead::new(books, period)?.into()));
             }
             Request::Lookup { id, ticket, wait } => {
                 *cost += LOOKUP_COST;
@@ -1197,7 +1083,18 @@ impl Leader {
                 }
                 self.begin_admin_request(cx.now, permit, None);
             }
-            Request::Void(id) => return self.void(cx, permit, id, cost),
+            Request::Void(id) => {
+                *cost += LOOKUP_COST;
+                self.check_load(cx)?;
+                self.act_for(cx.now, permit.caller);
+                if !self.speculation.void(books, &id) {
+                    let keys = self.retention.key_rules(self.wall_ms);
+                    return answer_idle_void(cx, &self.inflight, keys, &id).map(Some);
+                }
+                self.holds.await_end(id, permit);
+                self.collect(cx.now);
+                self.proposer.mark_urgent();
+            }
             Request::Freeze(id, _) if admin::is_closed(books, &self.speculation, id)? => {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);
             }
@@ -1211,34 +1108,9 @@ impl Leader {
                 self.collect(cx.now);
                 self.proposer.mark_urgent();
             }
-            other => unreachable!("{other:?} is not a read"),
+            read => return self.reads.begin(cx, &self.speculation, permit, read, cost),
         }
         Ok(None)
-    }
-
-    fn void(
-        &mut self,
-        cx: &Context,
-        permit: Permit,
-        id: TransferId,
-        cost: &mut Cost,
-    ) -> Result<Option<Reply>, Refusal> {
-        *cost += LOOKUP_COST;
-        self.check_load(cx)?;
-        self.act_for(cx.now, permit.caller);
-        if self.speculation.void(cx.books, &id) {
-            self.holds.await_end(id, permit);
-            self.collect(cx.now);
-            self.proposer.mark_urgent();
-            Ok(None)
-        } else if let Some(answer) = answer_late_void(cx, &id) {
-            answer.map(Some)
-        } else if self.inflight.contains(&id) {
-            Err(Refusal::Undecided)
-        } else {
-            self.retention.key_rules(self.wall_ms).check_unexpired(cx.books, &id)?;
-            Err(Refusal::NotFound)
-        }
     }
 }
 
@@ -1305,11 +1177,8 @@ impl Leader {
 
     /// Takes one step of expiring lots and reverting what spent them. Says how many lots expired.
     fn unwind(&mut self, cx: &mut Context) -> u64 {
-        assert!(self.speculation.is_drained(), "an op was left behind later ones");
-        let expired = self.speculation.unwind(cx.now, cx.books) as u64;
+        let expired = speculating::unwind(cx, &mut self.speculation);
         self.collect(cx.now);
-        cx.counters.lots_expired += expired;
-        cx.counters.lots_withdrawn += expired;
         expired
     }
 
@@ -1366,15 +1235,5 @@ impl Leader {
             while self.unwind(cx) > 0 {}
             self.proposer.extend([self.cuts.propose(cx, &self.speculation, number)]);
         }
-    }
-}
-
-fn limits(settings: &Settings) -> Limits {
-    Limits {
-        caps: settings.caps,
-        pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
-        holds_max: settings.holds_max,
-        assets_max: settings.assets_max,
-        weights: settings.cap_weights.clone(),
     }
 }

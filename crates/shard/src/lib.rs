@@ -43,6 +43,7 @@ mod request;
 mod retention;
 mod roll;
 mod scheduler;
+mod speculating;
 mod split;
 mod strain;
 mod subscriptions;

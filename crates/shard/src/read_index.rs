@@ -28,6 +28,25 @@ pub(crate) enum Deferred {
 }
 
 impl Deferred {
+    pub fn read(permit: Permit, request: Request) -> Self {
+        if let Request::Balances(wallets) = &request
+            && let [wallet] = wallets[..]
+        {
+            return Self::Balance(permit, wallet);
+        }
+        Self::Client(permit, Task::Request(request))
+    }
+
+    /// A request whose token is to be confirmed, if it has got a permit.
+    pub fn unconfirmed(permit: Result<Permit, Refusal>, request: Request) -> Result<Self, Refusal> {
+        Ok(if let Request::Submit { .. } = request {
+            // This may be a resend, and `Overloaded` would suggest that the transfer did not happen.
+            Self::Payment(permit.map_err(|_| Refusal::Undecided)?, request)
+        } else {
+            Self::Client(permit?, Task::Confirmed(request))
+        })
+    }
+
     fn caller(&self) -> Option<Caller> {
         match self {
             Self::Client(permit, _) | Self::Balance(permit, _) | Self::Payment(permit, _) => {

@@ -5,7 +5,10 @@ use std::time::Duration;
 use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletId};
 use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
 
-use crate::budgets::Class;
+use crate::{
+    budgets::Class,
+    reads::{BalancesRead, HistoryRead},
+};
 
 /// How long a request may wait before its client is told to ask again.
 pub const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,6 +38,29 @@ pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
         Request::Feed { .. } => (Class::Feed, 0),
         _ => (Class::Balance, 0),
     }
+}
+
+/// Checks a request that is served after a read index. Gives its budget, and the bytes that it takes.
+#[expect(clippy::wildcard_enum_match_arm, reason = "the rest name no wallet")]
+pub fn check_read(books: &Books, request: &Request) -> Result<(Class, usize), Refusal> {
+    let one = std::slice::from_ref;
+    let (wallets, class, bytes) = match request {
+        Request::Balances(wallets) => {
+            let class = if wallets.len() == 1 { Class::Balance } else { Class::Balances };
+            (&wallets[..], class, BalancesRead::bytes(wallets.len()))
+        }
+        Request::History { wallet, limit, .. } => {
+            (one(wallet), Class::History, HistoryRead::bytes(*limit))
+        }
+        Request::Statement(query) => {
+            (one(&query.wallet), Class::History, HistoryRead::bytes(query.limit))
+        }
+        Request::Close(wallet)
+        | Request::Freeze(wallet, _)
+        | Request::Void(TransferId { wallet, .. }) => (one(wallet), Class::Wallets, 0),
+        _ => (&[][..], Class::Audit, 0),
+    };
+    check_wallets(books, wallets).map(|()| (class, bytes))
 }
 
 /// The other shards that a transfer pays.

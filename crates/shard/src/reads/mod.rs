@@ -5,6 +5,7 @@ mod disk;
 mod history;
 mod seek;
 mod statement;
+mod steps;
 
 use postcard::ser_flavors::Size;
 use tollgate_ledger::{Event, Query, WalletId};
