@@ -89,6 +89,11 @@ impl Recovered {
         }
     }
 
+    /// Whether the disk is intact, and its records hold no evidence against it.
+    pub fn is_above_suspicion(&self) -> bool {
+        self.disk == Disk::Intact && self.standing.as_ref().is_some_and(|it| !it.is_doubted())
+    }
+
     /// The entries after the snapshot, as the records have them. Of a very long log, only the last.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.log.read(self.log.memory_base().index, self.log.last().index, usize::MAX)
