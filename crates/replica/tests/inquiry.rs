@@ -284,10 +284,9 @@ fn questions_for_replicas_that_are_still_loading_hold_a_first_start_up_only_brie
     assert!(time < Duration::from_secs(1), "{time:?}");
 }
 
-/// A known issue. The follow-ups are used up by then, and the seats of a shard wait for each other's repeats.
+/// The early follow-ups are used up by then. The seats of a shard must not wait for each other's repeats.
 #[test]
-#[should_panic(expected = "the start took")]
 fn and_for_one_pause_if_the_loading_takes_long() {
     let time = time_after_loading(Duration::from_millis(2_500));
-    assert!(time < Duration::from_secs(2), "the start took {time:?}");
+    assert!(time < Duration::from_secs(2), "{time:?}");
 }

@@ -296,8 +296,11 @@ impl Inquiry {
         }
     }
 
-    pub(super) fn note_progress(&mut self, theirs: &Progress) {
-        self.has_news |= !self.unheard.is_subset(&theirs.unheard);
+    /// A peer's news puts off the search for other paths, but not a repeat of our own share. Otherwise the
+    /// seats would repeat their lost questions one after another, a whole pause apart.
+    pub(super) fn note_progress(&mut self, theirs: &Progress, place: (&Cluster, Node)) {
+        let is_share_done = self.share(place).next().is_none();
+        self.has_news |= is_share_done && !self.unheard.is_subset(&theirs.unheard);
         self.round.heard.extend(theirs.round.heard.iter().filter(|it| self.unheard.contains(it.0)));
         self.round.raised.merge(&theirs.round.raised);
         self.unheard.retain(|shard| theirs.unheard.contains(shard));

@@ -368,13 +368,13 @@ impl Witnesses {
                 inquiry.begin_round(number, leaderless, asked, place);
             }
             if theirs.round.number == inquiry.round.number {
-                inquiry.note_progress(theirs);
+                inquiry.note_progress(theirs, place);
             }
             return;
         }
         self.open_inquiry(consensus.inquiry().or(Some(theirs.inquiry)), place);
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.name == theirs.inquiry) {
-            inquiry.note_progress(theirs);
+            inquiry.note_progress(theirs, place);
             inquiry.conclude(consensus);
         }
     }
