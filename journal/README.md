@@ -21,6 +21,8 @@ in the repository.
 | [funds-pending](funds-pending.md) | A wait for money ends in a refusal that can be retried, a payment may name its funding, and a wallet's payments wait in order for its final funds |
 | [postings](postings.md) | A transfer yields an array of postings, so that the compiler finds all code that can take only one |
 | [holds](holds.md) | An authorisation is a transfer, holds stand in persistent trees beside the wallets, and the log settles every race |
+| [assets](assets.md) | A wallet's asset is in its padding, and the payer's shard labels offers, receipts and events with it |
+| [statements](statements.md) | A period goes by the order of events, and sampled markers that check themselves lead into a wallet's chain |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |
