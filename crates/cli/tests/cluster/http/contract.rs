@@ -63,7 +63,7 @@ async fn every_operation_refuses_a_parameter_or_a_field_that_it_does_not_know() 
     assert_refused(&http, "GET /openapi.json?dry_run", "").await;
     let nested = json!({"range": {"first": 3, "last": 3, "dry_run": true}});
     assert_refused(&http, "POST /v1/wallets", &nested.to_string()).await;
-    assert_eq!(http.send("HEAD /v1/wallets/1?at_ms=1", "").await.status, 422);
+    assert_eq!(http.send("HEAD /v1/wallets/1?dry_run=1", "").await.status, 422);
 
     http.get("/v1/transfers/1:k").await.problem(404, "not_found");
     http.get("/v1/wallets/3").await.problem(404, "not_found");
