@@ -1131,9 +1131,11 @@ impl Leader {
         self.speculation.expire_holds(cx.now, cx.books);
         self.speculation.resume_freezes();
         self.collect(cx.now);
-        for wallet in self.refunds.poll(cx, &self.inflight, &mut self.peers) {
-            if self.admission.has_line(wallet) {
-                self.admission.wake(cx.now, wallet);
+        if self.refunds.has_work() {
+            for wallet in self.refunds.poll(cx, &self.inflight, &mut self.peers) {
+                if self.admission.has_line(wallet) {
+                    self.admission.wake(cx.now, wallet);
+                }
             }
         }
         self.review_waiting(cx);

@@ -31,6 +31,11 @@ impl<T> Lookups<T> {
         self.new.is_empty()
     }
 
+    /// Work waits for the disk only while a read is under way.
+    pub fn is_empty(&self) -> bool {
+        self.new.is_empty() && self.reading.is_none()
+    }
+
     /// Gives the work that can be done in this turn.
     pub fn poll(&mut self, archive: &dyn Archive) -> Vec<T> {
         let finished = self.reading.take_if(|(read, _)| read.try_recv().is_ok());

@@ -147,6 +147,12 @@ impl Refunds {
         self.lookups.is_idle()
     }
 
+    /// Whether any question or reply is waiting for a [`poll`](Self::poll).
+    #[inline]
+    pub fn has_work(&self) -> bool {
+        !self.lookups.is_empty()
+    }
+
     /// Answers questions and takes replies, up to a turn's worth. Gives the wallets that have news.
     pub fn poll(
         &mut self,
