@@ -178,3 +178,14 @@ async fn the_guides_payroll_prints_what_the_guide_shows() {
         "{ran:?}"
     );
 }
+
+#[tokio::test]
+async fn a_row_of_totals_is_not_paid_though_it_names_a_wallet() {
+    let (dev, file) = (Dev::start(1, 1).await, File::new());
+    let flags = format!("--from {} --key jan", dev.wallet(0, 1_000).await);
+    dev.run("wallet open 100-400").await.says(0, "");
+    for last in ["Cy,103,30\nSumme,306,60", "TOTAL,203,30"] {
+        let text = format!("name,to,amount\nAnn,101,10\nBo,102,20\n{last}\n");
+        dev.run(&file.pay(&text, &flags)).await.says(1, "looks like the total");
+    }
+}

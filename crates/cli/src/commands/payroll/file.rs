@@ -41,9 +41,10 @@ impl Payroll {
             bail!("{shown} has a `{column}` column, but a payroll has only plain payments");
         }
 
-        let mut rows = Vec::new();
+        let (mut rows, mut totals) = (Vec::new(), Totals::default());
         table.for_each(|cells| {
             let (number, payment) = (rows.len() + 1, payment(cells, from, name.as_ref())?);
+            totals.add(cells, &payment)?;
             rows.push(Row { number, payment, is_repeat: false, failed: 0, state: State::Due });
             Ok(())
         })?;
@@ -53,6 +54,32 @@ impl Payroll {
             None => check_own_keys(&rows)?,
         };
         Ok(Self { name, rows, payers })
+    }
+}
+
+/// Finds a row that only adds up others. It would pass for a payment if its `to` is a sum too.
+#[derive(Default)]
+struct Totals {
+    rows: usize,
+    /// Of the payees' numbers, and of the amounts.
+    sums: [u128; 2],
+}
+
+impl Totals {
+    fn add(&mut self, cells: table::Row, payment: &Transfer) -> Result<()> {
+        const LABELS: [&str; 3] = ["total", "subtotal", "grand total"];
+        let numbers = [payment.payee().map_or(0, WalletId::get), payment.amount.0].map(u128::from);
+        let is_labelled =
+            cells.cells().take(1).any(|cell| LABELS.iter().any(|it| it.eq_ignore_ascii_case(cell)));
+        // Two rows may well add up to the third by chance.
+        let adds_up = self.rows > 2 && numbers == self.sums;
+        ensure!(
+            !is_labelled && !adds_up,
+            "it looks like the total of the rows above it; take it out"
+        );
+        self.rows += 1;
+        self.sums = [0, 1].map(|column| self.sums[column] + numbers[column]);
+        Ok(())
     }
 }
 

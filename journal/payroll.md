@@ -1,0 +1,40 @@
+# A payroll from a CSV file
+
+A payroll must be safe to run again after a crash, a re-save or a correction. Yet next month's file may be the same to the byte, and must be paid.
+
+## The keys
+
+| a row's key comes from | what goes wrong |
+|---|---|
+| a hash of the file | A correction pays everybody twice, and next month pays nobody |
+| the file's name | Next month pays nobody, and "Save as" pays twice |
+| the date | A run that is finished after midnight pays twice |
+| the row's number | Sorting the rows pays the wrong ones |
+| the row's contents | A corrected amount is paid on top of the wrong one |
+| a file of state beside it | It is lost with the machine, or left over next month |
+| **a name that the user gives, and the payee** | The user must give a name, as for any transfer |
+
+Only the last was built. Several rows for one payee are numbered in the order of their contents. Changing one could shift a paid row to an unused number, so the holds record a digest of those rows, and they are fixed once anything is paid.
+
+A capture that finds its hold expired is rejected, and uses up its key. So each row has a series of keys, and moves on only past one that has failed for good.
+
+## What went wrong
+
+- Of 61 ways to save a sample, 39 read as the sample did, and 21 were refused with their cause. In the last, a row of totals had also summed the wallets' numbers, and **the whole payroll was paid again to that wallet**. Such a row is now refused.
+- Of two runs that overlapped, one saw the other's rows as `debited`, and ended in doubt although all were paid. It now waits for them.
+
+## Time
+
+`tollgate dev --shards 4 --replicas 1` and the command shared two cores of a machine with a load of about 60 on 32 cores. Each row had its own payee, in random order, and a reference. There were three runs of each, in turns.
+
+| | 10 rows, ms | 1,000,000 rows, s | the command's CPU for those, s |
+|---|---|---|---|
+| a first run | 56, 72, 52 | 23.8, 15.7, 17.9 | 9.9, 7.6, 8.6 |
+| the same, named by a UUIDv7 | | 15.6, 18.5, 18.0 | 8.3, 8.5, 8.4 |
+| a second run, which pays nothing | 36, 10, 30 | 41.5, 33.7, 40.7 | 9.2, 7.6, 7.2 |
+
+A later first run took 27 s, and its second 73 s while the servers were profiled. The command needed up to 390 MB.
+
+A second run is the worst gap. It looks up every row, and an ID that has left memory costs its shard about 35 µs: the archive's threads read it, and the leader then reads it again from the caches.
+Reading the payer's history instead should be several times cheaper, but its cost would follow the payer's other traffic. A first run skips these lookups, since no hold was ever granted.
+The command's own 8 µs for a row are far from the roofline too. Its profile has no single peak, and nothing was tuned.
