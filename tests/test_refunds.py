@@ -1,9 +1,10 @@
 """Refunds through the Python client, under a retention, and of payments that a release made."""
 
+import re
 import time
 import uuid
 
-from conftest import BINARY, dev_cluster
+from conftest import BINARY, ROOT, dev_cluster
 from released.cluster import Cluster, wait_until
 from released.record import ask
 from released.save import unpack
@@ -67,3 +68,16 @@ def test_payments_of_the_first_release_are_refunded_once(tmp_path):
                     is_dated = len(each["key"]) == len(new_key())
                     assert answer["reason"] == (reason if is_dated else "payment_expired")
             cluster.power_off()
+
+
+def test_a_newcomer_who_follows_the_marketplace_guide_gets_its_statement():
+    def untimed(text):
+        # The three refunds of one batch may arrive in any order.
+        text = re.sub(r"\d+(?=  from \d  \d:return-1)", "", text)
+        return sorted(re.sub(r"\d{4}-\S+Z", "", text).splitlines())
+
+    with dev_cluster() as dev:
+        guide = (ROOT / "docs/marketplace.md").read_text().replace("127.0.0.1:7400", dev.url)
+        for commands in re.findall(r"```sh\n(.*?)```", guide, re.S):
+            printed = dev.run("bash", "-ec", re.sub("^tollgate", str(BINARY), commands))
+    assert untimed(printed) == untimed(re.search(r"```text\n(.*?)```", guide, re.S)[1])
