@@ -33,4 +33,6 @@ The last change gained nothing, and was dropped. So about 120 instructions remai
 
 ## Planted bugs
 
-HUNT
+On `e5ba0a79` the oracle caught `refunds-see-only-books` and `anybody-refunds` at seed 2, and `escrow-is-refundable` at seed 582. The black-box checker has no rule for refunds.
+
+A fourth bug let a retention forget a tally before it barred the payment. 600 seeds missed it, so a test in `ledger/src/books/refunds.rs` has taken its place.

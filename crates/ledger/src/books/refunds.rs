@@ -20,10 +20,33 @@ impl Books {
     pub(super) fn count(&mut self, refund: &Transfer, tally: Tally, archive: &mut impl Archive) {
         // A barred payment gets no more refunds, and an archive may already have dropped its ID.
         if let Some(payment) = refund.refund_of().filter(|it| !self.horizon().bars(&it.transfer)) {
-            if !planted::bug("tally-is-forgotten-early") {
-                self.front.horizon.note_decided(&payment.transfer, self.front.clock_ms);
-            }
+            self.front.horizon.note_decided(&payment.transfer, self.front.clock_ms);
             self.record(refund, Step::Counted(tally.into()), None, archive);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Amount, Kind, MemoryArchive, Op};
+
+    #[test]
+    fn a_tally_is_kept_until_its_payment_is_barred_although_that_is_dated_later() {
+        let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+        let payment: PartId = "1:00000000-0010-7000-8000-000000000000".parse().unwrap();
+        let refund = Transfer::new(
+            "2:a".parse().unwrap(),
+            Kind::Payment(payment.transfer.wallet),
+            Amount(1),
+        );
+        let tally = Tally { number: 1, refundable: Amount(9) };
+        books.count(&refund.with_refund_of(Some(payment.clone())), tally, archive);
+        for at_ms in 1..=payment.transfer.key.date_ms() {
+            for op in [Op::Begin(at_ms, [1; 32], 1), Op::Forget(at_ms)] {
+                books.apply(&op, at_ms + 1, archive).unwrap();
+            }
+            assert_eq!(books.tally(&payment, archive), Some(tally), "at {at_ms} ms");
         }
     }
 }
