@@ -45,6 +45,7 @@ in the repository.
 | [longest-log](longest-log.md) | A log whose holder cannot lead is copied by those who can, and is never ignored |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
+| [dashboard](dashboard.md) | The gateway writes the advice for the page and for `status`, and replicas remember where their latest reverts are |
 | [rolling-upgrades](rolling-upgrades.md) | The books hold one version, which every seat accepts before any shard uses it. A made-up successor tests that |
 | [stored-formats](stored-formats.md) | Stored forms have types of their own, old snapshots are converted as they are read, and what cannot be decoded is kept |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |

@@ -5,8 +5,9 @@ import re
 import shutil
 
 import pytest
-from conftest import PATIENCE_S, dev_cluster
+from conftest import BINARY, PATIENCE_S, dev_cluster
 from playwright.sync_api import expect, sync_playwright
+from released.fleet import Fleet
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -171,3 +172,53 @@ def test_a_wallet_its_transfers_and_the_checkpoint_show_their_asset(dev, page):
     expect(page.locator("#found h3 .pill")).to_have_text("completed")
     expect(page.locator("#found tr", has_text="Asset")).to_contain_text("EUR")
     expect(page.locator("#checkpoint")).to_contain_text("EUR: 40 + 0 = 40")
+
+
+def test_reverts_from_before_it_was_opened_are_shown_although_their_leaders_have_restarted(dev, page):
+    page.goto(dev.url)
+    page.get_by_role("button", name="Stage a cascade").click()
+    expect(page.locator("#dev-result")).to_contain_text("healed")
+    last = page.url.split("#")[1]
+    for shard in range(4):
+        dev.wait_until_whole()
+        dev.fault("kill-leader", shard)
+        dev.fault("heal", shard)
+    dev.wait_until_whole()
+    page.goto(f"{dev.url}/?afresh")
+    expect(page.locator(f'#cascade li li li a[title="{last}"]')).to_have_count(1)
+    expect(page.locator("#cascade-note")).to_be_empty()
+
+
+def test_it_gives_the_advice_of_the_status_command(dev, page):
+    page.goto(dev.url)
+    expect(page.locator("#health")).to_have_text("healthy")
+    expect(page.locator("#trouble")).to_be_hidden()
+    dev.fault("lose-majority", 2)
+    first = page.locator("#advice article").first
+    expect(first.locator(".pill")).to_have_text("impaired")
+    expect(first).to_contain_text(re.compile(r"2\.\d, 2\.\d on \S+: It does not answer"))
+    printed = dev.run(BINARY, "status").replace("`", "")
+    assert [text in printed for text in first.locator("p").all_inner_texts()] == [True, True]
+    dev.fault("heal", 2)
+    expect(page.locator("#trouble")).to_be_hidden()
+
+
+def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gateway(page, tmp_path):
+    with Fleet(BINARY, tmp_path) as fleet:
+        fleet.found()
+        fleet.run("cert", "rotate", "--valid-for=30d")
+        version = fleet.report("upgrade", "status")["active_version"]
+        page.goto("https://127.14.0.1:18400")
+        page.get_by_label("API token").fill(fleet.run("token", "create", "pager", "--scopes=read"))
+        page.get_by_role("button", name="Sign in").click()
+        first = page.locator("#machines tr").nth(1).locator("td")
+        well = ["a 127.14.0.1", "a", "3 of 3", "1", "ready", str(version), "in 29 days"]
+        expect(first).to_have_text(well)
+        expect(page.locator("#advice")).to_contain_text("The machine certificate on a, b, c expires")
+        expect(page.locator("#advice article")).to_have_count(1)
+
+        fleet.power_off()
+        expect(page.locator("#advice")).to_contain_text("such as https://127.14.0.2:18400")
+        fleet.start("a"), fleet.start("b")
+        expect(page.locator("#advice code").first).to_have_text("tollgate lost c --dir DIR")
+        expect(first).to_contain_text(["c 127.14.0.3", "0 of 3, no answer", "not ready"])

@@ -18,7 +18,7 @@ async function request(path, options) {
   throw Object.assign(new Error(problem.detail), { code: problem.code });
 }
 
-export const get = async (path) => (await request(path)).json();
+export const get = async (path, options) => (await request(path, options)).json();
 
 export const post = async (path, body) =>
   (await request(path, { method: "POST", body: JSON.stringify(body) })).json();

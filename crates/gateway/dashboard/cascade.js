@@ -1,19 +1,35 @@
-// Reverts as they happen, each under the transfer that caused it.
+// The latest reverts, and new ones as they happen, each under the transfer that caused it.
 //
 // Following every shard's feed all day would tax a busy cluster. So the page watches the counters
 // in the status, and reads the stream, from a cursor just before, only while they are moving.
 
-import { events } from "./api.js";
-import { byId, count, fill, h, link, total, whole, words } from "./dom.js";
+import { events, get } from "./api.js";
+import { byId, clock, count, fill, h, link, total, whole, words } from "./dom.js";
 
 const LINGER_MS = 4000;
+const RETRY_MS = 5000;
 const KEPT_MAX = 50_000;
 const SHOWN_MAX = 60;
 
-/** By ID, oldest first. */
+/** By ID, in the order in which the page heard of them. */
 const reverts = new Map();
 let reading = null;
 let drawing = false;
+/** When to ask for the earlier ones, unless they are all known or on their way. */
+let recallAt = 0;
+
+/** Fetches the reverts from before the page was in view, and tries again if some cannot be read. */
+export async function recallReverts(isAfterGap) {
+  if (!isAfterGap && performance.now() < recallAt) return;
+  recallAt = Infinity;
+  const found = await get("reverts").catch((error) => ({ events: [], error }));
+  found.events.toReversed().forEach(keep);
+  const why = found.error?.message ?? (found.unreachable.length > 0 && `${count(found.unreachable.length, "shard")} cannot be read`);
+  if (why) recallAt = performance.now() + RETRY_MS;
+  byId("cascade-note").textContent =
+    why ? `Earlier ones may be missing: ${why}.` : found.truncated ? "Only the latest are counted." : "";
+  if (!why) draw();
+}
 
 /** Call with a cursor from before `change`. */
 export function watchReverts(cursor, change) {
@@ -52,12 +68,14 @@ function keep(event) {
 
 function draw() {
   drawing = false;
-  const all = [...reverts.values()];
+  const all = [...reverts.values()].sort((a, b) => a.at_ms - b.at_ms);
+  if (all.length === 0) return fill(byId("cascade"), h("p.quiet", "No running replica has seen one."));
   const byCause = Map.groupBy(all, ({ caused_by }) => (reverts.has(caused_by) ? caused_by : null));
   let room = SHOWN_MAX;
   const tree = (list) => list && h("ul", list.map((each) => room-- > 0 && h("li", line(each), tree(byCause.get(each.id)))));
-  // Those that took others with them come first, and otherwise the newest.
-  const roots = byCause.get(null)?.toReversed().sort((a, b) => byCause.has(b.id) - byCause.has(a.id));
+  // The newest come first, and within a minute those that took others with them.
+  const minute = ({ at_ms }) => Math.floor((all.at(-1).at_ms - at_ms) / 60_000);
+  const roots = byCause.get(null)?.toReversed().sort((a, b) => minute(a) - minute(b) || byCause.has(b.id) - byCause.has(a.id));
   fill(byId("cascade"),
     tree(roots),
     all.length > SHOWN_MAX && h("p.quiet", `and ${whole(all.length - SHOWN_MAX)} more`));
@@ -69,7 +87,9 @@ function draw() {
     `${count(shards, "shard")} · value ${whole(total(all.map((each) => each.amount)))}`;
 }
 
-function line({ id, amount, shard, reason }) {
+function line({ id, amount, shard, reason, at_ms }) {
+  const [day, today] = [new Date(at_ms), new Date()].map((date) => date.toLocaleDateString("en-GB"));
+  const time = `${day === today ? "" : `${day} `}${clock(at_ms).slice(0, 8)}`;
   const why = h("span.pill.reverted", words(reason));
-  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)} · shard ${shard}`)];
+  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)} · shard ${shard} · ${time}`)];
 }

@@ -1,35 +1,69 @@
 // Asks for the status once a second, while the page is in view, and hands it to each part.
 
+import { showAdvice } from "./advice.js";
 import { get, signIn, sleep } from "./api.js";
-import { watchReverts } from "./cascade.js";
+import { recallReverts, watchReverts } from "./cascade.js";
 import { startDev } from "./dev.js";
-import { byId, count, total } from "./dom.js";
+import { byId, clock, count, total } from "./dom.js";
 import { refreshLookup, startLookup } from "./lookup.js";
+import { showMachines } from "./machines.js";
 import { showShards } from "./shards.js";
 import { difference, showTraffic } from "./traffic.js";
 
 const PERIOD_MS = 1000;
+const MACHINES_PERIOD_MS = 5000;
+const ANSWER_MS_MAX = 8000;
 /** After a longer gap the page starts afresh, rather than read through all that it missed. */
 const GAP_MS_MAX = 30_000;
 
 let last = null;
+let outside = null;
+let outsideAskedAt = -Infinity;
 
 function show(status) {
   if (last?.id !== status.id || status.at_ms - last.at_ms > GAP_MS_MAX) last = null;
   if (last?.at_ms === status.at_ms) return;
   const change = last && difference(last, status);
   showHeader(status);
+  showTrouble(status);
+  recallReverts(last === null);
   showTraffic(status, change);
   showShards(status, change);
   if (change) watchReverts(last.cursor, change);
   last = status;
 }
 
-function showHeader({ id, dev, healthy, shards }) {
+function showTrouble(status) {
+  const both = (name) => [...status[name], ...(outside?.[name] ?? [])];
+  // The status warns of this machine's certificate, in the sentence that /v1/machines has for all.
+  const warnings = new Map(both("warnings").map((text) => [text.replace(/ on .* (?=expire)/, ""), text]));
+  showAdvice(both("advice"), [...warnings.values()]);
+  showMachines(status, outside);
+}
+
+/** A dead machine makes this slow, so the status never waits for it. */
+async function lookAtMachines() {
+  if (performance.now() - outsideAskedAt < MACHINES_PERIOD_MS) return;
+  outsideAskedAt = performance.now();
+  outside = await Promise.all([get("machines"), get("cluster")]).then(([it, { machines }]) => ({ ...it, machines }), () => outside);
+}
+
+/** Without its gateway the page knows nothing, and must not go on showing old advice. */
+function showSilence(error) {
+  const since = last ? ` What is shown is from ${clock(last.at_ms).slice(0, 8)}.` : "";
+  const findings = [{ subject: "This gateway", reason: `${error.code ? error.message : "It does not answer"}.${since}` }];
+  const others = outside?.gateways.map(({ url }) => url).filter((url) => url !== location.origin) ?? [];
+  const example = others.length ? `, such as ${others.slice(0, 3).join(" or ")}` : "";
+  const remedy = `Open the dashboard of another machine${example}. Or run \`tollgate status --cluster cluster.toml\`, which needs no gateway.`;
+  showAdvice([{ severity: "impaired", findings, remedy }], []);
+}
+
+function showHeader({ id, dev, healthy, advice, shards }) {
   const replicas = shards.flatMap((shard) => shard.replicas);
   const leaderless = shards.filter((shard) => shard.leader === null).length;
-  if (leaderless) showHealth("bad", `${count(leaderless, "shard")} without a leader`);
-  else showHealth(...(healthy ? ["good", "healthy"] : ["unsure", "degraded"]));
+  if (advice[0]?.severity === "critical") showHealth("bad", "the books may be wrong");
+  else if (leaderless) showHealth("bad", `${count(leaderless, "shard")} without a leader`);
+  else showHealth(...(healthy && !outside?.advice.length ? ["good", "healthy"] : ["unsure", "degraded"]));
   byId("summary").textContent = [
     `${dev ? "dev cluster" : "cluster"} ${id.slice(0, 8)}`,
     count(shards.length, "shard"),
@@ -44,12 +78,17 @@ function showHealth(mood, text) {
 }
 
 async function poll() {
-  const status = await get("status").catch((error) => error);
+  const status = await get("status", { signal: AbortSignal.timeout(ANSWER_MS_MAX) }).catch((error) => error);
   const failed = status instanceof Error;
   const needsToken = ["unauthenticated", "forbidden"].includes(status.code);
   document.body.classList.toggle("stale", failed);
   byId("sign-in").hidden = !needsToken;
-  if (!failed) return show(status);
+  if (!failed) {
+    lookAtMachines();
+    return show(status);
+  }
+  if (needsToken) showAdvice([], []);
+  else showSilence(status);
   showHealth("bad", needsToken ? "sign in to see the cluster" : status.code ? status.message : "the gateway does not answer");
 }
 

@@ -64,8 +64,8 @@ function detail(shard, caps) {
   return [
     h("h3", `Shard ${shard.shard} `, h("span.quiet", `term ${shard.term} · ${count(shard.wallets, "wallet")}`)),
     table(["Replica", "Machine", "Role", "Entries behind"], replicas),
-    ...shard.replicas.filter(({ trouble }) => trouble).map(({ seat, trouble }) =>
-      h("p", h("b", `${shard.shard}.${seat} `), `${trouble.reason} `, h("span.quiet", trouble.remedy))),
     shard.leader === null ? h("p.bad", "It has no leader. What touches it waits or is refused.") : table(null, figures),
+    h("div.reasons", [...Map.groupBy(shard.replicas, ({ trouble }) => trouble?.reason)].map(([reason, troubled]) =>
+      reason && h("p", h("b", `${troubled.map(({ seat }) => `${shard.shard}.${seat}`).join(", ")}: `), reason))),
   ];
 }

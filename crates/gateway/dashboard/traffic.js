@@ -37,7 +37,7 @@ export function showTraffic(status, change) {
   fill(byId("tiers"), TIERS.map((name, tier) => tierCard(name, tier, status.latency_bounds_us)));
   fill(byId("exposure"), exposure(status, change));
   fill(byId("escrow"), escrow(status.shards));
-  fill(byId("checkpoint"), checkpoint(status.checkpoint));
+  fill(byId("checkpoint"), checkpoint(status));
 }
 
 function tierCard(name, tier, bounds_us) {
@@ -82,7 +82,8 @@ function escrow(shards) {
   ];
 }
 
-function checkpoint(last) {
+function checkpoint({ checkpoint: last, shards }) {
+  if (!last && shards.some((shard) => shard.leader === null)) return h("p.quiet", "It cannot be read while a shard has no leader.");
   if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
   const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
   const sign = (sums) => (BigInt(sums.final) + BigInt(sums.escrow) === BigInt(sums.issued) ? "=" : "≠");

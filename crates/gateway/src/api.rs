@@ -5,6 +5,7 @@
 
 mod event;
 mod fault;
+mod health;
 mod hold;
 mod problem;
 mod readiness;
@@ -15,6 +16,7 @@ mod wallet;
 
 pub use event::{Event, EventType, Freeze, History, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
+pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};
 pub use hold::{Hold, HoldRequest, HoldStatus};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;

@@ -4,6 +4,7 @@
 //! and tickets and cursors are kept by callers, so any gateway can take any request and one can die
 //! at any time. A request goes from `listener` through `middleware` to one of the `routes`.
 
+mod advice;
 pub mod api;
 mod batch;
 mod budget;
@@ -23,6 +24,7 @@ mod idempotency;
 mod json;
 mod listener;
 mod long_poll;
+pub mod machines;
 mod metrics;
 mod middleware;
 mod newcomers;
@@ -125,6 +127,7 @@ struct Shared {
     certificates: Option<Certificates>,
     everywhere: Surveyor,
     nearby: Surveyor,
+    machines: machines::RecentLooks,
     meters: Meters,
     budgets: Budgets,
     known_tokens: KnownTokens,
@@ -167,6 +170,7 @@ pub async fn run_on_threads(
         certificates,
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),
+        machines: Default::default(),
         meters: Meters::new(),
         budgets: Budgets::new(),
         known_tokens: KnownTokens::default(),

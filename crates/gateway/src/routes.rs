@@ -4,6 +4,7 @@ mod cluster;
 mod dashboard;
 mod events;
 mod faults;
+mod health;
 mod history;
 mod holds;
 mod ready;
@@ -83,6 +84,8 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(history::history))
         .routes(routes!(events::events))
         .routes(routes!(cluster::status))
+        .routes(routes!(health::machines))
+        .routes(routes!(health::reverts))
         .routes(routes!(cluster::checkpoint))
         .routes(routes!(cluster::describe))
         .routes(routes!(cluster::metrics))

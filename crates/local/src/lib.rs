@@ -28,7 +28,6 @@ pub use dev::{Config, LocalCluster};
 pub use fault::{Action, FaultRequest};
 pub use folder::{Folder, read_cluster, write_cluster};
 pub use layout::{Layout, dev_machines};
-pub use outage::{Outage, Presence};
 pub use process::{Process, State};
 pub use remote::Remote;
 pub use reshape::{Pace, Reshaper};

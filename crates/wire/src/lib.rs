@@ -10,9 +10,11 @@ pub mod descriptors;
 pub mod durable;
 pub mod frame;
 mod hint;
+mod outage;
 mod reach;
 mod reply;
 mod request;
+mod reverts;
 mod settings;
 pub mod spare;
 mod statement;
@@ -31,12 +33,14 @@ pub use cluster::{
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
+pub use outage::{Outage, Presence};
 pub use reach::limits_flaw;
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
     Refusal, Reply, Response,
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
+pub use reverts::RevertRuns;
 pub use settings::Settings;
 pub use statement::{Order, Statement, StatementLine, StatementQuery};
 pub use status::{

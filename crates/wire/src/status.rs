@@ -159,8 +159,8 @@ pub struct Counters {
     pub flights: u64,
     /// When the first commit of its latest term as leader was applied, in Unix time.
     pub leading_since_ms: u64,
-    /// When it last committed a revert, in Unix time.
-    pub last_revert_ms: u64,
+    /// The latest reverts that it has applied, as a follower too.
+    pub reverts: crate::RevertRuns,
     /// Snapshots fetched from a peer.
     pub snapshots_fetched: u64,
     /// Rounds of the echo that confirmed a read index.

@@ -1,6 +1,5 @@
 //! `tollgate cert`: new certificates for a cluster that is serving.
 
-pub mod inspection;
 mod rotate;
 
 use std::{path::PathBuf, time::Duration};

@@ -1,10 +1,6 @@
 //! `tollgate status`: every shard, replica and gateway, with the dead in red.
 
-mod certificates;
-mod gateways;
-
 use std::{
-    collections::BTreeMap,
     fmt::Display,
     time::{Duration, Instant},
 };
@@ -12,12 +8,13 @@ use std::{
 use anstyle::Style;
 use anyhow::{Result, anyhow};
 use tokio::time::sleep;
-use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
-use tollgate_local::{Outage, Presence, Remote};
-use tollgate_wire::{Node, Role};
+use tollgate_gateway::{
+    api::{ClusterStatus, Expiry, Finding, GatewayStatus, Machines, Replica, Shard},
+    machines,
+};
+use tollgate_local::Remote;
+use tollgate_wire::{Cluster, Machine, Role};
 
-pub use self::gateways::{Exemptions, gateway_url};
-use self::{certificates::Expiry, gateways::Gateway};
 use crate::{
     exit::Exit,
     output::{BOLD, Format, GREEN, RED, YELLOW, counted},
@@ -44,6 +41,24 @@ pub struct Args {
     remote: Remote,
 }
 
+#[derive(clap::Args)]
+pub struct Exemptions {
+    /// Ask no gateway, or with =A,B none on those machines. For machines that run none on purpose
+    #[arg(long, value_name = "MACHINES", num_args = 0..=1, require_equals = true)]
+    #[arg(value_delimiter = ',')]
+    no_gateways: Option<Vec<String>>,
+}
+
+impl Exemptions {
+    /// Whether a machine should have a gateway.
+    pub fn expects_gateway(&self, cluster: &Cluster, machine: &Machine) -> bool {
+        let names = self.no_gateways.as_ref();
+        let is_exempt =
+            names.is_some_and(|names| names.is_empty() || names.contains(&machine.name));
+        !is_exempt && machines::has_gateway(cluster, machine)
+    }
+}
+
 struct Cell(Style, String);
 
 fn plain(text: impl Display) -> Cell {
@@ -55,7 +70,7 @@ fn plain(text: impl Display) -> Cell {
 struct Health {
     #[serde(flatten)]
     status: ClusterStatus,
-    gateways: Vec<Gateway>,
+    gateways: Vec<GatewayStatus>,
     certificates: Vec<Expiry>,
 }
 
@@ -66,33 +81,27 @@ pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
     let health = loop {
         let status = tollgate_gateway::status(&client).await;
         let cluster = client.cluster();
-        let (gateways, mut certificates) = tokio::join!(
-            gateways::survey(&cluster, options.clone(), &exempt),
-            certificates::survey(&cluster, options.ca_file.as_ref()),
-        );
+        let is_led = status.iter().flat_map(|it| &it.shards).all(|it| it.leader.is_some());
+        let has_gateway = |it: &_| exempt.expects_gateway(&cluster, it);
+        let Machines { gateways, certificates, advice, warnings } =
+            machines::survey(&cluster, &options, has_gateway).await.unless_leaderless(is_led);
         // Once certificates have expired no replica can be asked, and only their warning says why.
-        let explain = |error| {
-            anyhow!("{}", format!("{error:#}\n{}", certificates.warnings().join("\n")).trim_end())
-        };
+        let explain =
+            |error| anyhow!("{}", format!("{error:#}\n{}", warnings.join("\n")).trim_end());
         let mut status = status.map_err(explain)?;
-        certificates.add_companies(&gateways);
-        status.warnings.extend(certificates.warnings());
+        status.advice.extend(advice);
+        status.warnings.extend(warnings);
         // A gateway takes a moment to start, and to find a new leader.
         let may_soon_pass = status.healthy || is_nearly_healthy(&status);
-        status.healthy &= gateways.iter().all(Gateway::is_ready);
+        status.healthy &= gateways.iter().all(GatewayStatus::is_ready);
         if !check || status.healthy || !may_soon_pass || start.elapsed() >= PATIENCE {
-            break Health { status, gateways, certificates: certificates.expiries };
+            break Health { status, gateways, certificates };
         }
         sleep(PATIENCE / 10).await;
     };
     let Health { status, gateways, .. } = &health;
     let table = table(status, client.cluster().machines.len() > 1);
-    let outage = Outage::find(&client.cluster(), None, |node| presence(status, node));
-    let advice = match &outage {
-        Some(outage) => format!("{BOLD}{}{BOLD:#}\n\n", outage.advice("DIR".as_ref())),
-        None => gateways::troubles(gateways),
-    };
-    let troubles = troubles(status, outage.as_ref()) + &advice;
+    let troubles = troubles(status);
     format.report(&health, format_args!("{table}\n{troubles}{}", summary(status, gateways)));
     Ok(Exit::unless(status.healthy || !check))
 }
@@ -157,40 +166,18 @@ fn seat(shard: &Shard, replica: &Replica, named: bool) -> Cell {
     }
 }
 
-fn presence(status: &ClusterStatus, node: Node) -> Presence {
-    let shard = &status.shards[usize::from(node.shard)];
-    let replica = &shard.replicas[usize::from(node.seat)];
-    match replica.trouble.as_ref().map(|trouble| &*trouble.code) {
-        _ if !replica.up => Presence::Down,
-        _ if shard.leader.is_some() => Presence::Led,
-        Some("strict") => Presence::Waiting,
-        _ => Presence::Leaderless,
-    }
-}
-
-/// One paragraph for each reason why replicas are not serving, with the replicas that it applies to,
-/// and one for each warning. What the `outage` explains is left out.
-fn troubles(status: &ClusterStatus, outage: Option<&Outage>) -> String {
-    let mut groups = BTreeMap::<_, Vec<String>>::new();
-    for shard in &status.shards {
-        for replica in &shard.replicas {
-            let Some(Trouble { remedy, reason, code }) = &replica.trouble else { continue };
-            let is_waiting = matches!(&**code, "strict" | "awaits_shards" | "no_leader");
-            if outage.is_some_and(|it| is_waiting || it.missing.contains(&replica.machine)) {
-                continue;
-            }
-            let names = groups.entry((reason, remedy)).or_default();
-            names.push(format!("{}.{}", shard.shard, replica.seat));
-        }
-    }
-    let paragraphs = groups.into_iter().map(|((reason, remedy), names)| {
-        format!("{YELLOW}{}{YELLOW:#}: {reason}\n  {remedy}\n\n", names.join(", "))
+/// One paragraph for each piece of advice, and one for each warning.
+fn troubles(status: &ClusterStatus) -> String {
+    let line =
+        |Finding { subject, reason }: &Finding| format!("{YELLOW}{subject}{YELLOW:#}: {reason}\n");
+    let paragraphs = status.advice.iter().map(|it| {
+        format!("{}  {}\n\n", String::from_iter(it.findings.iter().map(line)), it.remedy)
     });
     let warnings = status.warnings.iter().map(|it| format!("{YELLOW}Warning{YELLOW:#}: {it}\n\n"));
     paragraphs.chain(warnings).collect()
 }
 
-fn summary(status: &ClusterStatus, gateways: &[Gateway]) -> String {
+fn summary(status: &ClusterStatus, gateways: &[GatewayStatus]) -> String {
     let replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
     let (up, all) = (replicas.clone().filter(|replica| replica.up).count(), replicas.count());
     let led = status.shards.iter().filter(|shard| shard.leader.is_some()).count();

@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     /// Whether every shard has a leader, every replica serves without a `trouble`, every link is up,
     /// and no channel has halted.
     pub healthy: bool,
+    /// What is wrong and what to do about it, with the most serious first.
+    pub advice: Vec<super::Advice>,
     /// What an operator should put right, though it leaves the cluster healthy for now.
     pub warnings: Vec<String>,
     /// The lowest version that is active on any shard. Null if no replica answered.

@@ -13,12 +13,14 @@ macro_rules! asset {
     };
 }
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: &[(&str, &str, &str)] = &[
     asset!("/", "index.html", "text/html"),
     asset!("/dashboard/style.css", "style.css", "text/css"),
     asset!("/dashboard/main.js", "main.js", "text/javascript"),
     asset!("/dashboard/api.js", "api.js", "text/javascript"),
     asset!("/dashboard/dom.js", "dom.js", "text/javascript"),
+    asset!("/dashboard/advice.js", "advice.js", "text/javascript"),
+    asset!("/dashboard/machines.js", "machines.js", "text/javascript"),
     asset!("/dashboard/traffic.js", "traffic.js", "text/javascript"),
     asset!("/dashboard/shards.js", "shards.js", "text/javascript"),
     asset!("/dashboard/cascade.js", "cascade.js", "text/javascript"),
@@ -27,7 +29,7 @@ const FILES: [(&str, &str, &str); 10] = [
 ];
 
 pub fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, text)| {
+    FILES.iter().copied().fold(Router::new(), |router, (path, kind, text)| {
         let headers = [
             (header::CONTENT_TYPE, kind),
             (header::CONTENT_SECURITY_POLICY, POLICY),

@@ -8,12 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::sleep;
+use tollgate_gateway::machines::inspection::{self, Seen, Unseen};
 use tollgate_wire::{Machine, tls::Series};
 
-use super::{
-    Lifetime, Site,
-    inspection::{self, Seen, Unseen},
-};
+use super::{Lifetime, Site};
 use crate::{
     commands::status::Exemptions,
     output::{note, println},

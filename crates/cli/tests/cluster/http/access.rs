@@ -157,6 +157,8 @@ async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
         (Scope::Read, format!("GET /v1/wallets/{alice}"), String::new()),
         (Scope::Read, format!("GET /v1/wallets/{alice}/history"), String::new()),
         (Scope::Read, "GET /v1/status".into(), String::new()),
+        (Scope::Read, "GET /v1/machines".into(), String::new()),
+        (Scope::Read, "GET /v1/reverts".into(), String::new()),
         (Scope::Read, "GET /metrics".into(), String::new()),
     ];
     for (needed, line, body) in cases {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use tollgate_client::{Shown, inspect, router::Loss};
-use tollgate_local::placement::nodes_on;
 use tollgate_wire::{
     Cluster, Machine,
     tls::{Roots, replica_name},
@@ -24,7 +23,8 @@ pub type Seen = Result<Shown, Unseen>;
 
 /// What each replica of a machine shows. Each may be a process of its own.
 pub async fn replicas(cluster: &Cluster, machine: &str, roots: &Roots) -> Vec<Seen> {
-    let addresses = nodes_on(cluster, machine).into_iter().filter_map(|it| cluster.address(it));
+    let nodes = cluster.nodes().filter(|&it| cluster.is_on(it, machine));
+    let addresses = nodes.filter_map(|it| cluster.address(it));
     join_all(addresses.map(|at| in_time(inspect(at, replica_name(Some(machine)), roots)))).await
 }
 

@@ -6,29 +6,18 @@ use std::{
 };
 
 use futures::future::join_all;
-use serde::{Serialize, Serializer};
-use tollgate_gateway::to_unix_ms;
 use tollgate_wire::{
     Cluster,
     tls::{CaFile, Kind},
 };
 
-use super::gateways::Gateway;
-use crate::commands::cert::inspection::{self, Unseen};
+use super::inspection::{self, Unseen};
+use crate::{
+    api::{Expiry, GatewayStatus},
+    to_unix_ms,
+};
 
-#[derive(Serialize)]
-pub struct Expiry {
-    machine: String,
-    #[serde(serialize_with = "by_name")]
-    kind: Kind,
-    expires_ms: u64,
-}
-
-fn by_name<S: Serializer>(kind: &Kind, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(kind.name())
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Certificates {
     pub expiries: Vec<Expiry>,
     /// The machines whose certificates our `ca.pem` refuses.
@@ -55,7 +44,7 @@ pub async fn survey(cluster: &Cluster, ca: Option<&CaFile>) -> Certificates {
 }
 
 impl Certificates {
-    pub fn add_companies(&mut self, gateways: &[Gateway]) {
+    pub fn add_companies(&mut self, gateways: &[GatewayStatus]) {
         for gateway in gateways {
             self.add(&gateway.machine, Kind::Company, gateway.company_certificate_expires_ms);
         }

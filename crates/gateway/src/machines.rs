@@ -1,0 +1,83 @@
+//! What only a look from outside can tell of the machines: their gateways and their certificates.
+//!
+//! `tollgate status` looks for itself. For the dashboard, a gateway does.
+
+mod certificates;
+mod gateways;
+pub mod inspection;
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::Mutex;
+use tollgate_client::{CaFile, Options};
+use tollgate_wire::{Cluster, Machine, clock};
+
+use self::certificates::Certificates;
+pub use self::gateways::{gateway_url, has_gateway};
+use crate::api::{GatewayStatus, Machines};
+
+const GATEWAYS_FRESH: Duration = Duration::from_secs(3);
+/// That look takes a handshake with every replica.
+const CERTIFICATES_FRESH: Duration = Duration::from_secs(60);
+
+/// Looks at every machine now. It shows nobody the token in `options`.
+pub async fn survey(
+    cluster: &Cluster,
+    options: &Options,
+    has_gateway: impl Fn(&Machine) -> bool,
+) -> Machines {
+    describe(tokio::join!(
+        gateways::survey(cluster, options.clone(), has_gateway),
+        certificates::survey(cluster, options.ca_file.as_ref()),
+    ))
+}
+
+fn describe((gateways, mut certificates): (Vec<GatewayStatus>, Certificates)) -> Machines {
+    certificates.add_companies(&gateways);
+    Machines {
+        advice: Vec::from_iter(gateways::advice(&gateways)),
+        warnings: certificates.warnings(),
+        gateways,
+        certificates: certificates.expiries,
+    }
+}
+
+impl Machines {
+    /// No gateway is ready while a shard has no leader, and to say so would only hide the cause.
+    #[must_use]
+    pub fn unless_leaderless(mut self, is_every_shard_led: bool) -> Self {
+        self.advice.retain(|_| is_every_shard_led);
+        self
+    }
+}
+
+/// A gateway's last looks, which all its callers share.
+#[derive(Default)]
+pub(crate) struct RecentLooks {
+    gateways: Mutex<Option<(Instant, Vec<GatewayStatus>)>>,
+    certificates: Mutex<Option<(Instant, Certificates)>>,
+}
+
+impl RecentLooks {
+    pub async fn survey(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Machines {
+        let options = Options { ca_file: ca.cloned(), ..Options::default() };
+        let gateways = gateways::survey(cluster, options, |it| has_gateway(cluster, it));
+        describe(tokio::join!(
+            recent(&self.gateways, GATEWAYS_FRESH, gateways),
+            recent(&self.certificates, CERTIFICATES_FRESH, certificates::survey(cluster, ca)),
+        ))
+    }
+}
+
+async fn recent<T: Clone>(
+    last: &Mutex<Option<(Instant, T)>>,
+    fresh: Duration,
+    look: impl Future<Output = T>,
+) -> T {
+    let mut last = last.lock().await;
+    if let Some((_, seen)) = last.as_ref().filter(|(at, _)| clock::now() - *at < fresh) {
+        return seen.clone();
+    }
+    let seen = look.await;
+    last.insert((clock::now(), seen)).1.clone()
+}

@@ -1,0 +1,103 @@
+//! What the dashboard shows beside the status: the machines, and the latest reverts.
+
+use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
+
+use axum::extract::State;
+use futures::future::join_all;
+use tollgate_client::{Client, Error};
+use tollgate_ledger::{Fact, Scope, ShardId, Step};
+use tollgate_wire::{Cursor, FeedItem, Refusal, RevertRuns};
+
+use crate::{
+    Gateway,
+    api::{Event, Machines, Place, Problem, Reverts},
+    extract::Caller,
+    json::Json,
+    tokens,
+};
+
+/// A shard is read until it has given this many, and an answer has no more.
+const REVERTS_MAX: usize = 1_000;
+
+/// See every machine's gateway and certificates
+///
+/// This gateway looks at the other gateways every few seconds, and at the certificates once a minute,
+/// for as long as anybody asks. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/machines", tag = "cluster",
+    responses((status = 200, description = "Well or not", body = Machines)))]
+pub async fn machines(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+) -> Result<Json<Machines>, Problem> {
+    // This checks the token even while no shard has a leader.
+    let survey = gateway.everywhere.survey(&client).await?;
+    let ca = gateway.certificates.as_ref().map(|it| &it.ca);
+    let is_led = (0..client.shard_count()).all(|shard| survey.leader(shard).is_some());
+    Ok(Json(gateway.machines.survey(&survey.cluster, ca).await.unless_leaderless(is_led)))
+}
+
+/// List the latest reverts
+///
+/// It gives up to 1,000 of those that a running replica has seen. To miss none, read `/v1/events`
+/// with `types=reverted`. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/reverts", tag = "cluster",
+    responses((status = 200, description = "Perhaps none", body = Reverts)))]
+pub async fn reverts(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+) -> Result<Json<Reverts>, Problem> {
+    tokens::authorize(&client, Scope::Read).await?;
+    let survey = gateway.everywhere.survey(&client).await?;
+    let reads = (0..client.shard_count()).map(|shard| {
+        read(
+            &client,
+            shard,
+            RevertRuns::latest(survey.of_shard(shard).map(|it| &it.counters.reverts)),
+        )
+    });
+    let (mut events, mut unreachable) = (Vec::new(), Vec::new());
+    for (shard, found) in (0..).zip(join_all(reads).await) {
+        match found.map_err(Problem::from) {
+            Ok(found) => events.extend(found),
+            Err(problem) if problem.is_transient() => unreachable.push(shard),
+            Err(problem) => return Err(problem),
+        }
+    }
+    events.sort_by_key(|it| Reverse((it.at_ms, it.number)));
+    let truncated = events.len() > REVERTS_MAX;
+    events.truncate(REVERTS_MAX);
+    Ok(Json(Reverts { events, truncated, unreachable }))
+}
+
+async fn read(
+    client: &Client,
+    shard: ShardId,
+    runs: Vec<RangeInclusive<u64>>,
+) -> Result<Vec<Event>, Error> {
+    let mut found = Vec::new();
+    for run in runs {
+        let mut cursor = Cursor { event: run.start().saturating_sub(1), ..Cursor::default() };
+        while cursor.event < *run.end() {
+            let limit = u16::try_from(run.end() - cursor.event).unwrap_or(u16::MAX);
+            let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
+                Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(..))) => break,
+                // The shard has lost these events since some replica saw them.
+                Ok(feed) if feed.cursor.event <= cursor.event => break,
+                feed => feed?,
+            };
+            for item in feed.items {
+                let FeedItem::Event(number, event) = item else { continue };
+                let place = Place::new(shard, number, &event, &feed.names);
+                if let Fact::Transfer { transfer, step: step @ Step::Reverted(..), .. } = event.fact
+                {
+                    found.push(Event::committed(place, transfer, step, None));
+                }
+            }
+            cursor.event = feed.cursor.event;
+        }
+        if found.len() > REVERTS_MAX {
+            break;
+        }
+    }
+    Ok(found)
+}
