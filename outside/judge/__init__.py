@@ -24,14 +24,14 @@ def report(lines):
     """Prints what happened and each rule's verdict. Returns whether there was no breach."""
     history = History(lines)
     describe(history)
-    print(f"\n{'':5}{'rule':26}{'verdict':15}{'checked':>8}{'exercised':>10}  by")
+    print(f"\n{'':5}{'rule':30}{'verdict':15}{'checked':>8}{'exercised':>10}  by")
     breaches, idle = [], []
     for rule in sorted(RULES.values(), key=lambda rule: (rule.promise[0] != "P", int(re.sub(r"\D", "", rule.promise)))):
         tally = rule.apply(history)
         verdict = (
             f"{len(tally.breaches)} BREACHES" if tally.breaches else "held" if tally.exercised else "NOT EXERCISED"
         )
-        print(f"{rule.promise:5}{rule.name:26}{verdict:15}{tally.checked:8}{tally.exercised:10}  {rule.exercised_by}")
+        print(f"{rule.promise:5}{rule.name:30}{verdict:15}{tally.checked:8}{tally.exercised:10}  {rule.exercised_by}")
         breaches += [(rule, breach) for breach in tally.breaches[:SHOWN_PER_RULE]]
         idle += [] if tally.exercised or tally.breaches else [rule.name]
     for rule, (why, evidence) in breaches:

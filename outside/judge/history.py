@@ -44,6 +44,7 @@ class Transfer:
     lookups: list = field(default_factory=list)
     events: list = field(default_factory=list)
     superseded: list = field(default_factory=list)  # reverts of lost attempts, after its ID was decided
+    counts: list = field(default_factory=list)  # a refund's `counted` events
     outcome: str | None = None
     reason: str | None = None
 
@@ -52,9 +53,13 @@ class Transfer:
         return min(call["sent"] for call in self.sends)
 
     @property
+    def request(self):
+        return self.sends[0]["request"]
+
+    @property
     def total(self):
         """What its payer must have. For a leg that is the sum of all."""
-        return self.sends[0]["request"].get("total", self.amount)
+        return self.request.get("total", self.amount)
 
     @property
     def answers(self):
@@ -94,6 +99,9 @@ class History:
         self.logs = defaultdict(list)  # by shard
         self.terms = defaultdict(list)  # by shard
         self.moves = defaultdict(list)  # by wallet: the events that changed its final balance
+        self.holds = defaultdict(list)  # by wallet: the events of its holds
+        self.assets = {wallet: asset for asset, wallets in self.header["assets"].items() for wallet in wallets}
+        self.source = "live" if self.retention_s else "replay"
         self.readers = defaultdict(list)
         self._index_calls()
         self._index_events()
@@ -101,6 +109,16 @@ class History:
 
     def answered(self, kind):
         return [call for call in self.lines[kind] if call["code"] == 200]
+
+    def events(self):
+        """Those of transfers and holds, with each shard's in order."""
+        return (event for log in self.logs.values() for event in log if event.body["type"] != "term")
+
+    def unix_ms(self, at):
+        return 1000 * (self.header["unix_s"] + at)
+
+    def asset(self, transfer):
+        return self.assets.get(transfer.payer) if transfer.kind == "payment" else transfer.request.get("asset")
 
     def shard(self, wallet):
         return wallet % self.shards
@@ -127,7 +145,7 @@ class History:
     def _index_events(self):
         for line in self.lines["event"]:
             self.readers[line["reader"]].append(line)
-        for body in (line["event"] for line in self.readers["live" if self.retention_s else "replay"]):
+        for body in (line["event"] for line in self.readers[self.source]):
             transfer = self.transfers.get(body.get("id"))
             event = Event(body, transfer.sent if transfer else 0)
             self.logs[body["shard"]].append(event)
@@ -136,7 +154,11 @@ class History:
                 continue
             for wallet in {number(body["debit"]), number(body["credit"])} - {None}:
                 self.moves[wallet].append(event)
-            if transfer and body["reason"] == "superseded":
+            if body["kind"] == "hold":
+                self.holds[int(body["from"])].append(event)
+            elif transfer and body["type"] == "counted":
+                transfer.counts.append(event)
+            elif transfer and body["reason"] == "superseded":
                 transfer.superseded.append(event)
             elif transfer:
                 transfer.events.append(event)

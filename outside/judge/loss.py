@@ -1,6 +1,6 @@
 """What a record still proves after a restore or an override, which may lose commits."""
 
-CALLS = ("send", "close")
+CALLS = ("send", "close", "hold")
 
 
 def forget(lines):

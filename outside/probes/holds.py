@@ -83,13 +83,14 @@ def catches_a_rejected_capture_that_pays(races):
     return False
 
 
-def lose_leader(it):
+def lose_leader(it, then=lambda: None):
     """Its followers stop first, so that it dies with something acknowledged and not committed."""
     servers, leader = it.cluster.shards[0], it.status()["shards"][0]["leader"] or 0
     for follower in set(servers) - {servers[leader]}:
         follower.kill()
     time.sleep(0.1)
     servers[leader].kill()
+    then()
     it.heal()
 
 

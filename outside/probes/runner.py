@@ -12,7 +12,7 @@ from testbed.moves import SupervisedCluster
 
 from . import (  # noqa: F401
     access, backups, boots, certificates, client, disks, histories, holds, inputs, limits, losses, machines, overload,
-    payments, readme, releases, restraints, retention, strays, webhooks,
+    payments, payrolls, readme, releases, restraints, retention, statements, strays, webhooks,
 )  # fmt: skip
 from .caller import LONE_PROBES, Caller
 

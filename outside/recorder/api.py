@@ -43,6 +43,8 @@ class Api:
         self.usable = range(len(urls))
         self.record, self.rng = record, rng
         self.terms = Counter()  # by shard: the highest in which a status has shown a leader
+        self.tokens = {}  # further ones by name, each with its `token`, its `id` and the `wallets` that it is tied to
+        self.shown = None
 
     def connect(self, urls, ca, token):
         self.gateways, self.token = [Gateway(url, ca) for url in urls], token
@@ -51,6 +53,19 @@ class Api:
         narrowed = copy.copy(self)
         narrowed.usable = gateways
         return narrowed
+
+    def showing(self, name):
+        """The same, with that one of the further tokens for all that moves or holds money."""
+        narrowed = copy.copy(self)
+        narrowed.shown = name
+        return narrowed
+
+    async def act(self, wallets, path, body=None, key=None):
+        """Posts with any token that may change these wallets. The call names it as `by`, unless it is the main one."""
+        able = [name for name, it in self.tokens.items() if not it["wallets"] or it["wallets"].issuperset(wallets)]
+        if name := self.shown or self.rng.choice([None, *able]):
+            return {**await self.exchange("POST", path, body, self.tokens[name]["token"], key=key), "by": name}
+        return await self.exchange("POST", path, body, key=key)
 
     def pick(self):
         well = [n for n in self.usable if self.record.now() - self.failed_at[n] >= SHUN_S]
@@ -85,24 +100,34 @@ class Api:
         """Puts the key in the body or in the header, at random, so that resends mix the two."""
         body = dict(request)
         key = body.pop("key") if self.rng.random() < 0.5 else None
-        call = await self.exchange("POST", PATHS[kind], body, key=key)
+        call = await self.act([owner(transfer_id(kind, request))], PATHS[kind], body, key)
         return self.record.write("send", kind=kind, request=request, **call)
 
     async def cancel(self, request):
         """It is answered as a fast resend would be, and is recorded as one."""
         request = {**request, "tier": "fast"}
-        call = await self.exchange("POST", "/v1/transfers/cancel", request)
+        call = await self.act([request["from"]], "/v1/transfers/cancel", request)
         return self.record.write("send", kind="payment", request=request, cancel=True, **call)
 
     async def send_batch(self, requests):
         """Records each payment as if it had been sent alone, which is how a batch promises to answer."""
-        call = await self.exchange("POST", "/v1/transfers/batch", {"transfers": requests})
+        call = await self.act([request["from"] for request in requests], "/v1/transfers/batch", {"transfers": requests})
         results = call["body"]["results"] if call["code"] == 200 else [call["body"]] * len(requests)
         calls = []
         for request, body in zip(requests, results, strict=True):
             alone = {**call, "body": body, "code": body["status"] if "code" in body else call["code"]}
             calls.append(self.record.write("send", kind="payment", request=request, batch=True, **alone))
         return calls
+
+    async def authorize(self, request):
+        call = await self.act([request["from"]], "/v1/holds", request)
+        return self.record.write("hold", act="authorize", id=transfer_id("hold", request), request=request, **call)
+
+    async def void(self, id):
+        return self.record.write("hold", act="void", id=id, **await self.act([owner(id)], f"/v1/holds/{id}/void"))
+
+    async def read_hold(self, id):
+        return await self.call("hold", "GET", f"/v1/holds/{id}", act="read", id=id)
 
     async def look_up(self, id, ticket=None, wait=None):
         query = {"ticket": ticket, "wait": wait, "timeout_ms": wait and 3000}
@@ -139,6 +164,10 @@ async def insist(attempt, done=lambda call: call["code"] == 200):
 
 def is_terminal(call):
     return call["code"] == 200 and call["body"]["status"] in TERMINAL
+
+
+def owner(id):
+    return int(id.partition(":")[0])
 
 
 def transfer_id(kind, request):

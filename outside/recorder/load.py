@@ -10,6 +10,7 @@ import secrets
 import time
 import uuid
 from collections import Counter, deque
+from typing import NamedTuple
 
 from .api import insist, is_terminal, transfer_id
 
@@ -17,7 +18,10 @@ STORIES_PER_SHARD = 120
 BULK_ROWS = 1_000
 TIERS = ["instant", "fast", "safe"]
 REFERENCES = ["Order 17", "€" * 42, '=1+1,"<b>"\r\n\nid: 7\0']
-RICH, POOR, CLOSING, UNOPENED = 8, 60, 40, 2  # wallets on each shard
+RICH, POOR, CLOSING, UNOPENED, BUYERS, PER_ASSET = 8, 60, 40, 2, 2, 3  # wallets on each shard
+# With so many that hardly change, most snapshots are incremental.
+SLEEPERS = 5_000
+RUSH_ROWS = 200
 
 
 def dated_key():
@@ -25,15 +29,31 @@ def dated_key():
     return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | secrets.randbits(62)))
 
 
+class Pace(NamedTuple):
+    stories: float  # begun a second
+    bulk: float  # further payments a second, in batches
+
+
 class Wallets:
     def __init__(self, first, shards):
         numbers = itertools.count(first)
-        self.rich, self.poor, self.closing, self.unopened = (
-            list(itertools.islice(numbers, count * shards)) for count in (RICH, POOR, CLOSING, UNOPENED)
+        self.rich, self.poor, self.closing, self.unopened, self.buyers, euros, yen = (
+            list(itertools.islice(numbers, count * shards))
+            for count in (RICH, POOR, CLOSING, UNOPENED, BUYERS, PER_ASSET, PER_ASSET)
         )
+        # The codes are this recording's own, so all of their supply is too.
+        self.assets = {f"E{first // 10**6}": euros, f"Y{first // 10**6}": yen}
+        self.sleepers = [start := next(numbers), start + SLEEPERS * shards]
         # Its number and its balance are both beyond what a JavaScript number holds.
         self.huge = 2**63 + first
-        self.opened = [*self.rich, *self.poor, *self.closing, self.huge]
+        self.opened = [*self.rich, *self.poor, *self.closing, *self.buyers, *euros, *yen, self.huge]
+
+    def openings(self):
+        """The requests that open them all."""
+        foreign = {wallet for wallets in self.assets.values() for wallet in wallets}
+        plain = [wallet for wallet in self.opened if wallet not in foreign] + list(range(*self.sleepers))
+        parts = [{"ids": plain[first : first + SLEEPERS]} for first in range(0, len(plain), SLEEPERS)]
+        return parts + [{"ids": wallets, "asset": asset} for asset, wallets in self.assets.items()]
 
 
 class Load:
@@ -46,13 +66,18 @@ class Load:
         self.requests = {}  # the first of each ID, with its kind, in the order of their answers
         self.recent = deque(maxlen=50)  # payments known to be committed
         self.closing = deque(wallets.closing)
+        self.woken = set()  # the sleepers that were sent a payment
 
-    async def run(self, rate, stop):
-        weights = {
+    def weights(self):
+        return {
             self.pay: 30, self.chain: 25, self.read: 15, self.sweep: 8, self.repeat: 6, self.race: 3,
             self.conflict: 3, self.overdraw: 3, self.pay_nobody: 2, self.issue_and_redeem: 2,
             self.exceed_cap: 2, self.pay_rent: 4, self.batch: 1, self.close: 0.5, self.sell: 12,
         }  # fmt: skip
+
+    async def run(self, pace, stop):
+        weights, rushes = self.weights(), pace.bulk / RUSH_ROWS
+        weights[self.rush], rate = sum(weights.values()) * rushes / pace.stories, pace.stories + rushes
         running, busy, due = set(), Counter(), self.api.record.now()
 
         async def tell(story, payer):
@@ -227,6 +252,13 @@ class Load:
         for call in await self.api.send_batch(requests):
             self.remember(call)
 
+    async def rush(self, _):
+        """A batch at one tier, in which a few payers are far busier than the rest."""
+        rich, tier = self.wallets.rich, self.rng.choice(TIERS)
+        payers = [rich[int(len(rich) * self.rng.random() ** 3)] for _ in range(RUSH_ROWS)]
+        for call in await self.api.send_batch([self.payment(it, self.other(rich, it), tier=tier) for it in payers]):
+            self.remember(call)
+
     async def pay_in_bulk(self, count):
         for _ in range(count // BULK_ROWS):
             requests = [self.payment(*self.rng.sample(self.wallets.rich, 2), 1, "safe") for _ in range(BULK_ROWS)]
@@ -243,6 +275,6 @@ class Load:
             await self.follow(await self.send(self.payment(payer, wallet)))
         await self.api.read(wallet)
 
-    async def fund(self, wallet, amount):
-        request = {"key": next(self.keys), "to": wallet, "amount": amount}
+    async def fund(self, wallet, amount, **more):
+        request = {"key": next(self.keys), "to": wallet, "amount": amount, **more}
         return self.remember(await insist(lambda: self.api.send("issue", request)))

@@ -4,10 +4,13 @@ import asyncio
 import secrets
 import sys
 import time
+from functools import partial
 
 from . import probes
 from .api import insist, is_terminal
-from .load import BULK_ROWS, Load, Wallets
+from .load import BULK_ROWS, Wallets
+from .market import BUYER_FUNDS, Market
+from .statements import Accountant, now_ms
 from .streams import Reader, witness
 
 CALLS_AT_ONCE = 32
@@ -15,19 +18,27 @@ CALLS_AT_ONCE = 32
 QUIET_S = 6
 
 
-async def record(api, seconds, rate, patience_s, trouble=None, disaster=None):
+async def record(api, seconds, pace, patience_s, trouble=None, disaster=None, grant=None):
     """`trouble(load, seconds)`, if given, breaks the cluster meanwhile and returns having healed it.
 
     `disaster(load, stop_load)`, if given, comes first. It returns the time before which it has lost no commit.
+    `grant(name, wallets)`, if given, makes a further token, which is tied to those wallets if there are any.
     """
+    opened_ms = now_ms()
     async with asyncio.timeout(patience_s):
         load, cursor = await set_up(api)
     if disaster:
         try:
-            await survive(api, load, rate, patience_s, disaster)
+            await survive(api, load, pace, patience_s, disaster)
         except TimeoutError:
             return say(api, "gave up waiting")
         cursor = "start"
+    wallets = load.wallets
+    if grant:
+        tied = {*wallets.rich[: 4 * load.shards], *wallets.poor, *wallets.buyers[: load.shards]}
+        await make_tokens(api, grant, {"first": set(), "second": set(), "tied": tied})
+    stated = [*wallets.rich[:3], wallets.poor[0], wallets.buyers[1], *(each[2] for each in wallets.assets.values())]
+    accountants = [Accountant(api, wallet, opened_ms) for wallet in stated if not load.forgets]
     readers = [Reader(api, "live", cursor), Reader(api, "wallet", cursor, load.wallets.rich[0])]
     stop = asyncio.Event()
     async with asyncio.TaskGroup() as group:
@@ -35,13 +46,14 @@ async def record(api, seconds, rate, patience_s, trouble=None, disaster=None):
         watchers.append(group.create_task(every(0.25, api.status)))
         watchers += [group.create_task(witness(api, n, load.wallets.huge)) for n in api.usable]
         auditor = group.create_task(until(stop, api.audit))
-        traffic = group.create_task(load.run(rate, stop))
+        traffic = group.create_task(load.run(pace, stop))
+        accounting = [group.create_task(accountant.run(stop)) for accountant in accountants]
         say(api, "load begins")
         await (trouble(load, seconds) if trouble else asyncio.sleep(seconds))
         stop.set()
-        await asyncio.gather(traffic, auditor)
+        await asyncio.gather(traffic, auditor, *accounting)
         try:
-            await read_back(api, load, cursor, readers, patience_s)
+            await read_back(api, load, cursor, readers, accountants, patience_s)
             api.record.write("end")
         except TimeoutError:
             say(api, "gave up waiting")
@@ -58,18 +70,34 @@ async def set_up(api):
     # Not from the seed, so that a cluster can be recorded again.
     wallets = Wallets((1 + secrets.randbelow(10**6)) * 10**6, len(cluster["shards"]))
     unix_s = time.time() - api.record.now()
-    api.record.write("header", cluster=cluster, issued=issued, unix_s=unix_s, **vars(wallets), watched=wallets.rich[0])
-    await insist(lambda: api.exchange("POST", "/v1/wallets", {"ids": wallets.opened}))
-    load = Load(api, wallets, cluster, api.rng)
+    about = {"cluster": cluster, "issued": issued, "unix_s": unix_s, "has_token": bool(api.token)}
+    api.record.write("header", **about, **vars(wallets), watched=wallets.rich[0])
+    await open_wallets(api, wallets, [200])
+    load = Market(api, wallets, cluster, api.rng)
     await each(wallets.rich, lambda wallet: load.fund(wallet, 10**7))
     await load.fund(wallets.huge, 2**53 + 1)
+    await each(wallets.buyers, lambda wallet: load.fund(wallet, BUYER_FUNDS))
+    for asset, own in wallets.assets.items():
+        await each(own[: load.shards], partial(load.fund, amount=10**7, asset=asset))
     return load, cursor
 
 
-async def survive(api, load, rate, patience_s, disaster):
+async def open_wallets(api, wallets, codes):
+    for opening in wallets.openings():
+        await insist(partial(api.exchange, "POST", "/v1/wallets", opening), lambda call: call["code"] in codes)
+
+
+async def make_tokens(api, grant, ties):
+    for name, wallets in ties.items():
+        api.tokens[name] = {**await grant(name, wallets), "wallets": wallets}
+    made = {name: {"id": token["id"], "wallets": sorted(token["wallets"])} for name, token in api.tokens.items()}
+    api.record.write("tokens", tokens=made)
+
+
+async def survive(api, load, pace, patience_s, disaster):
     """Runs the load into the disaster. Then it sends everything again, as the documents advise."""
     stop = asyncio.Event()
-    traffic = asyncio.gather(load.run(rate, stop), until(stop, api.status))
+    traffic = asyncio.gather(load.run(pace, stop), until(stop, api.status))
 
     async def stop_load():
         stop.set()
@@ -85,8 +113,7 @@ async def survive(api, load, rate, patience_s, disaster):
     say(api, f"sending {len(load.requests)} keys again")
     async with asyncio.timeout(patience_s):
         await insist(api.status, is_healthy)
-        opening = {"ids": load.wallets.opened}
-        await insist(lambda: api.exchange("POST", "/v1/wallets", opening), lambda call: call["code"] in (200, 409))
+        await open_wallets(api, load.wallets, [200, 409])
         await send_again(api, load)
 
 
@@ -97,13 +124,13 @@ async def send_again(api, load):
         if kind == "payment":
             payments.append({**request, "tier": "safe"})
         else:
-            await insist(lambda: api.send(kind, request), lambda call: call["code"] in (200, 410, 429))
+            await insist(partial(api.send, kind, request), lambda call: call["code"] in (200, 410, 429))
     for first in range(0, len(payments), BULK_ROWS):
         for _ in range(2):
             await api.send_batch(payments[first : first + BULK_ROWS])
 
 
-async def read_back(api, load, cursor, readers, patience_s):
+async def read_back(api, load, cursor, readers, accountants, patience_s):
     async def step(name, work):
         say(api, name)
         api.record.write("step", name=name)
@@ -116,7 +143,8 @@ async def read_back(api, load, cursor, readers, patience_s):
     await step("asking", each(list(load.tickets), lambda id: conclude(api, id, load.tickets[id])))
     await step("probing", probe(api, load))
     await step("replaying", replay(api, load, cursor, readers))
-    await step("reading", each(load.wallets.opened, lambda wallet: read_wallet(api, wallet)))
+    await step("reading", each([*load.wallets.opened, *load.woken], lambda wallet: read_wallet(api, wallet)))
+    await step("stating", each(accountants, Accountant.read_again))
     await step("auditing", insist(api.audit))
 
 

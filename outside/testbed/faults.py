@@ -159,9 +159,16 @@ class Faults:
     async def create_token(self, scopes):
         """Returns its name and its secret."""
         name = next(self.token_names)
-        done = await asyncio.to_thread(self.cluster.operate, "token", "create", name, f"--scopes={scopes}", "--json")
+        return name, (await self.grant(name, set(), scopes))["token"]
+
+    async def grant(self, name, wallets, scopes="read,transfer,issue"):
+        """Makes a token, which is tied to the wallets if there are any. Returns what the command says of it."""
+        firsts, lasts = (sorted(wallet for wallet in wallets if wallet + step not in wallets) for step in (-1, 1))
+        ranges = ",".join(f"{first}-{last}" for first, last in zip(firsts, lasts, strict=True))
+        options = [f"--scopes={scopes}", "--json", *([f"--wallets={ranges}"] if wallets else [])]
+        done = await asyncio.to_thread(self.cluster.operate, "token", "create", name, *options)
         done.check_returncode()
-        return name, json.loads(done.stdout)["token"]
+        return json.loads(done.stdout)
 
     async def revoke_token(self, name):
         """Returns whether the command succeeded."""

@@ -1,9 +1,9 @@
 """The rules. docs/promises.md gives the promise that each one is named under."""
 
-from . import balances, caps, contract, funding, hostile, legs, outages, retention, reverts, transfers
+from . import (  # noqa: F401
+    assets, balances, caps, contract, funding, holds, hostile, legs, outages, refunds, retention, reverts, statements,
+    tokens, transfers,
+)  # fmt: skip
 from .rule import RULES
 
-__all__ = [
-    "RULES", "balances", "caps", "contract", "funding", "hostile", "legs", "outages", "retention", "reverts",
-    "transfers",
-]  # fmt: skip
+__all__ = ["RULES"]

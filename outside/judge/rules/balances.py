@@ -1,9 +1,8 @@
 """Where the money is: audits, final balances and pending value."""
 
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from itertools import accumulate
 
+from ..timeline import Balances, Standing
 from .rule import rule
 
 
@@ -11,17 +10,13 @@ def supply(transfer):
     return {"issue": transfer.amount, "redemption": -transfer.amount, "payment": 0}[transfer.kind]
 
 
-class Balances:
-    """The final balances that a wallet has had, in order."""
+def sums(cut):
+    """A checkpoint's sums, by asset."""
+    return {None: cut, **cut.get("assets", {})}
 
-    def __init__(self, history, wallet):
-        self.events = history.moves[wallet]
-        self.values = [0, *accumulate(event.change(wallet) for event in self.events)]
 
-    def between(self, sent, answered):
-        """The places in `values` where it may have stood during that time."""
-        first = bisect_left(self.events, sent, key=lambda event: event.latest)
-        return range(first, bisect_right(self.events, answered, key=lambda event: event.earliest) + 1)
+def total(cut, name):
+    return sum(int(each[name]) for each in sums(cut).values())
 
 
 @rule("P1", "checkpoints with money in escrow", needs_whole=False)
@@ -29,7 +24,7 @@ def audits_balance(history, check):
     shown = {call["body"]["checkpoint"]["number"]: call["body"]["checkpoint"]
              for call in history.answered("status") if call["body"]["checkpoint"]}  # fmt: skip
     for cut in [*(call["body"] for call in history.answered("audit")), *shown.values()]:
-        adds_up = int(cut["final"]) + int(cut["escrow"]) == int(cut["issued"])
+        adds_up = all(int(each["final"]) + int(each["escrow"]) == int(each["issued"]) for each in sums(cut).values())
         check(adds_up and cut["balanced"] and not cut.get("findings"), "unbalanced", cut, telling=int(cut["escrow"]))
 
 
@@ -38,8 +33,11 @@ def audits_show_backing(history, check):
     """Backing covers the pending value, but for payments that are named, and those were really lost or reverted."""
     for audit in history.answered("audit"):
         body = audit["body"]
-        pending, backing, unbacked = (int(body[name]) for name in ("pending", "backing", "unbacked"))
-        covered = int(body["escrow"]) <= backing and pending <= backing + unbacked
+        pending, unbacked = total(body, "pending"), total(body, "unbacked")
+        covered = all(
+            max(int(each["escrow"]), int(each["pending"]) - int(each["unbacked"])) <= int(each["backing"])
+            for each in sums(body).values()
+        )
         named = [history.transfers.get(id) for id in body["unbacked_ids"]]
         whole = all(named) and (len(named) == 100 or unbacked == sum(t.amount for t in named))
         check(covered and whole, "its pending value is neither backed nor named", audit, telling=pending)
@@ -51,12 +49,15 @@ def audits_show_backing(history, check):
 @rule("P1", "audits")
 def supply_is_ours(history, check):
     """`issued` is what the recorder issued and redeemed, give or take what was under way."""
-    changes = [(supply(t), t.events[0]) for t in history.transfers.values() if supply(t) and t.outcome == "completed"]
-    for audit in history.answered("audit"):
-        surely = int(history.header["issued"]) + sum(change for change, e in changes if e.latest < audit["sent"])
-        maybe = [change for change, e in changes if e.latest >= audit["sent"] and e.earliest <= audit["answered"]]
-        least, most = surely + sum(min(c, 0) for c in maybe), surely + sum(max(c, 0) for c in maybe)
-        check(least <= int(audit["body"]["issued"]) <= most, f"issued should be from {least} to {most}", audit)
+    supplies = [t for t in history.transfers.values() if supply(t) and t.outcome == "completed"]
+    for asset, before in {None: int(history.header["issued"]), **dict.fromkeys(history.header["assets"], 0)}.items():
+        changes = [(supply(t), t.events[0]) for t in supplies if history.asset(t) == asset]
+        for audit in history.answered("audit"):
+            surely = before + sum(change for change, e in changes if e.latest < audit["sent"])
+            maybe = [change for change, e in changes if e.latest >= audit["sent"] and e.earliest <= audit["answered"]]
+            least, most = surely + sum(min(c, 0) for c in maybe), surely + sum(max(c, 0) for c in maybe)
+            issued = int(sums(audit["body"]).get(asset, {"issued": 0})["issued"])
+            check(least <= issued <= most, f"issued of {asset} should be from {least} to {most}", audit)
 
 
 @rule("P1", "wallets read at rest", needs_memory=True)
@@ -105,9 +106,9 @@ def pending_is_not_final(history, check):
 @rule("P2", "wallets read at rest")
 def nothing_lingers(history, check):
     for read in history.last_reads():
-        check(not any(read["body"][name] for name in ("pending", "reserved", "depends_on")), "left over", read)
+        check(not any(read["body"][name] for name in ("pending", "reserved", "held", "depends_on")), "left over", read)
     audit = history.answered("audit")[-1]
-    check(not audit["body"]["escrow"] and not audit["body"]["pending"], "left over", audit)
+    check(not total(audit["body"], "escrow") and not total(audit["body"], "pending"), "left over", audit)
 
 
 @rule("P7", "reads, during the load, of wallets that a revert touched")
@@ -160,8 +161,7 @@ def only_instant_speculates(history, check):
 
 @rule("P8", "rejections for lack of funds")
 def rejections_are_true(history, check):
-    balances = {wallet: Balances(history, wallet) for wallet in history.header["opened"]}
+    standings = {wallet: Standing(history, wallet) for wallet in history.header["opened"]}
     for transfer in (t for t in history.transfers.values() if t.reason == "insufficient_funds"):
-        wallet = balances[transfer.payer]
-        places = wallet.between(transfer.sent, transfer.events[0].latest)
-        check(any(wallet.values[n] < transfer.total for n in places), "the funds were there throughout", transfer)
+        states = standings[transfer.payer].during(transfer.sent, transfer.events[0].latest)
+        check(any(final - held < transfer.total for final, held in states), "the funds were always there", transfer)

@@ -37,7 +37,7 @@ def paid_once(history, check):
 
 @rule("P3", "events and answers")
 def nothing_invented(history, check):
-    for body in (e.body for log in history.logs.values() for e in log if e.body["type"] != "term"):
+    for body in (event.body for event in history.events() if event.body["kind"] != "hold"):
         sent = history.transfers.get(body["id"])
         known = [(sent.payer, sent.payee, sent.amount)] if sent else []
         if sent and body["reason"] == "superseded":
@@ -112,12 +112,14 @@ def fast_stays(history, check):
 
 @rule("P5", "refunds")
 def refunds_have_cause(history, check):
-    """Only a payee that was never opened, or is closed, turns money away."""
+    """Only a payee that was never opened, is closed or holds another asset turns money away."""
     closed = {read["wallet"] for read in history.last_reads() if read["body"]["closed"]}
     cause = {**dict.fromkeys(closed, "payee_closed"), **dict.fromkeys(history.header["unopened"], "unknown_payee")}
     for transfer in history.transfers.values():
-        if transfer.outcome == "refunded" or transfer.reason in ("payee_closed", "unknown_payee"):
-            justified = transfer.payee in cause and cause[transfer.payee] == transfer.reason
+        if transfer.outcome == "refunded" or transfer.reason in ("payee_closed", "unknown_payee", "asset_mismatch"):
+            is_foreign = history.assets.get(transfer.payee or transfer.payer) != history.asset(transfer)
+            is_gone = transfer.payee in cause and cause[transfer.payee] == transfer.reason
+            justified = is_foreign if transfer.reason == "asset_mismatch" else is_gone
             check(justified, "the payee could take it", transfer, telling=transfer.outcome == "refunded")
 
 
