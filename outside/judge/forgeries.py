@@ -5,7 +5,8 @@ the kind to alter.
 """
 
 import math
-import pickle
+import multiprocessing
+import os
 
 from .history import History
 from .rules import RULES
@@ -16,6 +17,8 @@ from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
 FORGERIES = {}  # a list for each rule
+OWN_COPY = []  # in the process that tries one: the record, indexed and as lines
+JOBS_MAX = 4
 
 
 def forges(name):
@@ -24,22 +27,28 @@ def forges(name):
 
 def report(lines, only):
     """Returns whether every rule caught its forgery, of those that could be made. `only` may name some rules."""
-    honest, missed = History(lines), 0
-    original = pickle.dumps(lines)
-    print("\nDoctored records:")
-    for name, rule, forgery in ((name, RULES[name], forgery) for name in only or RULES for forgery in FORGERIES[name]):
-        if rule.needs_memory and honest.retention_s:
-            continue
-        copy = pickle.loads(original)
-        try:
-            forgery(History(copy), copy)
-        except StopIteration:
-            print(f"  {name:26}nothing in this record to doctor")
-            continue
-        caught = len(rule.apply(History(copy)).breaches) > len(rule.apply(honest).breaches)
-        missed += not caught
-        print(f"  {name:26}{'caught' if caught else 'MISSED'}: {forgery.__name__.replace('_', ' ')}")
-    return not missed
+    honest = History(lines)
+    names = [name for name in only or RULES if not (RULES[name].needs_memory and honest.retention_s)]
+    trials = [(name, n) for name in names for n in range(len(FORGERIES[name]))]
+    print("\nDoctored records:", flush=True)
+    # A forked process has its own copy of the record, at no cost.
+    jobs = min(JOBS_MAX, len(os.sched_getaffinity(0)))
+    with multiprocessing.get_context("fork").Pool(jobs, OWN_COPY.extend, [(honest, lines)], maxtasksperchild=1) as pool:
+        verdicts = pool.starmap(try_forgery, trials, chunksize=1)
+    for (name, _), verdict in zip(trials, verdicts, strict=True):
+        print(f"  {name:30}{verdict}")
+    return not any(verdict.startswith("MISSED") for verdict in verdicts)
+
+
+def try_forgery(name, n):
+    (history, lines), rule, forgery = OWN_COPY, RULES[name], FORGERIES[name][n]
+    honest_count = len(rule.apply(history).breaches)
+    try:
+        forgery(history, lines)
+    except StopIteration:
+        return "nothing in this record to doctor"
+    caught = len(rule.apply(History(lines)).breaches) > honest_count
+    return f"{'caught' if caught else 'MISSED'}: {forgery.__name__.replace('_', ' ')}"
 
 
 def some(history, where):
