@@ -157,7 +157,7 @@ class Caller:
             return False
 
     def under_one_leader(self, shard, attempt):
-        """Returns the answer that `attempt` gets. It is made again only for one kind of 503, across a change of the shard's term.
+        """Returns the answer that `attempt` gets. It is made again only for one kind of 503, across a change of term.
 
         A later leader cannot tell if a payment to a dead shard was credited, and a lookup then rightly gets a 503.
         """

@@ -43,8 +43,8 @@ def sized(content):
 
 
 class Connection:
-    def __init__(self, address, tls=unchecked_tls()):
-        self.socket = connect(address, tls)
+    def __init__(self, address, tls=None):
+        self.socket = connect(address, tls or unchecked_tls())
 
     def write(self, *frames):
         self.socket.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
