@@ -113,7 +113,7 @@ def other_versions_are_turned_away(it):
     version = native.version_of(address := cluster.address(0, 0))
     for other in (version - 1, version + 1):
         connection = native.Connection(address)
-        connection.write(native.varint(other) + bytes(5))
+        connection.write(native.greeting(other))
         said = connection.read()
         assert b"%d" % version in said and b"%d" % other in said, said
     server.kill()

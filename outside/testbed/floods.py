@@ -68,7 +68,7 @@ async def greet_at_length(bed, leader, _):
     def greet(length):
         connection = native.Connection(address)
         with connection.socket:
-            connection.write(native.varint(version) + b"\1" + native.sized(b"\x7f" * length) + bytes(4))
+            connection.write(native.greeting(version, b"\x7f" * length))
             connection.read()
 
     await flood(bed, "long greetings", leader, [repeat(greet, length) for length in (400, 1_000, 2_000, 4_000, 41_000)])

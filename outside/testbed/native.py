@@ -42,6 +42,11 @@ def sized(content):
     return varint(len(content)) + content
 
 
+def greeting(version, cluster=None):
+    """That of a client which speaks only this version."""
+    return varint(version) * 2 + (b"\1" + sized(cluster) if cluster else b"\0") + bytes(4)
+
+
 class Connection:
     def __init__(self, address, tls=None):
         self.socket = connect(address, tls or unchecked_tls())
@@ -54,7 +59,7 @@ class Connection:
 
     def open(self, version, shard, seat, token=None):
         """Greets the server, and opens a stream to one of its replicas."""
-        self.write(varint(version) + bytes(5), b"\1\1" + varint(shard) + bytes([seat]))
+        self.write(greeting(version), b"\1\1" + varint(shard) + bytes([seat]))
         self.read()
         if token:
             self.write(b"\0\1\1\1" + sized(token.encode()))
@@ -84,14 +89,14 @@ def version_of(address):
     """A server names its version when it turns another away."""
     connection = Connection(address)
     with connection.socket:
-        connection.write(bytes(6))
+        connection.write(greeting(0))
         return int(connection.read().split(b"speaks version ")[1].split()[0])
 
 
 def answers_without_tls(address, version):
     """Whether a plain greeting gets anything but an alert of TLS."""
     with socket.create_connection(address, LIMIT_S) as plain:
-        frames = [varint(version) + bytes(5), b"\1\1\0\0", b"\0\1\0\1" + SERVES]
+        frames = [greeting(version), b"\1\1\0\0", b"\0\1\0\1" + SERVES]
         plain.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
         try:
             return plain.recv(1) not in (b"", b"\x15")
