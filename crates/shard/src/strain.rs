@@ -2,6 +2,9 @@
 //!
 //! Distance is in every round alike, and a slow follower is passed over. What is left is waiting:
 //! for a core, for the hypervisor, for the network card. Clients wait for the same things.
+//!
+//! It is measured over seconds, so that a hiccup moves no leader. A *surge* counts sooner: that is when
+//! both of the last two intervals between polls were several times as bad. See `journal/slow-machines.md`.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +13,9 @@ const SPAN: Duration = Duration::from_secs(1);
 const ROUNDS_MIN: usize = 30;
 /// Any more in one span are not counted.
 const ROUNDS_MAX: usize = 2_048;
+/// The fewest rounds by which an interval is judged, and how many times the usual strain a surge is.
+const INTERVAL_ROUNDS_MIN: usize = 10;
+const SURGE_FACTOR: u32 = 3;
 
 pub(crate) struct Strain {
     since: Instant,
@@ -17,36 +23,63 @@ pub(crate) struct Strain {
     rounds: Vec<Duration>,
     /// The strains of the last spans, oldest first.
     spans: [Option<Duration>; 3],
+    /// The same for the last intervals, and how many of the rounds came before the present one.
+    intervals: [Option<Duration>; 2],
+    interval_start: usize,
 }
 
 impl Strain {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, rounds: Vec::new(), spans: [None; 3] }
+        Self {
+            since: now,
+            rounds: Vec::new(),
+            spans: [None; 3],
+            intervals: [None; 2],
+            interval_start: 0,
+        }
     }
 
     pub fn note_round(&mut self, took: Duration) {
         self.rounds.extend((self.rounds.len() < ROUNDS_MAX).then_some(took));
     }
 
-    /// Says whether a span has ended.
+    /// Says whether other leaders should be told, because a span has ended or a surge has begun or ended.
     pub fn poll(&mut self, now: Instant) -> bool {
+        let was_surging = self.surge().is_some();
+        let interval = spread(&mut self.rounds[self.interval_start..], INTERVAL_ROUNDS_MIN);
+        self.intervals = [self.intervals[1], interval];
         let has_ended = now >= self.since + SPAN;
         if has_ended {
-            let count = self.rounds.len();
-            let mut tenth = |which: usize| *self.rounds.select_nth_unstable(count * which / 10).1;
-            let span = (count >= ROUNDS_MIN).then(|| tenth(9) - tenth(1));
+            let span = spread(&mut self.rounds, ROUNDS_MIN);
             (self.since, self.spans) = (now, [self.spans[1], self.spans[2], span]);
             self.rounds.clear();
         }
-        has_ended
+        self.interval_start = self.rounds.len();
+        has_ended || self.surge().is_some() != was_surging
+    }
+
+    pub fn get(&self) -> Option<Duration> {
+        self.surge().or_else(|| self.usual())
     }
 
     /// The middle one of the last three spans, if the shard was busy enough in each to tell.
-    pub fn get(&self) -> Option<Duration> {
+    fn usual(&self) -> Option<Duration> {
         let mut spans = self.spans;
         spans.sort_unstable();
         spans[0].and(spans[1])
     }
+
+    fn surge(&self) -> Option<Duration> {
+        let lesser = self.intervals[0].min(self.intervals[1])?;
+        (lesser > self.usual()? * SURGE_FACTOR).then_some(lesser)
+    }
+}
+
+/// The gap between the 10th and 90th percentiles, if there are at `least` so many rounds.
+fn spread(rounds: &mut [Duration], least: usize) -> Option<Duration> {
+    let count = rounds.len();
+    let mut tenth = |which: usize| *rounds.select_nth_unstable(count * which / 10).1;
+    (count >= least).then(|| tenth(9) - tenth(1))
 }
 
 #[cfg(test)]
@@ -71,5 +104,21 @@ mod tests {
         assert_eq!(strain_ms(&[[2, 6]; 2]), None);
         assert_eq!(strain_ms(&[[30, 30]; 3]), Some(0));
         assert_eq!(strain_ms(&[[2, 2], [2, 500], [2, 2]]), Some(0));
+    }
+
+    #[test]
+    fn a_surge_is_told_after_two_bad_intervals_and_ends_with_the_first_good_one() {
+        let mut now = Instant::now();
+        let mut strain = Strain::new(now);
+        let mut interval = |slow_ms| {
+            [2, slow_ms]
+                .repeat(20)
+                .iter()
+                .for_each(|&ms| strain.note_round(Duration::from_millis(ms)));
+            now += SPAN / 4;
+            (strain.poll(now), strain.get().map_or(0, |it| it.as_millis()))
+        };
+        assert_eq!([3; 12].map(&mut interval)[11], (true, 1));
+        assert_eq!([12, 12, 3].map(interval), [(false, 1), (true, 10), (true, 1)]);
     }
 }
