@@ -80,3 +80,33 @@ But that drill kills the leader's whole server under an election timeout of a se
 
 With that flag it unwound in 146, 162 and 114 ms. Those runs were on a crowded host, whose cores waited for 41 to 84 s in each, so they say little about punctuality.
 Unrelated traffic was 68, 37 and 98% on time before the cascade, and 27, 53 and 61% during it. The 99% is not shown. A kill stalled its shards for 308 to 318 ms there.
+
+## Why a kill cost the other shards more
+
+The shares above already leave out every payment from or to a stalled shard. We recorded each request of such runs, and sorted the others by the tenth of a second in which they were sent.
+They were not late throughout the outage. Most of the late ones came in one gap of 30 to 50 ms, just after the kill.
+
+| guess | test | result |
+|---|---|---|
+| The outage itself, or the election | Pause the server, and kill it a second later | The gap came with the kill, long after the election |
+| The host tears the dead process down | Kill an unrelated process of the same size | No gap at that moment, in two runs |
+| **The table of descriptors grows** | Read `FDSize` before and after | Servers sat just under 256, and their probes of the dead one's ports took them over it |
+
+Linux doubles that table with an RCU grace period, during which every thread that opens a descriptor sleeps. A new client or a new file of the archive could do the same with no fault.
+Servers and gateways now grow the table at their start (`wire/src/descriptors.rs`), for 128 KiB and 256 KiB of the kernel's memory. Programs that use the Rust client do not.
+
+These runs of 4 s took turns, with one build. The first row also lacks the [surges of strain](slow-machines.md#a-sudden-strain), which moved no leader in the second.
+
+| | stall, ms | the other shards' worst tier, % on time | turns over 25 ms | CPU seconds that the host took |
+|---|---|---|---|---|
+| the table grows when full | 304, 291, 313 | 90.9, 98.3, 96.4 | 2, 0, 5 | 0.5, 0.2, 0.2 |
+| it is grown at the start | 298, 283, 293 | **98.5**, 99.4, **95.4** | 0, 0, 0 | 0.1, 0.1, 5.8 |
+
+The long turns are gone, but **the 99% held in only one run of three**. We did not trace what remains. One earlier run in which no table grew had a gap of 25 to 40 ms at about the time of the elections, so the start of three or four terms on each server is the next suspect.
+Two runs in which only an unrelated process was killed had 98.4 and 99.8%. The stall is the lease, so 200 ms still takes a shorter timeout.
+
+## The cascade on a quiet host
+
+Nothing was changed for it, since reverts already go in small steps. In four runs at 50,000 a second with `--no-kill`, it unwound in 86, 226, 141 and 95 ms.
+Unrelated traffic was 99.8, 99.6, 99.4 and 99.7% on time in the whole seconds that the unwinding touched. That traffic is funded payments without TLS, and its tiers are counted together.
+The first run was also sorted by 50 ms. Under 1% of instant payments were late in each slice with reverts, and 2 to 3% in the two slices before, in which the drill reads 6,000 balances and every status.

@@ -66,3 +66,11 @@ Only a new rule could end it with no operator, such as the leader that vacates a
 The next machine may reboot as soon as the last one's replica votes, `tollgate lost` ends the wait within a second, and with `lost_after_ms` none of 40 paces needs an operator.
 
 [Bug 323](bugs/bug-323-connections-at-a-start.md) has later figures for 320 processes.
+
+## Waits that were not for the CPU
+
+[Two changes to when a question is repeated](many-shards-start.md#what-the-slow-starts-waited-for) also shorten this. In a model of 64 shards on ten machines with no cost of CPU, all served 3.3 s after the order.
+That became 2.5 s when unanswered questions went to the back of the line, and 1.3 to 1.8 s when seats also repeated their questions together.
+
+With 320 processes on four cores of an otherwise idle machine, and their data in memory, `41a7352c` took 3.3, 2.6 and 3.2 s. In turns with it, the new build took 2.2, 2.5 and 2.8 s. Every acknowledged payment and balance was right.
+So both meet the 5 s on cores of their own. On four cores of a machine with a load average of 60, `41a7352c` took 11.8 s in one run, and the new build was not run there.

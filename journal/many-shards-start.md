@@ -30,3 +30,36 @@ The budget has since become [a delay that grows with the number of leaders that 
 A lost question was then repeated only after 2.66 s, and three such waits would account for it. That pause is now a second at most.
 
 Six later starts took 4.2, 4.5, 4.8, 5.0, 6.6 and 7.0 s, on a crowded host. So the 5 s hold in six runs of nine, and not reliably.
+
+## What the slow starts waited for
+
+We took the rest for a lack of CPU, and were wrong. A model with no cost of CPU (`time_after_loading` in `replica/tests/inquiry.rs`) starts 100 shards in 0.45 s if all replicas appear at once, and in 3.5 s if they appear over 100 ms.
+A question for a replica that is still loading is lost. Four such questions shut a replica's window for a second. And each peer's progress put its repeat off again, so a shard's seats repeated theirs one after another.
+
+These are the model's seconds until every leader has all its links.
+
+| replicas load over | 0.1 s | 0.4 s | 1.2 s | 2.5 s |
+|---|--:|--:|--:|--:|
+| before | 3.5 | 3.7 | 4.3 | 5.4 |
+| only: a peer's news does not put off a repeat of the seat's own share | 1.7 | 1.9 | 2.6 | 3.9 |
+| only: at a follow-up with no news, the questions in flight go to the back of the line | 0.8 | 1.3 | 1.9 | 5.0 |
+| **both** | 0.8 | 1.3 | 1.9 | 4.0 |
+
+Both change only when a question is asked. The simulator has too few shards for follow-ups, so its seeds cover only the first.
+
+`tollgate dev` also spent 1.2 s after the last election on asking 256 shards, twice and one at a time, whether they were ready. It now asks 16 at once.
+
+These are seconds on 32 cores, with TLS and an imitated round trip of 2 ms. The builds of each row took turns.
+
+| | before | after |
+|---|---|---|
+| 64 shards on ten servers, with the two changes of the model. `d3b4137` took 3.1, 4.7 and 3.2 | 4.0, 1.2, 2.6 | 1.1, 1.1, 1.1 |
+| 256 shards on five servers, with those two | 3.6, 3.9, 3.5 | 3.4, 4.2, 4.0 |
+| the same, with all three, beside `41a7352c` | 3.5, 3.4, 3.8 | 2.4, 2.5, 2.5 |
+
+No start of 256 shards was slow in these runs, so the lost questions are the likely cause of the earlier 10.6 s, and not a proven one.
+Of the 2.5 s, about 0.5 are the 9,000 syncs that format the folders, and 1.5 are the protocol's messages, which keep all 15 loops busy.
+
+**A false alarm.** The first change made the story `a_shard_survives_a_restart_just_after_two_of_its_seats_have_moved` fail, by shifting its dice. Its kill now kept the write that clears a new holder's doubt, and the next start syncs that.
+The simulator still counted the disk as bad until the new process's own first writes were synced. Its check of moves now accepts a replica that started on such a disk, has rejoined, and has written no doubt since.
+The story is unchanged, and still catches the planted bugs `sound-before-its-disk-says-so` and `move-without-spare`.

@@ -71,3 +71,21 @@ because it measures a follower's jitter on appends and so still remembers the sl
 
 A test of real processes then failed on a busy machine. Seat 0 had lost its archive, seat 1 stood in and fled to seat 2, and the shard then kept seat 0 waiting as if that had been the slow one.
 Only a flight from the preferred seat now delays the return to it.
+
+## A sudden strain
+
+One of five servers was stopped for 10 ms of every 20, at 50,000 a second. A record of each request showed a tenth of all instant payments late until its leaders left, and about 1% afterwards. So the time went into noticing.
+That run also had half of all payments late for 0.4 s, a second after the leaders had left, which we did not explain.
+
+Shorter spans would miss a machine that is slow for a part of every second, so they were not built. Instead, two quarters of a second that are both three times as bad as usual count at once. The leaders still wait 0.7 s before they leave.
+
+These runs of 6 s took turns, with one build. The first row also lacks the [grown table of descriptors](failover.md#why-a-kill-cost-the-other-shards-more).
+
+| | the median leader left after, s | the last | the other shards' worst tier, % on time | seconds under 99% | CPU seconds that the host took |
+|---|---|---|---|---|---|
+| the middle of three seconds | 2.9, 3.2, 2.7 | 3.2, 3.4, 3.2 | 94.1, 97.4, 94.8 | 6, 4, 5 | 1.5, 0.7, 1.3 |
+| **also surges** | 1.2, 1.2, 1.4 | 1.4, 2.4, 1.5 | 98.8, 99.2, **78.6** | **4, 4, 6** | 0.3, 0.2, 14.5 |
+
+Leaders leave in under half the time, but **the seconds under 99% are hardly fewer**. In one run of each row, one of the 13 leaders stayed.
+By reading, a leader that is last on its machine has no neighbours whose strain could show that the machine is starved, and must wait for an ordinary rebalance.
+No long run on a crowded host has shown whether surges cause needless handovers.
