@@ -66,6 +66,9 @@ impl Dialer {
     /// Takes what is new in a replica's copy of the cluster file. Says whether the copy was acceptable.
     pub fn learn(&self, theirs: &Cluster) -> bool {
         let mut ours = self.cluster.write().unwrap_or_else(PoisonError::into_inner);
+        if **ours == *theirs {
+            return true;
+        }
         let is_acceptable = theirs.check().is_ok() && ours.is_same_cluster(theirs);
         if is_acceptable {
             let merged = ours.merged(theirs);

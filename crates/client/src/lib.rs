@@ -74,7 +74,7 @@ pub use error::{Effect, Error, ErrorKind};
 pub use handle::Handle;
 pub use holds::authorization;
 pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
-pub use outcome::{Outcome, Progress};
+pub use outcome::{News, Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
 pub use tollgate_slots::Slots;

@@ -87,6 +87,26 @@ impl Outcome {
     }
 }
 
+/// An answer that is news about a transfer. It becomes a [`Progress`] by copying the transfer.
+#[derive(Debug)]
+pub struct News<'a> {
+    pub transfer: &'a Transfer,
+    pub answer: Answer,
+    /// See [`Outcome::tier`].
+    pub tier: Tier,
+    /// See [`Outcome::resent`].
+    pub resent: bool,
+    /// Whether it is the acknowledgment.
+    pub is_first: bool,
+}
+
+impl From<News<'_>> for Progress {
+    fn from(News { transfer, answer, tier, resent, is_first }: News<'_>) -> Self {
+        let outcome = Outcome { resent, ..Outcome::new(transfer.clone(), tier, answer) };
+        if is_first { Self::Acknowledged(outcome) } else { Self::Advanced(outcome) }
+    }
+}
+
 /// News of a submitted transfer. Each status is further along than the one before.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Progress {

@@ -39,6 +39,11 @@ impl Payees {
         Self { began: Instant::now(), hasher: RandomState::default(), slots }
     }
 
+    /// A hint that `wallet` is about to be noted or taken. Other threads write here too.
+    pub fn anticipate(&self, wallet: WalletId) {
+        tollgate_ledger::prefetch(self.slot(wallet).0);
+    }
+
     pub fn note(&self, now: Instant, payee: WalletId, from: ShardId) {
         let (slot, mark) = self.slot(payee);
         slot.store(mark << 32 | u64::from(self.ms(now)) << 16 | u64::from(from), Relaxed);

@@ -16,12 +16,13 @@ use std::{
 
 use rand::seq::IteratorRandom;
 use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
-use tollgate_ledger::{ShardId, Transfer};
+use tollgate_ledger::{ShardId, Transfer, WalletId};
 use tollgate_wire::{Cluster, Node, Reply, Request};
 
 use crate::{
-    Error, Options, Progress,
+    Error, News, Options, Progress,
     agenda::Agenda,
+    connection::Incoming,
     dial::Dialer,
     payees::PAYEES,
     pool::Pool,
@@ -32,6 +33,15 @@ use crate::{
 /// The least time between two questions to other shards about one that cannot be found.
 const SEARCH_GAP: Duration = Duration::from_millis(200);
 
+/// So many responses are passed on at a time, so that the fetches of their orders from memory overlap.
+const ARRIVALS_MAX: usize = 32;
+
+enum Party {
+    Payer(WalletId),
+    /// On another shard.
+    Payee(WalletId),
+}
+
 /// Takes what has become of a [`Pipeline`]'s orders.
 pub trait Listener {
     /// News of a transfer. Its tag is free once this [is the last](Progress::is_last_at).
@@ -39,6 +49,15 @@ pub trait Listener {
 
     /// The end of any other order.
     fn reply(&mut self, tag: Tag, result: Result<Reply, Error>);
+
+    /// Any progress but a failure comes by way of this. One that needs no copy of the transfer can take it here.
+    #[inline]
+    fn news(&mut self, tag: Tag, news: News<'_>) {
+        self.progress(tag, news.into());
+    }
+
+    /// More has been read from the sockets, and is about to be passed on.
+    fn note_arrivals(&mut self) {}
 }
 
 /// All that a [`Client`](crate::Client)'s task does, for a program with an event loop of its own.
@@ -53,6 +72,10 @@ pub struct Pipeline {
     /// The cluster file as it was on the last turn.
     cluster: Arc<Cluster>,
     hurries_funds: bool,
+    /// Of the transfers that have come since the shards were polled, each with its payer's shard.
+    parties: Vec<(ShardId, Party)>,
+    /// What has been read, and not passed on. It is empty between turns.
+    arrivals: Vec<(Node, Incoming)>,
     next_search: Instant,
     timer: Pin<Box<Sleep>>,
 }
@@ -75,6 +98,8 @@ impl Pipeline {
             dialer,
             cluster,
             hurries_funds: true,
+            parties: Vec::new(),
+            arrivals: Vec::new(),
             next_search: now,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         })
@@ -92,22 +117,33 @@ impl Pipeline {
             && self.hurries_funds
             && self.shards.len() > 1
         {
-            self.hurry_funds(now, shard, transfer);
+            self.note_parties(shard, transfer);
         }
         self.shards[usize::from(shard)].handle_order(now, tag, order);
         self.to_poll.mark_ready(shard.into());
     }
 
-    /// Reads what has arrived, and only then passes it on. It has `cx` woken when more arrives.
+    /// Reads what has arrived, and passes it on. It has `cx` woken when more arrives.
     pub fn receive(&mut self, cx: &mut Context<'_>, now: Instant, listener: &mut impl Listener) {
         // This comes before the read, since news of a removal does not wake the task.
         self.leave_former_holders(now);
+        let mut pass_on = |shards: &mut [Shard], arrivals: &mut Vec<(Node, Incoming)>| {
+            listener.note_arrivals();
+            for (Node { shard, seat }, incoming) in arrivals.drain(..) {
+                shards[usize::from(shard)].handle_incoming(now, seat, incoming, listener);
+                self.to_poll.mark_ready(shard.into());
+            }
+        };
         without_budget(cx, |cx| {
             self.pool.read(cx, now, |node, incoming| {
-                self.shards[usize::from(node.shard)].handle_incoming(now, node.seat, incoming);
-                self.to_poll.mark_ready(node.shard.into());
+                self.shards[usize::from(node.shard)].anticipate(&incoming);
+                self.arrivals.push((node, incoming));
+                if self.arrivals.len() == ARRIVALS_MAX {
+                    pass_on(&mut self.shards, &mut self.arrivals);
+                }
             });
         });
+        pass_on(&mut self.shards, &mut self.arrivals);
         while let Some((node, loss)) = self.pool.pop_lost() {
             self.lose(now, node, loss);
         }
@@ -140,6 +176,7 @@ impl Pipeline {
     }
 
     fn poll_shards(&mut self, now: Instant, listener: &mut impl Listener) {
+        self.hurry_funds(now);
         self.to_poll.advance(now);
         while let Some(shard) = self.to_poll.pop_ready() {
             self.to_poll.schedule(shard, self.shards[shard].poll(now, &mut self.pool, listener));
@@ -149,15 +186,31 @@ impl Pipeline {
         }
     }
 
-    /// If the payer, on `shard`, has only just been paid, asks that the money not linger.
-    fn hurry_funds(&mut self, now: Instant, shard: ShardId, transfer: &Transfer) {
+    /// Keeps the wallets of a transfer from `shard` for [`Self::hurry_funds`].
+    fn note_parties(&mut self, shard: ShardId, transfer: &Transfer) {
         let shards = self.shards.len() as u16;
-        if let Some(source) = PAYEES.take(now, transfer.id.wallet).filter(|&it| it < shards) {
-            self.shards[usize::from(source)].hurry(shard);
-            self.to_poll.mark_ready(source.into());
+        let payees = transfer.payees().filter(|payee| payee.shard(shards) != shard);
+        PAYEES.anticipate(transfer.id.wallet);
+        self.parties.push((shard, Party::Payer(transfer.id.wallet)));
+        for payee in payees {
+            PAYEES.anticipate(payee);
+            self.parties.push((shard, Party::Payee(payee)));
         }
-        for payee in transfer.payees().filter(|payee| payee.shard(shards) != shard) {
-            PAYEES.note(now, payee, shard);
+    }
+
+    /// If a payer has only just been paid, asks that the money not linger.
+    fn hurry_funds(&mut self, now: Instant) {
+        for (shard, party) in self.parties.drain(..) {
+            match party {
+                Party::Payee(payee) => PAYEES.note(now, payee, shard),
+                Party::Payer(payer) => {
+                    let source = PAYEES.take(now, payer).map(usize::from);
+                    if let Some(source) = source.filter(|&it| it < self.shards.len()) {
+                        self.shards[source].hurry(shard);
+                        self.to_poll.mark_ready(source);
+                    }
+                }
+            }
         }
     }
 

@@ -36,6 +36,8 @@ pub(crate) struct Shard {
     router: Router,
     follows_moves: bool,
     standing: watch::Sender<Standing>,
+    /// What that holds, without its lock.
+    last_standing: Standing,
     /// The shards that the leader should hurry its offers to. Each is there at most once.
     hurries: Vec<ShardId>,
     dialer: Arc<Dialer>,
@@ -52,12 +54,14 @@ impl Shard {
         if options.circuit_breaker {
             router = router.with_circuit_breaker(now);
         }
+        let last_standing = Standing { leader: None, is_reachable: true };
         Self {
             id,
             seats,
             router,
             follows_moves: options.follows_moves,
-            standing: watch::Sender::new(Standing { leader: None, is_reachable: true }),
+            standing: watch::Sender::new(last_standing),
+            last_standing,
             hurries: Vec::new(),
             dialer: dialer.clone(),
             next_describe: now,
@@ -79,9 +83,29 @@ impl Shard {
         }
     }
 
-    pub fn handle_incoming(&mut self, now: Instant, seat: Seat, incoming: Incoming) {
+    /// A hint that this is about to be handled.
+    #[inline]
+    pub fn anticipate(&self, incoming: &Incoming) {
+        if let Incoming::Response(response) = incoming {
+            self.router.anticipate(response);
+        }
+    }
+
+    #[inline]
+    pub fn handle_incoming(
+        &mut self,
+        now: Instant,
+        seat: Seat,
+        incoming: Incoming,
+        listener: &mut impl Listener,
+    ) {
         match incoming {
-            Incoming::Response(response) => self.router.handle_response(now, seat, response),
+            Incoming::Response(response)
+                if self.router.tag_of(seat, &response) == Some(DESCRIBE) =>
+            {
+                self.router.handle_response(now, seat, response);
+            }
+            Incoming::Response(response) => self.router.pass_on(now, seat, response, listener),
             Incoming::Welcome(epoch) if epoch > self.dialer.cluster().epoch() => {
                 self.describe(now, seat);
             }
@@ -107,10 +131,13 @@ impl Shard {
         if self.router.doubted_for(now) >= DESCRIBE_GAP {
             self.ask_around(now, pool);
         }
-        self.router.poll(now);
+        self.router.poll_sending(now, |seat, call| {
+            pool.send(now, Node { shard: self.id, seat }, call);
+            None
+        });
         let standing =
             Standing { leader: self.router.leader(), is_reachable: self.router.is_reachable() };
-        if *self.standing.borrow() != standing {
+        if std::mem::replace(&mut self.last_standing, standing) != standing {
             self.standing.send_replace(standing);
         }
         // A hurry goes behind the orders, since it is about one of them.

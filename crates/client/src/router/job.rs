@@ -9,7 +9,7 @@ use tollgate_ledger::{Kind, ShardId, Status, Tier};
 use tollgate_wire::{Answer, Cap, Refusal, Request, Seal, Seat, Ticket, Token};
 
 use super::Tag;
-use crate::{Effect, Error, ErrorKind, Outcome, Progress};
+use crate::{Effect, Error, ErrorKind, News};
 
 /// A request, and how to go about it.
 #[derive(Clone, Debug)]
@@ -137,7 +137,8 @@ impl Job {
     }
 
     /// What is news in an answer about this transfer.
-    pub fn progress(&mut self, answer: Answer) -> Option<Progress> {
+    #[inline]
+    pub fn news(&mut self, answer: Answer) -> Option<Result<News<'_>, Error>> {
         let Request::Submit { transfer, tier, .. } = &self.order.request else { return None };
         let debited = answer.status != Status::Tentative;
         let Some(told) = &mut self.told else {
@@ -148,7 +149,7 @@ impl Job {
             };
             let seal = answer.seal.clone().filter(|_| !debited);
             if !debited && seal.is_none() {
-                return Some(Progress::Failed(Error::wrong_reply()));
+                return Some(Err(Error::wrong_reply()));
             }
             // If this attempt were lost, the earlier sending could still pay under a later leader.
             if !debited && self.in_doubt && !planted::bug("ticket-despite-doubt") {
@@ -157,16 +158,14 @@ impl Job {
             let resent = self.in_doubt;
             self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited, resent });
             (self.expires, self.in_doubt) = (None, true);
-            let outcome = Outcome::new(transfer.clone(), tier, answer);
-            return Some(Progress::Acknowledged(Outcome { resent, ..outcome }));
+            return Some(Ok(News { transfer, answer, tier, resent, is_first: true }));
         };
         if !answer.status.is_terminal() && (told.debited || !debited) {
             return None;
         }
         told.debited = true;
         let answer = Answer { downgraded: told.downgraded, ..answer };
-        let outcome = Outcome::new(transfer.clone(), told.tier, answer);
-        Some(Progress::Advanced(Outcome { resent: told.resent, ..outcome }))
+        Some(Ok(News { transfer, answer, tier: told.tier, resent: told.resent, is_first: false }))
     }
 
     /// Takes a refusal of the present sending, and gives the error unless it is worth another.

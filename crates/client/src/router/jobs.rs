@@ -132,11 +132,15 @@ impl Jobs {
         number
     }
 
+    /// A hint that a response with this number has come.
+    #[inline]
+    pub fn anticipate(&self, number: u64) {
+        self.all.prefetch(slot_of(number));
+    }
+
     /// Takes note of a response, and gives the job that awaits it.
     pub fn answered(&self, seat: Seat, number: u64) -> Option<Slot> {
-        let slot = (number % (1 << SLOT_BITS)) as Slot;
-        // Answers come in about the order of their requests.
-        self.all.prefetch(slot + 4);
+        let slot = slot_of(number);
         let job = self.all.get(slot)?;
         job.flight.filter(|flight| flight.seat == seat && flight.number == number)?;
         Some(slot)
@@ -207,6 +211,10 @@ impl Jobs {
     fn slots(&self, wanted: impl Fn(&Job) -> bool) -> Vec<Slot> {
         self.all.iter().filter(|(_, job)| wanted(job)).map(|(slot, _)| slot).collect()
     }
+}
+
+fn slot_of(number: u64) -> Slot {
+    (number % (1 << SLOT_BITS)) as Slot
 }
 
 impl Index<Slot> for Jobs {

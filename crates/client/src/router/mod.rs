@@ -45,7 +45,7 @@ use self::{
     jobs::{Jobs, Slot},
     scout::{Awaited, Scout},
 };
-use crate::{Error, ErrorKind, Progress};
+use crate::{Error, ErrorKind, Listener, Progress};
 
 /// The number of the router's own requests, which are mostly pings. No order is sent under it.
 const PING: u64 = 0;
@@ -78,6 +78,16 @@ pub enum Action {
     Progress(Tag, Progress),
     /// The end of any other order.
     Reply(Tag, Result<Reply, Error>),
+}
+
+impl Listener for VecDeque<Action> {
+    fn progress(&mut self, tag: Tag, progress: Progress) {
+        self.push_back(Action::Progress(tag, progress));
+    }
+
+    fn reply(&mut self, tag: Tag, result: Result<Reply, Error>) {
+        self.push_back(Action::Reply(tag, result));
+    }
 }
 
 /// Why a connection ended, or could not be made.
@@ -170,7 +180,7 @@ impl Router {
             Route::Seat(seat) => {
                 let slot = self.jobs.add(job);
                 self.ping(now, seat);
-                self.send(slot, seat);
+                self.send(slot, seat, |_, call| Some(call));
             }
             Route::Leader | Route::LeaderPatiently => _ = self.jobs.add(job),
         }
@@ -178,17 +188,43 @@ impl Router {
 
     /// Takes a response from a seat.
     pub fn handle_response(&mut self, now: Instant, seat: Seat, response: Response) {
+        let mut reports = VecDeque::new();
+        self.pass_on(now, seat, response, &mut reports);
+        self.actions.append(&mut reports);
+    }
+
+    /// A hint that this response is about to be handled.
+    #[inline]
+    pub(crate) fn anticipate(&self, response: &Response) {
+        self.jobs.anticipate(response.request);
+    }
+
+    /// The order that awaits this response.
+    #[inline]
+    pub(crate) fn tag_of(&self, seat: Seat, response: &Response) -> Option<Tag> {
+        Some(self.jobs[self.jobs.answered(seat, response.request)?].tag)
+    }
+
+    /// Takes a response, and reports on its order to `listener`, which spares an [`Action`].
+    #[inline]
+    pub(crate) fn pass_on(
+        &mut self,
+        now: Instant,
+        seat: Seat,
+        response: Response,
+        listener: &mut impl Listener,
+    ) {
         let line = &mut self.lines[usize::from(seat)];
         line.loss = None;
         line.silent_since = line.silent_since.filter(|_| response.request != PING).map(|_| now);
         match (self.jobs.answered(seat, response.request), response.result) {
             (Some(slot), Ok(reply)) => match disclaimer(seat, &reply) {
                 Some(opinion) if self.jobs[slot].is_for_leader() => {
-                    self.handle_refusal(now, seat, slot, Refusal::NotLeader(opinion));
+                    self.handle_refusal(now, seat, slot, Refusal::NotLeader(opinion), listener);
                 }
-                _ => self.handle_reply(now, slot, reply),
+                _ => self.handle_reply(now, slot, reply, listener),
             },
-            (Some(slot), Err(refusal)) => self.handle_refusal(now, seat, slot, refusal),
+            (Some(slot), Err(refusal)) => self.handle_refusal(now, seat, slot, refusal, listener),
             (None, Ok(Reply::Leadership(opinion))) => self.hear(now, seat, opinion),
             (None, Ok(Reply::Cluster(cluster))) => self.redirect(seat, cluster),
             (None, _) => {}
@@ -224,6 +260,16 @@ impl Router {
 
     /// Does what is due, and sends what can be sent.
     pub fn poll(&mut self, now: Instant) {
+        self.poll_sending(now, |_, call| Some(call));
+    }
+
+    /// The same, but a request that is behind no other action is offered to `send`, which may give it back.
+    #[inline]
+    pub(crate) fn poll_sending(
+        &mut self,
+        now: Instant,
+        send: impl FnMut(Seat, Call) -> Option<Call>,
+    ) {
         let expired = self.jobs.expire(now);
         for job in &expired {
             self.fail(job, Error::unknown(self.why_late(job)));
@@ -238,7 +284,7 @@ impl Router {
             return self.scout.reassure(now, Awaited::Nothing);
         }
         if let Some(leader) = self.scout.leader() {
-            self.serve(now, leader);
+            self.serve(now, leader, send);
         } else if let Some(seat) = self.scout.search(now) {
             self.ping(now, seat);
         }
@@ -283,19 +329,36 @@ impl Router {
         hang_ups.chain(self.jobs.next_wake()).chain(self.scout.next_round()).chain(breaker).min()
     }
 
-    fn handle_reply(&mut self, now: Instant, slot: Slot, reply: Reply) {
+    #[inline]
+    fn handle_reply(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        reply: Reply,
+        listener: &mut impl Listener,
+    ) {
         let shows_majority = shows_majority(&self.jobs[slot], &reply, self.jobs.any_transfers());
         let job = &mut self.jobs[slot];
         let (tag, from_leader) = (job.tag, job.is_for_leader());
         match reply {
             Reply::Answer(answer) if job.is_transfer() => {
-                let progress = job.progress(answer);
-                if progress.as_ref().is_some_and(|news| news.is_last_at(self.follow_until)) {
+                let is_last = match job.news(answer) {
+                    None => false,
+                    Some(Ok(news)) => {
+                        let is_last = news.answer.status.satisfies(self.follow_until);
+                        listener.news(tag, news);
+                        is_last
+                    }
+                    Some(Err(error)) => {
+                        listener.progress(tag, Progress::Failed(error));
+                        true
+                    }
+                };
+                if is_last {
                     self.jobs.remove(slot);
                 } else if job.flight.is_some_and(|flight| flight.by_ticket) {
                     self.jobs.pause(now, slot);
                 }
-                self.actions.extend(progress.map(|progress| Action::Progress(tag, progress)));
             }
             _ if job.is_transfer() => {
                 let job = self.jobs.remove(slot);
@@ -303,7 +366,7 @@ impl Router {
             }
             reply => {
                 self.jobs.remove(slot);
-                self.actions.push_back(Action::Reply(tag, Ok(reply)));
+                listener.reply(tag, Ok(reply));
             }
         }
         if from_leader {
@@ -311,14 +374,24 @@ impl Router {
         }
     }
 
-    fn handle_refusal(&mut self, now: Instant, seat: Seat, slot: Slot, refusal: Refusal) {
+    fn handle_refusal(
+        &mut self,
+        now: Instant,
+        seat: Seat,
+        slot: Slot,
+        refusal: Refusal,
+        listener: &mut impl Listener,
+    ) {
+        if refusal == Refusal::Overloaded && self.scout.leader() == Some(seat) {
+            self.scout.note_overload();
+        }
         let opinion = match refusal {
             Refusal::NotLeader(opinion) | Refusal::Deposed(opinion) => Some(opinion),
             _ => None,
         };
         if let Some(error) = self.jobs[slot].refused(refusal, self.breaker.is_some()) {
-            let job = self.jobs.remove(slot);
-            self.fail(&job, error);
+            report_failure(&self.jobs[slot], error, listener);
+            self.jobs.remove(slot);
         } else if let Some(opinion) = opinion {
             self.jobs.requeue(slot);
             self.hear(now, seat, opinion);
@@ -371,7 +444,12 @@ impl Router {
     }
 
     /// Sends the leader all that is ready, and all that an earlier one still owes.
-    fn serve(&mut self, now: Instant, leader: Seat) {
+    fn serve(
+        &mut self,
+        now: Instant,
+        leader: Seat,
+        mut send: impl FnMut(Seat, Call) -> Option<Call>,
+    ) {
         if self.served != Some(leader) {
             if self.jobs.awaits_change() {
                 self.abandon_change(now);
@@ -384,7 +462,7 @@ impl Router {
             if self.jobs.awaits_equal_change(slot) {
                 self.jobs.pause(now, slot);
             } else {
-                self.send(slot, leader);
+                self.send(slot, leader, &mut send);
                 sent = true;
             }
         }
@@ -393,14 +471,18 @@ impl Router {
         }
     }
 
-    fn send(&mut self, slot: Slot, seat: Seat) {
+    #[inline]
+    fn send(&mut self, slot: Slot, seat: Seat, send: impl FnOnce(Seat, Call) -> Option<Call>) {
         let number = self.jobs.launch(slot, seat);
         let (job, line) = (&self.jobs[slot], &mut self.lines[usize::from(seat)]);
         if line.token != job.order.token {
             line.token.clone_from(&job.order.token);
             self.actions.push_back(Action::Send(seat, Call::Token(line.token.as_deref().cloned())));
         }
-        self.actions.push_back(Action::Send(seat, Call::Request(number, job.request())));
+        let call = Call::Request(number, job.request());
+        if let Some(call) = if self.actions.is_empty() { send(seat, call) } else { Some(call) } {
+            self.actions.push_back(Action::Send(seat, call));
+        }
     }
 
     fn ping(&mut self, now: Instant, seat: Seat) {
@@ -451,10 +533,7 @@ impl Router {
     }
 
     fn fail(&mut self, job: &Job, error: Error) {
-        self.actions.push_back(match job.is_transfer() {
-            true => Action::Progress(job.tag, Progress::Failed(error)),
-            false => Action::Reply(job.tag, Err(error)),
-        });
+        report_failure(job, error, &mut self.actions);
     }
 
     fn fail_all(&mut self, error: &Error, doomed: impl Fn(&Job) -> bool) {
@@ -514,6 +593,14 @@ impl Router {
 
     fn seats(&self) -> std::ops::Range<Seat> {
         0..self.lines.len() as Seat
+    }
+}
+
+#[inline]
+fn report_failure(job: &Job, error: Error, listener: &mut impl Listener) {
+    match job.is_transfer() {
+        true => listener.progress(job.tag, Progress::Failed(error)),
+        false => listener.reply(job.tag, Err(error)),
     }
 }
 

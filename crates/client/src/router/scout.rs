@@ -24,6 +24,10 @@ const DOUBT_FEED_AFTER: Duration = Duration::from_millis(1_200);
 const ROUND_GAP_MIN: Duration = Duration::from_millis(15);
 const ROUND_GAP_MAX: Duration = Duration::from_millis(100);
 
+/// The least gap while the leader refuses calls for overload, which explains its silence. Pings to every
+/// seat would only add to that. A leader that has lost its majority says so before long.
+const ROUND_GAP_OVERLOADED: Duration = Duration::from_millis(500);
+
 /// How long a seat must lead in a lower term, while the highest has no leader, before it is believed.
 /// A leader that has merely been replaced steps down sooner.
 const LOWER_TERM_AFTER: Duration = Duration::from_secs(3);
@@ -47,6 +51,8 @@ pub(super) struct Scout {
     lower_term: Option<(Term, Instant)>,
     next_round: Option<Instant>,
     last_round: Option<Instant>,
+    /// Until then a confirmed leader is not doubted.
+    calm_until: Option<Instant>,
     /// When the present run of rounds began.
     rounds_since: Option<Instant>,
 }
@@ -119,9 +125,18 @@ impl Scout {
         self.expect(now, awaited);
     }
 
+    /// Notes that the leader has refused a call for overload.
+    pub fn note_overload(&mut self) {
+        self.calm_until = self.last_round.map(|last| last + ROUND_GAP_OVERLOADED);
+    }
+
     /// Whether to ping every seat now.
     pub fn poll_round(&mut self, now: Instant) -> bool {
         if self.next_round.is_none_or(|due| now < due) {
+            return false;
+        }
+        if self.confirmed && self.calm_until > Some(now) {
+            self.next_round = self.calm_until;
             return false;
         }
         self.rounds_since.get_or_insert(now);

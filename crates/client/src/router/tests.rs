@@ -443,6 +443,24 @@ fn a_silent_connection_is_made_anew() {
 }
 
 #[test]
+fn a_leader_that_refuses_for_overload_is_doubted_seldom_and_still_left_for_its_successor() {
+    let mut stage = Stage::new(10);
+    stage.pay(0, Tier::Safe);
+    stage.only_sent();
+    for key in 1..100 {
+        stage.pay(key, Tier::Safe);
+        let sent = stage.only_sent();
+        stage.respond(&sent, Err(Refusal::Overloaded));
+        stage.wait(10);
+    }
+    assert_eq!(stage.pings, 1 + 2 * 5);
+
+    stage.elect(2, 2);
+    stage.wait(500);
+    assert_eq!(stage.only_sent().seat, 2);
+}
+
+#[test]
 fn waiting_for_the_feed_is_no_reason_for_doubt() {
     let mut stage = Stage::new(10);
     for _ in 0..5 {
