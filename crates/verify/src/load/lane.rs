@@ -24,6 +24,7 @@ use super::{
     bounds::{Bounds, Known},
     context::thread_cpu_time,
     pacer::Pacer,
+    rest::Rest,
     schedule::Schedule,
     tally::{Acknowledgment, Ending},
     via::{LoadEvent, Via},
@@ -95,6 +96,7 @@ pub struct Lane {
     /// By shard: since when something has waited for a commit there, and none was heard of.
     waiting_since_us: Vec<Option<u64>>,
     tally: Tally,
+    rest: Rest,
     /// What the meter has yet to be told: sent, answered and prompt.
     unmetered: [u64; 3],
 }
@@ -117,6 +119,7 @@ impl Lane {
             released: VecDeque::new(),
             in_doubt: VecDeque::new(),
             resending: 0,
+            rest: Rest::default(),
             unmetered: [0; 3],
             context,
             accounts,
@@ -144,6 +147,7 @@ impl Lane {
             if self.meter.stop.load(Relaxed) {
                 return Poll::Ready(Ok(()));
             }
+            let began_us = self.context.clock.now_us();
             self.begin_turn(cx);
             let now_us = self.context.clock.now_us();
             let due_us = self.send_due(&mut schedule, now_us);
@@ -151,7 +155,7 @@ impl Lane {
             let Some(due_us) = due_us else {
                 return Poll::Ready(Ok(()));
             };
-            if due_us <= now_us {
+            if due_us <= now_us || self.rest(began_us) {
                 cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
@@ -168,6 +172,17 @@ impl Lane {
             Poll::Pending
         };
         poll_fn(turn).await
+    }
+
+    /// Says whether it has rested. The sockets must not wake it meanwhile, so the whole thread sleeps.
+    fn rest(&mut self, began_us: u64) -> bool {
+        let time = self.rest.after_turn(began_us, self.context.clock.now_us());
+        // Requests to gateways are tasks of this thread.
+        let rests = !time.is_zero() && matches!(self.via, Via::Native(_));
+        if rests {
+            std::thread::sleep(time);
+        }
+        rests
     }
 
     /// Sends what is due, and gives when more is.
@@ -270,6 +285,7 @@ impl Lane {
     fn send(&mut self, order: Order, parties: Parties, now_us: u64) {
         let Some(order) = self.traffic.admit(order) else { return };
         self.unmetered[0] += 1;
+        self.rest.note_sent();
         if order.due_us >= self.scoring.warmup_us {
             self.tally.lateness.record(now_us.saturating_sub(self.start_us + order.due_us));
         }
@@ -468,9 +484,11 @@ impl Lane {
             return;
         }
         let order = &flight.order;
-        let in_time = at_us <= order.due_us + self.scoring.budget_us(order);
+        let (waited_us, budget_us) =
+            (at_us.saturating_sub(order.due_us), self.scoring.budget_us(order));
         self.unmetered[1] += 1;
-        self.unmetered[2] += u64::from(in_time && told.downgraded.is_none());
+        self.rest.note_acknowledged(waited_us, budget_us);
+        self.unmetered[2] += u64::from(waited_us <= budget_us && told.downgraded.is_none());
         if let Some(capture) = flight.order.capture.take().filter(|_| pays) {
             return self.send_unscheduled(Order { due_us: at_us, ..*capture });
         }

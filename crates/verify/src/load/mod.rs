@@ -17,6 +17,7 @@ mod latencies;
 mod native;
 mod pacer;
 mod pool;
+mod rest;
 mod schedule;
 mod script;
 mod tally;

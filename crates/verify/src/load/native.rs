@@ -10,7 +10,7 @@ use std::{
 use anyhow::Result;
 use smol_str::SmolStr;
 use tollgate_client::{
-    Error, Listener, Pipeline, Progress,
+    Error, Listener, News, Pipeline, Progress,
     router::{Order, Route, Tag},
 };
 use tollgate_ledger::{ShardId, WalletId};
@@ -18,7 +18,7 @@ use tollgate_wire::{Reply, Request, Token};
 
 use super::{
     Clock, LoadContext,
-    via::{LoadEvent, code, heard},
+    via::{LoadEvent, code, heard, told},
 };
 use crate::history::Sent;
 
@@ -104,8 +104,8 @@ impl Native {
     }
 }
 
-/// What one pipeline has read in one turn. All of it had arrived before the first was passed on, so
-/// one look at the clock then is early for none of it.
+/// What one pipeline reads in one turn. It looks at the clock once for all that arrive together, which
+/// is early for none of them.
 struct Arrivals<'a> {
     clock: Clock,
     at_us: Option<u64>,
@@ -127,6 +127,16 @@ impl Listener for Arrivals<'_> {
     fn progress(&mut self, tag: Tag, progress: Progress) {
         let answer = heard(progress.into_result(), self.at_us());
         self.news.push(LoadEvent::Transfer(tag as usize, answer));
+    }
+
+    #[inline]
+    fn news(&mut self, tag: Tag, News { answer, resent, .. }: News<'_>) {
+        let at_us = self.at_us();
+        self.news.push(LoadEvent::Transfer(tag as usize, Ok(told(answer, resent, at_us))));
+    }
+
+    fn note_arrivals(&mut self) {
+        self.at_us = None;
     }
 
     fn reply(&mut self, tag: Tag, result: Result<Reply, Error>) {

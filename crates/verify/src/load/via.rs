@@ -6,8 +6,8 @@ use anyhow::Result;
 use smol_str::SmolStr;
 use tokio::sync::mpsc;
 use tollgate_client::{self as client, Effect, ErrorKind};
-use tollgate_ledger::WalletId;
-use tollgate_wire::{Balance, Refusal};
+use tollgate_ledger::{Status, WalletId};
+use tollgate_wire::{Answer, Balance, Refusal};
 
 use super::{LoadContext, http::Http, native::Native};
 use crate::history::{Failed, Sent, Told};
@@ -87,15 +87,33 @@ impl Via {
     }
 }
 
-pub fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Result<Told, Failed> {
-    let told = |outcome: client::Outcome| Told {
+#[inline]
+pub fn told(answer: Answer, resent: bool, at_us: u64) -> Told {
+    let Answer { status, legs, downgraded, seal, depends_on, .. } = answer;
+    Told {
         at_us,
         call: 0,
-        outcome: crate::history::Outcome::new(&outcome.status, &outcome.leg_statuses),
-        downgraded: outcome.downgraded.map(|cap| SmolStr::new_static(cap.name())),
-        ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
-        depends_on: outcome.depends_on,
-        resent: outcome.resent,
+        outcome: crate::history::Outcome::new(&status, &legs),
+        downgraded: downgraded.map(|cap| SmolStr::new_static(cap.name())),
+        ticket_term: seal.filter(|_| status == Status::Tentative).map(|seal| seal.term),
+        depends_on,
+        resent,
+    }
+}
+
+pub fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Result<Told, Failed> {
+    let told = |outcome| {
+        let client::Outcome {
+            status,
+            downgraded,
+            ticket,
+            depends_on,
+            resent,
+            leg_statuses: legs,
+            ..
+        } = outcome;
+        let seal = ticket.map(|ticket| ticket.seal);
+        told(Answer { downgraded, seal, depends_on, legs, ..status.into() }, resent, at_us)
     };
     result.map(told).map_err(|error| {
         let no_effect = error.effect == Effect::None;
