@@ -1,4 +1,4 @@
-//! A client that offers more than the server takes. Time is made up: a turn lasts a millisecond.
+//! Clients that offer more than the server takes. Time is made up: a turn lasts a millisecond, unless a test says otherwise.
 
 use tollgate_wire::{Buffer, frame::ServerFrame};
 
@@ -6,10 +6,12 @@ use super::*;
 
 struct Load {
     all: Shardlet,
-    socket: TcpStream,
+    /// Each with its output and its input.
+    clients: Vec<(TcpStream, Buffer, Buffer)>,
     now: Instant,
-    output: Buffer,
-    input: Buffer,
+    turn: Duration,
+    /// How often a client has found anything to read.
+    deliveries: usize,
     /// By the request's number.
     sent_at: Vec<Instant>,
     served: Vec<(u64, Duration)>,
@@ -18,24 +20,34 @@ struct Load {
 
 impl Load {
     fn new() -> Self {
+        Self::of(1, Duration::from_millis(1))
+    }
+
+    fn of(clients: usize, turn: Duration) -> Self {
         let mut all = Shardlet::open();
-        let (socket, _) = all.client_with(&[1]);
-        socket.set_nodelay(true).unwrap();
-        all.turn(0);
-        (&socket).read_to_end(&mut Vec::new()).unwrap_err();
-        let (output, input, sent_at, served, refused) = Default::default();
-        Self { all, socket, now: Instant::now(), output, input, sent_at, served, refused }
+        let connect = |_| {
+            let (socket, _) = all.client_with(&[1]);
+            socket.set_nodelay(true).unwrap();
+            all.turn(0);
+            (&socket).read_to_end(&mut Vec::new()).unwrap_err();
+            (socket, Buffer::default(), Buffer::default())
+        };
+        let clients = (0..clients).map(connect).collect();
+        let (deliveries, sent_at, served, refused) = Default::default();
+        Self { all, clients, now: Instant::now(), turn, deliveries, sent_at, served, refused }
     }
 
     fn run(&mut self, turns: usize, per_turn: usize, request: &Request) {
         for _ in 0..turns {
-            self.now += Duration::from_millis(1);
-            for _ in 0..per_turn {
-                let call = Call::Request(self.sent_at.len() as u64, request.clone());
-                self.output.extend(&called(call));
-                self.sent_at.push(self.now);
+            self.now += self.turn;
+            for (socket, output, _) in &mut self.clients {
+                for _ in 0..per_turn {
+                    let call = Call::Request(self.sent_at.len() as u64, request.clone());
+                    output.extend(&called(call));
+                    self.sent_at.push(self.now);
+                }
+                output.consume(socket.write(output.bytes()).unwrap_or(0));
             }
-            self.output.consume(self.socket.write(self.output.bytes()).unwrap_or(0));
             let waited = |number: u64| (number, self.now - self.sent_at[number as usize]);
             let network = &mut self.all.networks[0];
             network.wait(Instant::now()).unwrap();
@@ -47,13 +59,16 @@ impl Load {
                 }
             }
             network.flush(self.now);
-            let mut bytes = Vec::new();
-            self.socket.read_to_end(&mut bytes).unwrap_err();
-            self.input.extend(&bytes);
-            while let Some(frame) = self.input.pop_frame::<ServerFrame>(usize::MAX).unwrap() {
-                let ServerFrame::Response(0, response) = frame else { panic!("{frame:?}") };
-                assert_eq!(response.result, Err(Refusal::Overloaded));
-                self.refused.push(waited(response.request));
+            for (socket, _, input) in &mut self.clients {
+                let mut bytes = Vec::new();
+                socket.read_to_end(&mut bytes).unwrap_err();
+                self.deliveries += usize::from(!bytes.is_empty());
+                input.extend(&bytes);
+                while let Some(frame) = input.pop_frame::<ServerFrame>(usize::MAX).unwrap() {
+                    let ServerFrame::Response(0, response) = frame else { panic!("{frame:?}") };
+                    assert_eq!(response.result, Err(Refusal::Overloaded));
+                    self.refused.push(waited(response.request));
+                }
             }
         }
     }
