@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollgate_ledger::{Versions, plain::Reader};
 
 pub use self::plain::{
-    decode_client, decode_server, encode_call, encode_overloaded, encode_response, skip_submit,
+    decode_client, decode_server, encode_call, encode_overloaded, encode_response, skip_plain,
 };
 use crate::{Call, LoopId, Node, Response, ServerInfo, spare::Purpose};
 

@@ -3,16 +3,20 @@
 //! Each stream has a queue, and the queues take turns, so one shard's backlog does not delay another's
 //! calls. They hold undecoded frames, so that their length is their memory.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use foldhash::HashMap;
 use tollgate_wire::{Buffer, frame::StreamId};
 
 use super::congestion::Congestion;
 
-/// A queue is kept in chunks of about this size, so that none of it is moved again. A stream gives as
-/// much before the next has its turn.
+/// A queue is kept in chunks of about this size, so that none of it is moved again.
 const CHUNK_BYTES: usize = 2 << 10;
+/// What a stream gives before the next has its turn, for each call that their client may bring in its own.
+const RUN_BYTES: usize = 8;
 
 #[derive(Default)]
 pub struct CallQueues {
@@ -36,10 +40,19 @@ impl CallQueues {
         self.bytes
     }
 
+    pub fn set_turn_work(&mut self, work: usize) {
+        self.congestion.turn_work = work;
+    }
+
     /// False if the connection is overloaded, and this stream has its share of what may be queued.
     pub fn admits(&mut self, now: Instant, stream: StreamId) -> bool {
         let Some(limit) = self.congestion.limit(now, self.bytes) else { return true };
         self.queues.get(&stream).is_none_or(|queue| queue.bytes * self.queues.len() < limit)
+    }
+
+    /// How long an answer to their client may wait for others.
+    pub fn patience(&self) -> Duration {
+        self.congestion.patience(self.bytes)
     }
 
     pub fn push(&mut self, stream: StreamId, frames: &[u8]) {
@@ -72,7 +85,7 @@ impl CallQueues {
             self.queues.remove(&stream);
             self.turns.pop_front();
             self.run = 0;
-        } else if self.run >= CHUNK_BYTES {
+        } else if self.run >= RUN_BYTES * self.congestion.turn_work {
             self.turns.rotate_left(1);
             self.run = 0;
         }
@@ -82,8 +95,6 @@ impl CallQueues {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tollgate_wire::{
         Call, Request, clock,
         frame::{self, ClientFrame},

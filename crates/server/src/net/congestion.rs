@@ -5,31 +5,44 @@
 
 use std::time::{Duration, Instant};
 
+use super::limits::CLIENT_WORK_PER_TURN;
+
 /// How often the queue is judged.
 const PERIOD: Duration = Duration::from_millis(100);
 /// It is too long if it would take more than this to pass, at the pace of the last period.
 const WAIT_MAX: Duration = Duration::from_millis(200);
-/// One of this length never is. It is more than a turn takes, so an overloaded queue never runs dry.
-const ALWAYS_ALLOWED_BYTES: usize = 32 << 10;
+/// One with so many bytes for each call of a turn never is. That is more than the turn takes, so an
+/// overloaded queue never runs dry.
+const ALWAYS_ALLOWED_BYTES: usize = 128;
 /// After this many periods in a row it is no burst, nor one stall, which can spoil the period in
 /// which it begins and that in which it ends.
 const PERIODS_TOLERATED: u32 = 3;
 
-#[derive(Default)]
+/// An answer may wait to share a packet for this part of the time that its call was queued.
+const PATIENCE_SHARE: u32 = 32;
+
 pub struct Congestion {
     /// When this period began, and how many bytes have left the queue since.
     since: Option<Instant>,
     passed: usize,
-    /// How long the queue may be, and for how many periods in a row it has been longer.
-    allowed: usize,
+    /// How many would pass in `WAIT_MAX`, and for how many periods in a row the queue has been too long.
+    passes: usize,
     periods: u32,
+    /// What its client may bring in a turn.
+    pub turn_work: usize,
+}
+
+impl Default for Congestion {
+    fn default() -> Self {
+        Self { since: None, passed: 0, passes: 0, periods: 0, turn_work: CLIENT_WORK_PER_TURN }
+    }
 }
 
 impl Congestion {
     pub fn note_taken(&mut self, bytes: usize, left: usize) {
         self.passed += bytes;
         if left == 0 {
-            *self = Self::default();
+            *self = Self { turn_work: self.turn_work, ..Self::default() };
         }
     }
 
@@ -38,14 +51,27 @@ impl Congestion {
         let elapsed = now - *self.since.get_or_insert(now);
         if elapsed >= PERIOD {
             let passes = self.passed as f64 * WAIT_MAX.div_duration_f64(elapsed);
-            self.allowed = ALWAYS_ALLOWED_BYTES.max(passes as usize);
+            self.passes = passes as usize;
             // Refusals keep the queue short, so only its running dry shows that an overload is over.
-            let persists = self.is_overloaded() || (self.passed > 0 && queued > self.allowed);
+            let persists = self.is_overloaded() || (self.passed > 0 && queued > self.allowed());
             self.periods = if persists { self.periods.saturating_add(1) } else { 0 };
             self.since = Some(now);
             self.passed = 0;
         }
-        self.is_overloaded().then_some(self.allowed)
+        self.is_overloaded().then(|| self.allowed())
+    }
+
+    /// How long an answer may wait for others. A write to each client after each replica's turn would
+    /// cost an overloaded server more than the turn.
+    pub fn patience(&self, queued: usize) -> Duration {
+        if queued == 0 || self.passes == 0 {
+            return Duration::ZERO;
+        }
+        (WAIT_MAX / PATIENCE_SHARE).mul_f64((queued as f64 / self.passes as f64).min(1.0))
+    }
+
+    fn allowed(&self) -> usize {
+        self.passes.max(ALWAYS_ALLOWED_BYTES * self.turn_work)
     }
 
     fn is_overloaded(&self) -> bool {

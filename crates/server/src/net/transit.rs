@@ -11,14 +11,13 @@ use tollgate_wire::{Buffer, Node};
 pub struct Transit {
     bytes: Buffer,
     frames: VecDeque<Frame>,
-    /// The arrivals of those that have no patience.
-    prompt: VecDeque<Instant>,
+    /// The arrival of each frame that is due before all later ones, and when it is due. Until then it
+    /// may wait for another frame to ride with, as it would on a real network.
+    most_urgent: VecDeque<(Instant, Instant)>,
 }
 
 struct Frame {
     arrival: Instant,
-    /// How much longer it may wait for another frame to ride with, as it would on a real network.
-    patience: Duration,
     /// The replica that has sent it to a peer.
     sender: Option<Node>,
     length: usize,
@@ -30,8 +29,7 @@ impl Transit {
     }
 
     pub fn next_arrival(&self) -> Option<Instant> {
-        let latest = self.frames.front().map(|it| it.arrival + it.patience)?;
-        Some(self.prompt.front().map_or(latest, |&prompt| prompt.min(latest)))
+        self.most_urgent.front().map(|&(_, due)| due)
     }
 
     /// All that `write` appends arrives together.
@@ -44,10 +42,10 @@ impl Transit {
         let before = self.bytes.len();
         let result = write(&mut self.bytes);
         let length = self.bytes.len() - before;
-        self.frames.push_back(Frame { arrival, patience, sender, length });
-        if patience.is_zero() && self.prompt.back() != Some(&arrival) {
-            self.prompt.push_back(arrival);
-        }
+        self.frames.push_back(Frame { arrival, sender, length });
+        let due = arrival + patience;
+        while self.most_urgent.pop_back_if(|(_, earlier_due)| *earlier_due >= due).is_some() {}
+        self.most_urgent.push_back((arrival, due));
         result
     }
 
@@ -61,7 +59,7 @@ impl Transit {
             released += length;
         }
         self.bytes.consume(released);
-        while self.prompt.pop_front_if(|arrival| *arrival <= now).is_some() {}
+        while self.most_urgent.pop_front_if(|(arrival, _)| *arrival <= now).is_some() {}
     }
 }
 

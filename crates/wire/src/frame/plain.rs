@@ -1,10 +1,10 @@
-//! A quicker way to the same bytes, for the calls and responses of plain payments.
+//! A quicker way to the same bytes, for the calls and responses of plain payments and reads.
 //!
 //! Whatever this module does not know goes to postcard. The derived encodings remain the definition,
 //! and its tests hold it to them.
 
 use tollgate_ledger::{
-    Status, Tier,
+    Amount, Status, Tier, WalletId,
     plain::{PAYMENT_ROOM, Reader, Writer, append},
 };
 
@@ -12,18 +12,20 @@ use super::{
     BadFrame, CALL_BYTES_MAX, ClientFrame, FRAME_BYTES_MAX, ServerFrame, StreamId, decode_with,
     encode_with, split,
 };
-use crate::{Answer, Call, Refusal, Reply, Request, Response, Seal};
+use crate::{Answer, Balance, Call, Refusal, Reply, Request, Response, Seal};
 
 /// The numbers of variants.
 mod tag {
     pub const CALL: u8 = 0;
     pub const REQUEST: u8 = 0;
     pub const SUBMIT: u8 = 0;
+    pub const READ: u8 = 4;
 
     pub const RESPONSE: u8 = 0;
     pub const OK: u8 = 0;
     pub const ERR: u8 = 1;
     pub const ANSWER: u8 = 0;
+    pub const BALANCES: u8 = 3;
     pub const OVERLOADED: u8 = 3;
 
     pub const TENTATIVE: u8 = 0;
@@ -37,18 +39,24 @@ mod tag {
 
 /// The fields of a plain answer that follow its seal, which are all empty.
 const ANSWER_END: [u8; 4] = [tag::NONE; 4];
-/// Enough for a response with a seal and the longest numbers.
+/// What comes before and after the three sums of a plain balance, which is alone in its list.
+const BALANCE_START: [u8; 2] = [1, tag::SOME];
+const BALANCE_END: [u8; 5] = [tag::NONE; 5];
+/// Enough for a response with a seal or a balance, and the longest numbers.
 const RESPONSE_ROOM: usize = 64;
 
 /// Appends a [`ClientFrame::Call`].
 #[inline]
 pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
     let write = |writer: &mut Writer| {
-        let Call::Request(number, Request::Submit { transfer, tier, downgrade, after }) = call
-        else {
-            return None;
-        };
+        let Call::Request(number, request) = call else { return None };
         write_stream(writer.tag(tag::CALL), stream).tag(tag::REQUEST).number(*number);
+        if let Request::Balances(wallets) = request
+            && let [wallet] = wallets[..]
+        {
+            return writer.bytes([tag::READ, 1]).number(wallet.get()).end();
+        }
+        let Request::Submit { transfer, tier, downgrade, after } = request else { return None };
         writer.tag(tag::SUBMIT).transfer(transfer).filter(|_| after.is_empty())?;
         writer.bytes([*tier as u8, (*downgrade).into()]).none().end()
     };
@@ -100,12 +108,14 @@ pub fn decode_server(bytes: &mut &[u8]) -> Result<Option<ServerFrame>, BadFrame>
     decode_with(bytes, FRAME_BYTES_MAX, read_response)
 }
 
-/// If a client's bytes begin with a `Submit`, takes its frame off and gives its number. Its transfer
-/// is not looked at.
+/// If a client's bytes begin with a `Submit` or with `Balances`, takes its frame off and gives its number.
+/// What it asks for is not looked at.
 #[inline(always)]
-pub fn skip_submit(bytes: &mut &[u8]) -> Option<u64> {
+pub fn skip_plain(bytes: &mut &[u8]) -> Option<u64> {
     let (frame, rest) = split(bytes, CALL_BYTES_MAX).ok()??;
-    let (_, number) = read_submit_head(&mut Reader(frame))?;
+    let (_, number, tag::SUBMIT | tag::READ) = read_request_head(&mut Reader(frame))? else {
+        return None;
+    };
     *bytes = rest;
     Some(number)
 }
@@ -122,6 +132,7 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             hold: None,
             legs,
         })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
+        Ok(Reply::Balances(balances)) => return write_balance(writer, balances),
         Err(Refusal::Overloaded) => return writer.bytes([tag::ERR, tag::OVERLOADED]).end(),
         _ => return None,
     };
@@ -143,18 +154,34 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
 }
 
 #[inline(always)]
-fn read_submit_head(reader: &mut Reader) -> Option<(StreamId, u64)> {
+fn write_balance(writer: &mut Writer, balances: &[Option<Balance>]) -> Option<()> {
+    let [Some(balance @ Balance { r#final, reserved, pending, .. })] = balances else {
+        return None;
+    };
+    let (r#final, reserved, pending) = (*r#final, *reserved, *pending);
+    if *balance != (Balance { r#final, reserved, pending, ..Balance::default() }) {
+        return None;
+    }
+    writer.bytes([tag::OK, tag::BALANCES]).bytes(BALANCE_START);
+    writer.number(r#final.0).number(reserved.0).number(pending.0).bytes(BALANCE_END).end()
+}
+
+#[inline(always)]
+fn read_request_head(reader: &mut Reader) -> Option<(StreamId, u64, u8)> {
     reader.expect(tag::CALL)?;
     let stream = read_stream(reader)?;
     reader.expect(tag::REQUEST)?;
-    let number = reader.number()?;
-    reader.expect(tag::SUBMIT)?;
-    Some((stream, number))
+    Some((stream, reader.number()?, reader.tag()?))
 }
 
 #[inline(always)]
 fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
-    let (stream, number) = read_submit_head(reader)?;
+    let (stream, number, kind) = read_request_head(reader)?;
+    if kind != tag::SUBMIT {
+        reader.expect(1).filter(|()| kind == tag::READ)?;
+        let request = Request::Balances(vec![WalletId::new(reader.number()?)?]);
+        return Some(ClientFrame::Call(stream, Call::Request(number, request)));
+    }
     let transfer = reader.transfer()?;
     let tier = *Tier::ALL.get(usize::from(reader.tag()?))?;
     let downgrade = *[false, true].get(usize::from(reader.tag()?))?;
@@ -169,10 +196,20 @@ fn read_response(reader: &mut Reader) -> Option<ServerFrame> {
     let (stream, request) = (read_stream(reader)?, reader.number()?);
     let result = match [reader.tag()?, reader.tag()?] {
         [tag::OK, tag::ANSWER] => Ok(Reply::Answer(read_answer(reader)?)),
+        [tag::OK, tag::BALANCES] => Ok(Reply::Balances(vec![Some(read_balance(reader)?)])),
         [tag::ERR, tag::OVERLOADED] => Err(Refusal::Overloaded),
         _ => return None,
     };
     Some(ServerFrame::Response(stream, Response { request, result }))
+}
+
+#[inline(always)]
+fn read_balance(reader: &mut Reader) -> Option<Balance> {
+    reader.0 = reader.0.strip_prefix(&BALANCE_START)?;
+    let [r#final, reserved, pending] =
+        [reader.number()?, reader.number()?, reader.number()?].map(Amount);
+    reader.0 = reader.0.strip_prefix(&BALANCE_END)?;
+    Some(Balance { r#final, reserved, pending, ..Balance::default() })
 }
 
 #[inline(always)]
@@ -201,7 +238,7 @@ mod tests {
     use std::fmt::Debug;
 
     use serde::{Serialize, de::DeserializeOwned};
-    use tollgate_ledger::{Amount, Cap, Kind, Reason, Transfer};
+    use tollgate_ledger::{Cap, Kind, Reason, Transfer};
 
     use super::*;
     use crate::frame::{HEADER_BYTES, decode, encode};
@@ -251,7 +288,7 @@ mod tests {
                 let request = Request::Submit { transfer, tier, downgrade: stream == 1, after };
                 let (call, mut bytes) = (Call::Request(number, request), Vec::new());
                 encode_call(stream, &call, &mut bytes);
-                assert_eq!(skip_submit(&mut &bytes[..]), (stream < 999).then_some(number));
+                assert_eq!(skip_plain(&mut &bytes[..]), (stream < 999).then_some(number));
                 assert_agrees(
                     &ClientFrame::Call(stream, call),
                     &bytes,
@@ -259,6 +296,24 @@ mod tests {
                     is_plain && stream < 999,
                 );
             }
+        }
+    }
+
+    #[test]
+    fn reads_of_one_wallet_are_read_as_their_derived_forms_are() {
+        for count in 0..3 {
+            let read = Request::Balances(vec![WalletId::new(1 << 40).unwrap(); count]);
+            let (call, mut bytes) = (Call::Request(300, read), Vec::new());
+            encode_call(1, &call, &mut bytes);
+            assert_eq!(skip_plain(&mut &bytes[..]), Some(300));
+            assert_agrees(&ClientFrame::Call(1, call), &bytes, read_call, count == 1);
+
+            let [r#final, reserved, pending] = [1 << 40, 2, 300].map(Amount);
+            let balance = Balance { r#final, reserved, pending, ..Balance::default() };
+            let result = Ok(Reply::Balances(vec![Some(balance); count]));
+            let (response, mut bytes) = (Response { request: 300, result }, Vec::new());
+            encode_response(1, &response, &mut bytes);
+            assert_agrees(&ServerFrame::Response(1, response), &bytes, read_response, count == 1);
         }
     }
 

@@ -125,3 +125,20 @@ fn however_much_a_client_offers_its_refusals_do_not_crowd_out_what_is_served() {
     let ratio = (load.refused.len() - refused) / (load.served.len() - served);
     assert!((1..=REFUSALS_PER_WORK).contains(&ratio), "{ratio}");
 }
+
+#[test]
+fn among_forty_clients_refusals_are_still_prompt_and_the_queues_short() {
+    let mut load = Load::of(40, Duration::from_millis(10));
+    load.run(400, 3 * CLIENTS_WORK_PER_TURN / 40, &read());
+    let [served, refused] =
+        [&load.served, &load.refused].map(|it| longest(&it[it.len() - 10_000..]));
+    // These calls are so small that a queue may always hold ten turns of them.
+    assert!(served <= 600 && refused <= 60, "{served} and {refused} ms");
+}
+
+#[test]
+fn a_client_with_a_long_queue_is_not_written_to_in_every_turn() {
+    let mut load = Load::new();
+    load.run(1_500, 3 * CLIENT_WORK_PER_TURN, &read());
+    assert!((100..250).contains(&load.deliveries), "{}", load.deliveries);
+}
