@@ -20,6 +20,7 @@ mod member;
 mod members;
 mod shared;
 mod slack;
+mod strides;
 mod tick;
 
 use std::time::{Duration, Instant};

@@ -253,6 +253,7 @@ impl EventLoop {
 
     fn receive(&mut self, now: Instant) {
         let host = &mut self.host;
+        self.network.set_long_strides(host.takes_long_strides(now));
         let received = self.network.receive(now, host.waiting_calls());
         // The process may have been paused since `now`.
         host.note_read(clock::now());
