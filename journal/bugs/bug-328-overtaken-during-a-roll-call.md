@@ -25,7 +25,7 @@ That matters, because each refused spend leaves its money in its relay, and a re
 **On four cores,** nine runs of `b2c68e3` and nine of `41a7352` had two relays to a shard. Six of each also had slow offers and servers that kept pausing. None had a violation.
 
 **Random traffic does meet the bug.** `no_spend_of_acknowledged_money_is_declined_however_the_paths_stall` passes money through one wallet on each of four shards, as `bench` does, while each path stalls for up to 40 ms.
-Its 2,000 seeds declined 27 of 356,212 spends without the fix, and none with it. It has replicas but no hosts, so its roll calls do not use the echo.
+Its 2,000 seeds declined 27 of 356,212 spends without the fix, and none with it. With the fix, 16,000 seeds declined none of 2,813,044. It has replicas but no hosts, so its roll calls do not use the echo.
 
 **What else counts as exactly one violation** is a failed audit, a transfer that never ends, or one read out of bounds. A payment that was lost or doubled would have counted twice, for its two wallets.
 All declined spends of a run count as one. Reading the roll call, the echo, the audit and the bounds again found no other cause.
