@@ -115,7 +115,7 @@ in the repository.
 ## Bugs
 
 One entry for each numbered bug: how it showed, its cause, its fix, its test and its cost. Bugs 1 to 51 were known at commit `22038bf`, and the rest were found while fixing those. The number 144 is not used.
-The README lists [those that are still open](../README.md#known-issues). See also [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
+The manual lists [those that are still open](../docs/known-issues.md). See also [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
 and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md).
 
 | bug | |
