@@ -340,3 +340,38 @@ No request timed out. The aims are 80% of the best rate, and every class on time
 ```sh
 compare/overload.py --base 12000 --rates 2760000 -- --mix brief
 ```
+
+## What the page of limits said of speed
+
+Most of these are of commit `22038bf` or an earlier one.
+
+- **The peak is missed, except with plain payments on quiet hosts.** On busy ones, ten shared servers have 91 to 95% of the worst tier on time, and 59 to 74% once there are reads, declines and payrolls.
+  Forty machines were measured only on hosts too crowded to show 99%.
+- **Salaries are late on forty machines**, with a median of 25 to 30 ms. We have not found why.
+- **Across zones, a lost packet between two servers holds up all the shards that they share.** The worst tier has 94% on time there.
+- **More event loops send more packets**, because fewer replicas share each. At 50,000/s, three loops send three times as many for a transfer as one.
+- A shard's number decides its loop, whatever its load. Busy shards with neighbouring numbers share one core on each machine.
+- **No rate above 50,000/s has been held by shared servers.** Forty machines carry 1,000,000/s with `--split-by-shard`, and most of it is late. A threefold burst and traffic that all crosses shards fall short of 99%.
+- **Beyond 600 offers a second a shard, offers wait up to 100 ms.** An onward spend then takes half a round trip longer. If it comes through another
+  process or gateway than its funding did, it waits for a roll call to fetch the offer, which takes one and a half round trips and up to 5 ms more.
+- A leader that leaves a slow machine downgrades instant transfers for a moment, and may not go back for half an hour.
+- The simulator has no spare connections, and its clients hurry no offers.
+- **A read on a busy shard waits up to 2 ms** (`read_wait_us`), so that reads share the messages which prove that the leader still leads.
+- HTTP costs a further round trip unless the gateway runs beside its callers, or they [follow its hints](../docs/api.md#the-quickest-gateway).
+- When a zone was cut off, 320 processes took up to 590 ms to replace its leaders, against an aim of 500. Shared servers took 449 ms.
+  Across zones a failover takes nearly 500 ms, and with loss often more. A network that goes dark for
+  longer than the election timeout causes an election, and reverts, with no machine at fault.
+- With a process for each replica, a transfer takes [about 9% more CPU](shared-server.md#what-a-set-of-one-pays) than it did before servers could be shared. About 4% has been won back since.
+- On a machine with no CPU to spare, a killed server's ports [can stay open for hundreds of milliseconds](client-streams.md). Its shards then wait for the election timeout.
+- One shard does [about 500,000/s](blocks.md#on-real-servers) with TLS, which fills its leader's one thread. On five real machines an earlier build sustained
+  [0.8 to 1.4 times TigerBeetle's rate](../docs/comparisons.md#results), where the aim is 2.
+- **A server takes about half a second to tell overload from a burst**, and serves all that it has queued by then. Each connection may always queue
+  4 to 32 KiB, or about 55 to 450 transfers, the less the more are busy. So thousands of connections that all flood can still make each other wait for seconds.
+- In a cascade of 100,000 reverts on 16 shards, other traffic's p99 still more than doubled in two runs of four. On real machines, other traffic
+  was mostly late during a cascade of 30,000.
+- An audit or a backup of a busy shard has its leader copy the wallets, and freeing them stops it for up to 10 ms. Compaction
+  rewrites the index at least once, even if keys rise with time.
+- At 7,800/s a shard, compaction made about 3% more transfers late while it ran. It has been slowed since, and not measured apart again on real machines.
+- The only soak of shared servers ran at 15,000/s on five machines, and 84% of its worst tier was on time.
+
+At the limit of 2,048 feeds, stalled readers of a gateway held up to 147 MB, for 30 s.

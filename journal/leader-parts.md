@@ -59,3 +59,12 @@ and 119, 109 and 102 at `4d5d1244`. Neither was punctual there.
 
 The code grew. Without tests, the leader and speculation went from 7,804 lines to 9,514, or from 6,003 to 7,256 without comments and blank lines.
 Private state needs methods and signatures where a field was read before.
+
+## What is still ugly
+
+- `shard/src/leader.rs` routes every event between a leader's parts, and has over 1,100 lines. `Speculation` is one struct whose methods are spread over four files.
+- Some words still have two meanings. A *report* is a channel's in the ledger, and a rejoining peer's in consensus;
+  *standing* is two types as well. A *flight* is a leader's from a slow machine, and also a request under way.
+- The ledger's statuses and steps are spelt out again in the gateway's JSON and in the checker's history. That
+  keeps those formats from changing by accident, and a new status must be added to all three.
+- `reverted_dependents_total` also counts a held payment whose payee closed, which depends on no revert.

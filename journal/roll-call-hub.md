@@ -57,3 +57,11 @@ with 0-97% of the instant tier. The direct calls' five other runs had 1-99%, wit
 - The oracle judged rejections only in gentle runs, and missed a hub that ignored exceptions for 5,000 seeds. It now judges every run, and catches that bug in about one seed of a hundred.
   Its first versions raised false alarms for a replaced leader that was misled about its lease, and for one that was deposed in the turn in which it rejected.
 - A ticket used to be answered before a resend of its payment was rejected, but only because the roll call began 20 ms late. Its revert is now proposed without waiting for a barrier.
+
+## What a decline waits for, in full
+
+- **A decline takes three round trips**, or four with more than 20 event loops, or five with a process for each replica. It waits for [every other shard's word](../docs/architecture.md#one-decline) that no money is on its way, so it is as slow as the slowest leader.
+  It also waits for the next poll: up to 75 µs for each loop, and 5 ms at most. With a process for each replica that is 50 µs for each shard, or 125 µs for each machine that can lead one if that is more, and at least 3 ms. So 320 processes miss the budget of 20 ms for many declines. A leader with very many overdrawn wallets waiting pauses between calls, for up to a millisecond a shard.
+- **While any shard is away, a real overdraft on any other gets `funds_pending` and is not declined**, because the absent shard may have acknowledged money for it.
+  The answer names that shard. It takes a second when the shard has just failed, and after that no longer than a decline. When more than four fail together, the first answers take another 250 ms for each four, while routes to them are looked for.
+  A dead path or a halted channel between two shards stops no declines, as long as a third shard's leader reaches both and the payment names no transfer of the other shard. Such a leader declines for about 1,000 wallets a second, or a third of that if it needs two hubs, and for 1,024 at once. The others get `funds_pending`, and their turn when they try again.
