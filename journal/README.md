@@ -30,6 +30,7 @@ in the repository.
 | **Replication** | |
 | [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
+| [recovery-argument](recovery-argument.md) | The rules of recovery and reconciliation in full, and the argument that they are enough |
 | [lost-machines](lost-machines.md) | The seats of a machine that does not return are vacated, and count as empty disks |
 | [many-shards-start](many-shards-start.md) | A window for an inquiry's questions and a budget for hellos let 256 shards start without a storm of elections |
 | [rolled-back-shards](rolled-back-shards.md) | Seeds roll whole shards back, and the oracle demands that those which serve are part of one consistent cut |

@@ -102,7 +102,7 @@ The loop's and the host's own code is about 4%. We take the gap to one shard for
 ## What went wrong
 
 **A dead process was still heard.** Routes are named by the loop, so a server that restarted with another number of loops got new routes, and its old connections stayed open. A late frame could then follow its successor's, which
-[the argument for witnesses](../docs/disks.md) rules out. A reader found it, with a failing test. Meeting a process now closes every route of another layout on its machine. The simulator has no routes, so it could not have.
+[the argument for witnesses](recovery-argument.md) rules out. A reader found it, with a failing test. Meeting a process now closes every route of another layout on its machine. The simulator has no routes, so it could not have.
 
 **Neighbours heard each other too soon.** We first delivered a message between two replicas of one host at once. A first start of 16 shards then took over 500 ms, we think because replicas testified before they had greeted their own peers.
 Such messages now wait until all ready replicas have had their turns, as they did in a wave.

@@ -47,7 +47,7 @@ If its snapshot was beyond the others' last commit, it could not check that comm
 | Refuse a vote whenever the voter's commit is before the candidate's snapshot | A majority with one replica that is far behind could then elect nobody |
 | **A random nonce of the leader in every position** | Chosen. It is the process's incarnation, so it needs no new randomness. It is part of every comparison, and of a snapshot's position |
 | **A lineage: the first position of each leader, kept with the vote and passed on by leaders** | Chosen too, as the nonce says nothing about what a snapshot covers. It is cut back to what every seat has reached, so it usually has one element |
-| Put the lineage in snapshots | It would close the last gap in [docs/disks.md](../docs/disks.md#two-histories). Not done: it changes how snapshots are lent and stored |
+| Put the lineage in snapshots | It would close the last gap in [the argument](recovery-argument.md#two-histories). Not done: it changes how snapshots are lent and stored |
 
 Only the two that were chosen were built. A follower also used to stop at the first append that contradicted it, so one late heartbeat of the stale leader could stop a healthy replica.
 It now ignores the append and asks its peers, and only a majority stops it.

@@ -54,7 +54,7 @@ The changed stories keep their faults. The one that no longer checks the balance
 In the last two, Bob's disks equal a true state after a power cut. So only Alice's shard can know better, and his must ask it before it serves. Terms and indexes cannot settle that, since both histories may have used them.
 
 **Fix.** A leader that is elected after a reboot of most of its shard compares its channels with those of every other shard, by the hashes of their receipts, before it serves.
-[`docs/disks.md`](../../docs/disks.md#reconciliation) has the rule and the argument. It joins the two designs that this entry used to list:
+[The argument](../recovery-argument.md#reconciliation) has the rule and the argument. It joins the two designs that this entry used to list:
 
 - *Ask the other way.* The rebooted shard asks whether its books fit. The receipts already bear a hash, so no frame, entry or book needs a nonce.
 - *Ask twice.* A shard whose marks spare it that question must answer through a leader, after which no returning disk can add to its log. The wait need not be in the log, since a replica gets no mark until it is over.

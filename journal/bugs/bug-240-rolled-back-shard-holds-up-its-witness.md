@@ -7,7 +7,7 @@ Nothing was lost, and the cluster recovered once the true volumes were back. The
 Otherwise it waited for that shard's leader. But logs that have gone back lack those receipts, and rightly elect nobody.
 
 **Fix.** The answers also count if every log ends before a commit which the asker's books record. The other conditions stay, so that shard must itself reconcile before it serves again.
-[`docs/disks.md`](../../docs/disks.md#reconciliation) has the argument.
+[The argument](../recovery-argument.md#reconciliation) has the argument.
 
 **Why that alone was not safe.** A shard may have served on old disks while the asker's true ones were away, and spent the money again without writing a receipt. Its new term could be below the lost one, and its logs then looked as if they had only gone back.
 So the first election after a reboot of a majority now jumps to the Unix time, as it already did after a disk was trusted. A log that went on then ranks above the commit, and the asker waits as before.

@@ -44,7 +44,7 @@ In case 1, books of a bounded size cannot tell an old commit from a lost one.
 
 **Third fix, for cases 2 and 3.** A reconciliation is now a double collect. It asks all the shards in rounds, until each has answered two in a row through the same leader or the same processes.
 Each round names the shards that answered the last one without a leader, and a leader raises its fence against each of those, once for each set of their processes.
-[`docs/disks.md`](../../docs/disks.md#why-it-asks-twice) has the argument. The last round must meet every condition that the only one had to, and a fence only makes a link open again.
+[The argument](../recovery-argument.md#why-it-asks-twice) has the argument. The last round must meet every condition that the only one had to, and a fence only makes a link open again.
 A first version demanded the same processes even under one leader. A follower that kept crashing then held it up for good, with seeds 970700373, 970700812 and 970701908, and in `and_while_a_follower_keeps_restarting`.
 
 **Fourth fix, for case 1.** A record that is older than all the 4,096 listed terms counts as lost, unless it is from before a restore. Each link opens with the term that its sender began 64 leaders ago, and the receiver renews an older record.

@@ -14,7 +14,7 @@ So does one broken path after an honest power cut, as in `shards_that_reboot_tog
 
 **Fix.** A leader's answer names what it records of every third shard. Lineages cannot settle every pair, since two honest records may be over eight elections apart.
 So a pair that is not known to share a history is put to the third shard itself in one more round, and one of its logs must hold both, unless it serves.
-[`docs/disks.md`](../../docs/disks.md#records-of-a-third-shard) has the rule.
+[The argument](../recovery-argument.md#records-of-a-third-shard) has the rule.
 
 **Why it is safe.** It only adds a round and a condition, so every answer that counts now would have counted before. Each record is a commit from before the question, so a shard that has lost nothing has them all in its longest log.
 A first version took the records only from leaders that serve. Two payees that reconciled at once then both served, as in `nor_if_both_payees_reconcile_at_once`.
