@@ -29,7 +29,8 @@ def each_command_needs_its_scope(it):
     money, holder = ["--amount=1", "--key=k{}"], cluster.shards[0][1].machine
     spare = next(up.machine for up in cluster.processes if up not in cluster.shards[0])
     needs = {
-        "read": [["wallet", "show", wallet], ["wallet", "history", wallet], ["lookup", paid["id"]], ["status"], ["set"],],
+        "read": [["wallet", "show", wallet], ["wallet", "history", wallet], ["lookup", paid["id"]],
+                 ["status"], ["set"]],
         "transfer": [["wallet", "open", 4000], ["wallet", "close", 4000],
                      ["transfer", f"--from={wallet}", f"--to={payee}", *money],
                      ["transfer", "--cancel", f"--from={wallet}", f"--to={payee}", *money]],
