@@ -17,7 +17,7 @@ pub fn limits(settings: &Settings) -> Limits {
         pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
         holds_max: settings.holds_max,
         assets_max: settings.assets_max,
-        weights: settings.cap_weights.clone(),
+        weights: settings.cap_weights.within(&settings.caps),
     }
 }
 

@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Amount, Asset, Books, Reason, Transfer, WalletId};
 
-use crate::{Speculation, Standing};
+use crate::{Caps, Speculation, Standing};
 
 /// What a million units of an asset count for in the caps on value. A unit of any other counts for one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,14 @@ use crate::{Speculation, Standing};
 pub struct Weights(pub BTreeMap<Asset, u64>);
 
 impl Weights {
+    /// The same, but none so light that `caps` would admit more than [`Caps::UNITS_MAX`] of its asset.
+    #[must_use]
+    pub fn within(&self, caps: &Caps) -> Self {
+        let widest = u128::from(caps.total.max(caps.incoming).0);
+        let least = (widest * 1_000_000).div_ceil(Caps::UNITS_MAX.into()) as u64;
+        Self(self.0.iter().map(|(&asset, &weight)| (asset, weight.max(least))).collect())
+    }
+
     /// What an amount counts for, rounded up.
     #[inline]
     pub fn weigh(&self, amount: Amount, asset: Asset) -> Amount {

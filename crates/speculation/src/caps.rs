@@ -36,6 +36,9 @@ impl Default for Caps {
 }
 
 impl Caps {
+    /// No cap admits more units than this, so that no sum of pending value can overflow.
+    pub const UNITS_MAX: u64 = 1 << 60;
+
     /// The tightest caps that allow whatever either of these two does.
     #[must_use]
     pub fn loosest(self, other: Self) -> Self {

@@ -252,7 +252,7 @@ impl Settings {
             ),
             (self.caps.count <= 200_000, "caps.count must be at most 200000"),
             (
-                self.caps.total.0.max(self.caps.incoming.0) < 1 << 60,
+                self.caps.total.0.max(self.caps.incoming.0) < Caps::UNITS_MAX,
                 "caps.total and caps.incoming must be below 2^60",
             ),
         ];

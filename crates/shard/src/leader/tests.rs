@@ -582,3 +582,22 @@ fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_sho
         assert_eq!((cx.counters.reverted_roots, cx.counters.reverted_value), (1, 80));
     });
 }
+
+/// The caps are bounded so that no sum of pending units can overflow, and a weight must not undo that.
+#[test]
+fn the_lightest_assets_under_the_widest_caps_overflow_no_sum() {
+    let (payee, asset) = ("2".parse().unwrap(), "POINTS".parse().unwrap());
+    lead(&Op::OpenAs(vec![payee], asset), |leader, cx| {
+        let settings = Settings::default().with_override("caps.incoming", (1 << 60) - 1).unwrap();
+        leader.reconfigure(cx, settings.with_override("cap_weights.POINTS", 1).unwrap());
+        // Each leader of the other shard has offered the same money, and was lost.
+        for term in 1..1_000 {
+            let id = format!("1:{term}").parse().unwrap();
+            let transfer =
+                Transfer::new(id, Kind::Payment(payee), Amount(1 << 58)).with_asset(asset);
+            let offer = Offer { attempt: Attempt { term, number: 1 }, transfer, depth: 1 };
+            leader.speculation.show(cx.now, cx.books, 1, offer);
+        }
+        assert_eq!(leader.status(cx.now, cx.books).pending, Amount(3 << 58));
+    });
+}
