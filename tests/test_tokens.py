@@ -226,3 +226,13 @@ def test_bad_limits_are_named_and_make_no_token(secure, flags, cause):
     ran = secure.run(f"token create bad --scopes {flags}")
     assert ran.returncode and cause in ran.stderr
     assert "bad" not in [it["name"] for it in secure.lines("token list")]
+
+
+def test_a_tied_token_that_polls_the_status_keeps_no_checkpoint_from_others(secure):
+    tied = secure.http(secure.create("poller --scopes read --wallets 7")["token"])
+    root = secure.http(secure.root)
+    number = root.post("/checkpoints").json()["number"]
+    # The gateway then has no fresh survey, and makes the next with the tied token.
+    time.sleep(1)
+    tied.get("/status").raise_for_status()
+    assert (root.get("/status").json()["checkpoint"] or {"number": 0})["number"] >= number

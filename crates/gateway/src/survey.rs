@@ -20,7 +20,9 @@ use futures::{
 use tokio::sync::Mutex;
 use tollgate_client::Client;
 use tollgate_ledger::{Scope, ShardId};
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings, clock, upgrade};
+use tollgate_wire::{
+    Cluster, Node, Refusal, ReplicaStatus, Reply, Request, Seat, Settings, clock, upgrade,
+};
 
 use crate::{
     api::{Checkpoint, Code, Problem},
@@ -45,10 +47,22 @@ pub struct Survey {
     pub replicas: BTreeMap<Node, Option<Box<ReplicaStatus>>>,
     /// The latest checkpoint summed, if it falls to this survey to tell it.
     pub checkpoint: Option<Checkpoint>,
+    /// The number of a later checkpoint, which no token that has asked so far may add up.
+    unsummed: Option<u64>,
     finished: Instant,
 }
 
 impl Survey {
+    /// Adds up the later checkpoint, unless the caller's token is tied to wallets.
+    async fn summed_by(mut self, caller: &Client) -> Self {
+        let Some(number) = self.unsummed else { return self };
+        match sum(caller, number).await {
+            Err(error) if matches!(error.refusal(), Some(Refusal::OutOfRange(_))) => {}
+            summed => (self.checkpoint, self.unsummed) = (summed.ok().or(self.checkpoint), None),
+        }
+        self
+    }
+
     /// Those that answered.
     pub fn up(&self) -> impl Iterator<Item = &ReplicaStatus> + Clone {
         self.replicas.values().filter_map(Option::as_deref)
@@ -108,8 +122,11 @@ impl Surveyor {
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
         if let Some(survey) =
-            latest.as_ref().filter(|survey| clock::now() - survey.finished < FRESH)
+            latest.as_mut().filter(|survey| clock::now() - survey.finished < FRESH)
         {
+            if survey.unsummed.is_some() {
+                *survey = Survey::clone(survey).summed_by(caller).await.into();
+            }
             return survey.clone();
         }
         let known = latest.as_ref().and_then(|survey| survey.checkpoint.clone());
@@ -170,29 +187,32 @@ impl Surveyor {
         let at_ms = crate::unix_ms();
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
+        let finished = clock::now();
         let mut survey =
-            Survey { cluster, at_ms, replicas, checkpoint: None, finished: clock::now() };
+            Survey { cluster, at_ms, replicas, checkpoint: None, unsummed: None, finished };
 
         // Among the machines, the one that leads shard 0 tells the equation.
         if self.machine.is_none() || survey.leader(0).is_some() {
             let leaders = survey.up().filter(|status| status.leader.is_some());
             let number = leaders.map(|leader| leader.checkpoint).min().unwrap_or(0);
             let is_new = number > known.as_ref().map_or(0, |known| known.number);
-            let summed = if is_new { sum(caller, number).await } else { None };
-            survey.checkpoint = summed.or(known);
+            (survey.checkpoint, survey.unsummed) = (known, is_new.then_some(number));
+            survey = survey.summed_by(caller).await;
         }
         Survey { finished: clock::now(), ..survey }
     }
 }
 
 /// The equation at a checkpoint, if every shard has cut it and can be reached.
-async fn sum(caller: &Client, number: u64) -> Option<Checkpoint> {
+async fn sum(caller: &Client, number: u64) -> Result<Checkpoint, tollgate_client::Error> {
     let ask = async |shard| {
         let first = caller.ask(shard, Request::Checkpoint(number)).await?;
         caller.whole_cut(shard, number, first).await
     };
-    let cuts = try_join_all((0..caller.cluster().shard_count()).map(ask)).await.ok()?;
-    Some(tollgate_client::Checkpoint::new(number, cuts).into())
+    // One shard comes first, so that a token which is refused troubles no other.
+    let mut cuts = vec![ask(0).await?];
+    cuts.extend(try_join_all((1..caller.cluster().shard_count()).map(ask)).await?);
+    Ok(tollgate_client::Checkpoint::new(number, cuts).into())
 }
 
 #[cfg(test)]
@@ -215,7 +235,8 @@ mod tests {
         let (cluster, replicas) = (client.cluster(), BTreeMap::new());
         // It stays fresh however slowly this runs.
         let finished = Instant::now() + Duration::from_secs(3_600);
-        let survey = Survey { cluster, at_ms: 0, replicas, checkpoint: None, finished };
+        let survey =
+            Survey { cluster, at_ms: 0, replicas, checkpoint: None, unsummed: None, finished };
         let surveyor = Surveyor::new(None);
         *surveyor.latest.lock().await = Some(Arc::new(survey));
 
