@@ -460,3 +460,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [328](bugs/bug-328-overtaken-during-a-roll-call.md) | A funded spend was declined for what a later one took during its roll call |
 | [329](bugs/bug-329-vouched-disk-asked-only-its-share.md) | A replica that started after `vouch` asked only some shards, and served a disk that had gone back |
 | [330](bugs/bug-330-rejected-refund-named-another-token.md) | A refund that its payment forbade named the token of an earlier request |
+| [331](bugs/bug-331-light-weight-overflows-pending.md) | A light weight under very wide caps let pending value overflow, and the leader panicked |
+| [332](bugs/bug-332-tied-token-froze-the-checkpoint.md) | A tied token that polled the status kept new checkpoints from everybody on that gateway |
+| [333](bugs/bug-333-statement-of-a-period-not-begun.md) | The statement of a period that had not begun opened and closed with different balances |

@@ -5,6 +5,7 @@ import io
 import json
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 
 import httpx
@@ -144,3 +145,15 @@ def test_a_forgotten_time_is_refused_and_later_balances_stay_right(tmp_path):
         is_forgotten()
         assert ledger.balance_at(wallet, lately).final == balance
         assert [it.balance_after for it in ledger.history(wallet, from_ms=lately)] == [balance + 1]
+
+
+def test_a_busy_wallets_period_that_has_not_begun_opens_as_it_closes(dev):
+    ledger, wallet, since_ms = dev.client(), dev.wallet(0), pause() + 3_600_000
+    command = [BINARY, "statement", str(wallet), f"--since={since_ms}", "--json"]
+    with ThreadPoolExecutor() as pool:
+        statements = pool.submit(lambda: [dev.run(*command) for _ in range(30)])
+        while not statements.done():
+            ledger.issue(key=new_key(), to=wallet, amount=1)
+    for statement in statements.result():
+        opening, closing = map(json.loads, statement.splitlines())
+        assert opening["balance"] == closing["balance"]

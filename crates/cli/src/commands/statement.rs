@@ -50,7 +50,9 @@ pub async fn run(Args { wallet, period, csv, format, remote }: Args) -> Result<E
     while let Some(mut page) = pages.try_next().await.with_context(whose)? {
         if std::mem::take(&mut is_first) {
             printer.heading()?;
-            printer.balance("opening", period.from_ms, page.opening)?;
+            // A period that has not begun lies at the end of the history, which may have moved on.
+            let opening = if end.next.is_some() { page.opening } else { end.closing };
+            printer.balance("opening", period.from_ms, opening)?;
         }
         let is_last = page.next > end.next;
         page.lines.retain(|it| Some(it.number) <= end.next && it.event.change_of(wallet) != 0);
