@@ -375,3 +375,18 @@ Most of these are of commit `22038bf` or an earlier one.
 - The only soak of shared servers ran at 15,000/s on five machines, and 84% of its worst tier was on time.
 
 At the limit of 2,048 feeds, stalled readers of a gateway held up to 147 MB, for 30 s.
+
+## A shared server beside a process for each replica
+
+These are of commit `22038bf` or an earlier one.
+
+| | shared server | a process for each replica |
+|---|---|---|
+| CPU for a transfer at 50,000/s on 64 shards, [with the machine's networking](../docs/performance.md) | 1,140 µs on forty machines, 420 on ten, and 230 on five | 1,260 to 1,380 µs on forty machines |
+| on time in the worst tier, on the same forty crowded machines | 95 to 97% | 90 to 96% |
+| the longest stall when a zone was lost | 449 ms | 590 ms |
+| logs and syncs | one log, and one sync for all the shards that are writing | one of each for every replica |
+| connections | one between any two [event loops](../docs/settings.md#a-servers-event-loops) of different servers, and one from a client to each loop | one for each pair of replicas that talk, and one from a client to each leader |
+| a replica breaks an invariant, or its archive fails | it stops alone, and the server starts it again | its process ends, and `up` starts it again |
+| the process is killed, or runs out of memory | every shard that it led has an election | one shard at most has an election |
+| the log is damaged | all its replicas doubt their disks, and catch up from their peers | one replica does |

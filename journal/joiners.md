@@ -104,3 +104,30 @@ A [small gap](../docs/limits.md#size-and-growth) remains, because the peer tells
 
 A fenced folder never serves again, but after an operator's override it may be the only place that has some commit. So the server marks a folder only if its replica was running and saw a joiner take its seat.
 `up` removes a marked folder once the seat's holder says that it has caught up. A replica that was down leaves no mark, and the command moves one that has diverged without a joiner.
+
+## The steps of a move
+
+1. The new replica starts as the shard's *joiner*. It copies the history and the books from one of the other seats, and takes no part in consensus.
+   The old replica goes on serving. If it leads, it hands over.
+2. Once the copy is on disk and **every other seat has caught up**, the shard's leader gives the joiner the seat. If the old replica answers, it first gets up to four election timeouts to log who its joiner is.
+3. The new replica fetches the last few seconds of the log, and logs how long that took. The shard is one replica short for that moment, and never two.
+
+A replica that does not answer is of no use to its shard, so its seat moves at once. The new one starts empty, and **its shard is one replica short
+until it has caught up**. That is allowed only if the other seats are a serving majority.
+
+If a third replica of the shard is down, step 2 waits for it. Bring it back, or move it first. Or pass `--at-once`, which treats the old replica as if it
+were dead. To call off a move that has not reached step 2, `move` the seat to the machine that has it now.
+
+If that third replica is to move too, the command moves it first. It does the same, without a copy, for one that has shown any [trouble](../docs/runbook.md#a-replica-is-not-serving) for 10 s while most of its shard has none.
+
+Each command returns once every new replica has caught up, has the whole history, and has earned its mark.
+
+- `replace` and `shrink` also wait until every running machine with a seat has heard of the removal. They name any that is down. Start that one with the latest file.
+  Afterwards run [`tollgate cert rotate`](../docs/certificates.md#after-a-machine-has-been-removed), so that the removed machine's key is refused.
+- They call off any interrupted move to a machine that they take out, which needs a leader in that move's shard.
+  A shard may also have logged a move that they cannot see yet, so they end by committing an empty change of settings in every shard, which its replicas log.
+  If a shard cannot commit for 10 s, they do all their other work, name that shard and exit with 1. Run them again once it can.
+- `up` removes the folder that a seat has left behind, once the new replica serves. It does that only if the old replica was running and saw a joiner
+  take its seat, and if the new replica says that it has applied the last entry of the old one's log. Other folders stay, such as those of a machine that was down or has been taken out, and those of a move that was called off. They are in `server/` or
+  `replicas/`, and the command names each seat's folder when it can be deleted. After [the override](../docs/disks.md#when-a-majority-of-disks-is-bad), such a folder may be the last copy of some commits, so reconcile first.
+  `up` also leaves a folder that has a `lost-events-*.txt`, an `aside/`, or a file that no server has written. It warns of each folder that stays, and says why.
