@@ -112,6 +112,7 @@ in the repository.
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
 | [lossy-leaders](lossy-leaders.md) | Followers count the heartbeats that they miss, and a leader that loses many is replaced |
 | [earlier-figures](earlier-figures.md) | The measurements of earlier builds, as they were reported |
+| [drill-runs](drill-runs.md) | The runs of the drills on earlier builds, and how the messages of a cascade grow |
 | [review](review.md) | What a second reader found that the simulator could not, the tests that could not fail, and a record of every reading of a changed test |
 
 ## Bugs

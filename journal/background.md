@@ -62,5 +62,5 @@ so it is reserved once the log has 2,048 entries.
 
 Bystanders suffered because a leader unwound as fast as it could, 512 reverts a turn at about 8 µs each, on every shard at once.
 It now makes 16 each millisecond, or a 128th of those waiting. A volley of withdrawals waits for its level to finish, or slower
-unwinding would mean more volleys. [The drill's figures](../docs/drills.md#cascade) show the trade: unwinding takes three to five times
+unwinding would mean more volleys. [The drill's figures](drill-runs.md#cascade) show the trade: unwinding takes three to five times
 as long, and about half as many messages again.

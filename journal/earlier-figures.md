@@ -219,7 +219,7 @@ or else all transfers of the shards that did not stall.
 
 The merchant's backlog was gone within a second of the majority's return. In the cascade, the one machine that replayed
 [the chains](../compare/cascade.py) could not keep up, so over half their payments came before their funding and were rejected, and the cascade was a quarter of
-its intended size. Other traffic was 88-93% on time in each second of that load, before and after the cut, at much the same p99. The full size has been run [on one machine](../docs/drills.md#cascade).
+its intended size. Other traffic was 88-93% on time in each second of that load, before and after the cut, at much the same p99. The full size has been run [on one machine](drill-runs.md#cascade).
 
 Stalls of 500 to 1,000 ms also occur in runs without any fault, which we put down to the network going dark, though no probe ran beside these.
 Leaders [left slow machines](slow-machines.md) 4 to 21 times in a cluster's first minute, and a few times a minute after that.
