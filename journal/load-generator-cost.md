@@ -85,3 +85,13 @@ A burst's goodput counts completions when they happen, since counting them when 
 
 `compare/bursts.py` draws a Poisson process whose rate jumps two to six times for 10 to 50 ms, about three times a second. With seed 1 its mean is 24,984/s, and its busiest 10 ms run at 120,500/s.
 Those shapes are chosen, and not fitted to any real trace. Its spends name their funding in `after`, since that is the only way for a replay to wait for an acknowledgment. The `wallet` mix covers spends that name none.
+
+## The default number of threads
+
+Each thread has its own connections, so needless threads cost the servers packets. By default `bench` counts its connections to the leaders, and gives each thread
+from 30,000 requests a second, if there are 64 or more, to 190,000, if there are only a few. At high rates it lets writes fill up instead of adding threads. Through HTTP a thread gets 8,000.
+`--threads` overrides that, and also changes what a seed draws.
+Once most of a thread's transfers have been late or refused for 100 ms, it sends and reads only every 0.5 to 5 ms, by how late they are. That leaves the cores to the servers, and counts towards every wait.
+
+On an idle machine of 32 cores with TLS, a transfer of the `brief` mix costs `bench` 2.3 to 2.6 µs when six threads offer 1,500,000/s to one shard.
+It costs 3.8 to 4.1 µs when twelve offer 3,000,000/s to 64 shards. Those are `generator_cpu_ns` in three runs of 3 s, in which the servers refused most of the load.

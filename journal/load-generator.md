@@ -119,3 +119,58 @@ Neither run had a violation.
 so the comparison tries all four and credits the best for each figure.
 
 What it costs now, and how it chooses its threads, is in [load-generator-cost](load-generator-cost.md).
+
+## The scoring and the mixes in full
+
+The load is open loop: each transfer leaves when it is due, whatever became of the others, and is
+timed from then. A transfer is **on time** if it is acknowledged at the tier asked for within the
+budget (`--network near`: 5, 10 and 20 ms; `far`: 35, 70 and 140), and is not reverted later. A
+refusal, downgrade, timeout or revert is a miss. A key conflict is left out, and so is a real overdraft.
+A rejection for lack of funds is a miss if the transfer is an onward spend, or if the payer's opening balance and acknowledged
+credits covered it and every other debit that had been sent, both when it left and when it was rejected.
+
+Three more classes are scored apart, each against its own budget:
+
+| class | budget | near | far |
+|---|---|---|---|
+| A balance read | the fast tier's | 10 ms | 70 ms |
+| A **decline**, which is the rejection of a real overdraft | the safe tier's, since it must hear from the other shards | 20 ms | 140 ms |
+| A **dependent** spend: a fast or safe one whose funding was not known to be final when it left | its tier's plus the fast tier's, since it needs two commits in a row | 20 or 30 ms | 140 or 210 ms |
+
+Declines and dependent spends still count in their tier's `count`, and are among its `left_out`. A read that fails is a miss.
+So is a payment that was meant to be declined and got any other answer. The `brief` mix scores no spend apart.
+
+**`--mix brief`** has funded payments alone. It never changes, and draws the same traffic from the same `--seed`, so that versions
+can be compared. The drills use it too. Arrivals are Poisson. The busiest 1% of payers make 22% of the payments, and likewise for payees.
+Of all transfers, 30% cross shards, 16% go to one merchant, and 80% are instant (under 100 units),
+15% fast and 5% safe. 2% are onward spends: a wallet with no funds passes a payment on the moment
+that it is acknowledged. `--onward-hops 4 --onward-tier fast` shows what such a chain costs without
+the instant tier.
+
+**`--mix wallet`** is the default, and is closer to real use. It is the `brief` mix with these changes:
+
+| change | detail | flag |
+|---|---|---|
+| One balance read for every transfer | Reads arrive by themselves, and choose their wallets as payers are chosen. They are not part of `--rate` | `--reads` |
+| 5% are declined | Wallets that never have money send ordinary payments, at all three tiers | `--declines` |
+| 10% are onward spends | The funding and the spend each draw a tier by `--tiers`, and the amount is under 100. No spend names its funding. Half come from a second client, which has its own connections and cannot hurry the funding | `--onward` |
+| 10% are one employer's safe salaries | They go evenly to every shard, in the first quarter of each second. At 50,000/s that is 20,000 a second while it lasts. The employer is the wallet of `--hot-payer-rate` | `--salaries` |
+| Half the keys are random UUIDs | A cluster with a [retention](../docs/retention.md) refuses those, so give it `--keys uuid7` | `--keys` |
+
+Salaries take the place of ordinary payments, and the merchant keeps its 16%. So on 64 shards 38% of all transfers cross shards,
+and 72% are instant, 13.5% fast and 14.5% safe. If the flags ask for more than the whole, onward spends give way first, then declines, and then salaries.
+
+**`--mix national`** is a whole country's wallet, whose users are placed at random. It is the `wallet` mix with `--cross-shard 0.98 --reads 5 --declines 0.07`, and is checked in the same way.
+
+**`--mix market`** is the `wallet` mix in which 30% of transfers have three legs and a reference of 41 bytes, and 10% capture a hold. The payee of each leg is drawn as any other is.
+A capture is due when its hold is granted, and releases a tenth of it. The holds are not part of `--rate`. They are scored apart, against the fast budget, and one that is not granted is a miss.
+
+### What the `wallet` mix checks as it runs
+
+It needs no history for this, and takes 48 more bytes of memory for each wallet. Each of these is a violation:
+
+- **A wrong read.** The final balance must include every debit known to be committed and every credit known to be complete when the read
+  left, and nothing that was sent after its answer. On a wallet with nothing under way that leaves one value. Pending value must have been sent by somebody.
+- **A wrong decline.** A payment was declined although its payer's final funds covered it throughout, or an empty wallet's payment was accepted.
+- **A wrongly rejected spend.** A spend was declined after its funding had been acknowledged. If the funding was not final yet, its revert can excuse that, and an outage cannot.
+  So it is then a violation if nothing was reverted. Otherwise it is a miss, and shows in `onward.rejected`.
