@@ -213,3 +213,140 @@ It has been rewritten, and is caught again.
 | `any-majority-is-witness` | a story: P12 | not tried |
 | `no-witness-after-reboot` | a story: P12 | not tried |
 | `ticket-despite-doubt` | a story: F5 | seed 960028216: P6: a revert takes all that was built on it |
+
+## Later long runs
+
+Seeds 930,000,000 to 930,099,999 at commit `6511a39`, in all five layouts: **12 failed. Eleven showed bugs that have since been fixed, one of them only up to a limit, and one showed a mistake of the simulator.**
+All twelve missed a deadline of the liveness check. None lost or created money, or gave a wrong answer. That was 254 simulated hours.
+The run has not been repeated since the fixes of bugs 86 to 88, 91 and 93, with which 5,000 other fresh seeds passed.
+
+| seeds | what went wrong | outcome |
+|---|---|---|
+| 930005105, 930017582, 930020346, 930020822, 930027215, 930062652, 930077901, 930081249, 930081634 | On slow disks, a leader whose archive was stuck handed over late or never | Fixed: [bug 91](bugs/bug-91-handover-behind-a-slow-commit.md), together with bug 87 |
+| 930052160 | Two candidates with slow disks could not hear each other, and deposed each other in turn | Fixed: [bug 101](bugs/bug-101-slow-candidates-take-turns.md) |
+| 930002580 | The majority needed a log-only replica, which was full for 5 s until it had saved a snapshot | Fixed, up to a far higher limit: [bug 42](bugs/bug-42-majority-waits-for-a-copy.md) |
+| 930053853 | Under `strict`, a leader lost power just as a move reached a majority's disks, so no replica learned of the commit. It then waited for the seat's old holder, which it could not hear | The [trace](review.md#seed-930053853) shows [the wait after a reboot](../docs/disks.md#after-a-reboot). The simulator was wrong to count the joiner in place of that holder. Its core now includes both, and with that alone the seed passes on `6511a39` |
+
+Most changes give a seed another schedule, so that it may pass for no reason. The nine seeds were therefore run on `6511a39` with those two fixes alone. Each kept its course until its leader's archive had been stuck for at least 2.5 s, and then passed.
+
+Seeds 950,000,000 to 950,032,999 ran on several commits from `fae4948` to `8749344`: 18,000 plain, and 5,000 each with `--fuzz`, `--cancels` and `--streams`. One failed, and is the first below.
+Seeds 950,040,000 to 950,040,999 pass at `19eb609`.
+Seeds 951,000,000 to 951,020,999 ran on several commits from `a5f17c6` to `69aaebc`: 7,200 plain, and 6,900 each with `--cancels` and `--streams`. One failed, and is the second below.
+
+These seeds outside CI's range also failed, in shorter runs:
+
+| seeds | what went wrong | outcome |
+|---|---|---|
+| 950012728 of the simulator, just after `a6b88ae` | Under heavy faults leaders refused moves, since in their short terms they never heard from both other shards. The simulated operator tried again every few milliseconds, each time with a new machine, until the oracle blamed the refusal of machine 2,049 | The simulator was wrong. Its operator now reuses such a machine, and no rule of the oracle has changed. A [second reading](review.md#seed-950012728) agrees |
+| 951002049 of the simulator, from `a5f17c6` to `69aaebc` | Three shards each needed a full log-only replica on one server, and their donor's disk was slow | Open: [bug 42](bugs/bug-42-majority-waits-for-a-copy.md), under a plan that lets a replica evict nothing and a server copy one snapshot at a time |
+| 8210 and 8396 of the simulator, at `3c17482` | A leader whose archive was stuck never handed over | Fixed: [bug 91](bugs/bug-91-handover-behind-a-slow-commit.md) |
+| 1200, 1270, 1600, 2419, 2476, 2498, 2502, 2800, 2815 and 2816 of the liveness tests in `crates/consensus` | Faults kept the shard's first start from ending, and that needs every replica | Open: [bug 131](bugs/bug-131-first-start-waits-for-all.md). The test heals the other replicas if each of the majority still waits for one of them, and then demands a commit |
+| 2516 and 6919 of the same | The shard had begun, but its majority needed a replica that had never taken part | Fixed: [bug 94](bugs/bug-94-never-took-part.md) |
+| 6001 of the same, since the fix of bug 94 | A first start had a replica that flapped, with syncs of 2.5 s. The first leader was elected within the 10 s, and too late to commit | Open: [bug 131](bugs/bug-131-first-start-waits-for-all.md). The test has not been loosened |
+| 8116 and 9540 of the same, and on later schedules 12716 | Faulty replicas won elections on slow disks. The first two waits were 13.3 and 10.2 s | Open: [bug 95](bugs/bug-95-failed-leaders-on-slow-disks.md) |
+
+With `--fuzz`, seeds 90,000,000 to 90,001,999 pass at `e17c94d`.
+
+## The faults and the checks in full
+
+**Each seed draws** 1 to 6 shards of 1, 3 or 5 replicas; a [layout](#layouts); settings, often extreme (a window of one, a
+snapshot every kilobyte, lots that last 20 ms); a few hundred requests of every kind on a few poor
+wallets; and some of these faults:
+
+| | |
+|---|---|
+| network | loss, repeats, reordering and delay; full, one-way and partial partitions; stalls; a leader cut from its followers that carries on, their connections reset; a dial falsely refused |
+| processes | pauses, also just after a reading of the clock; kills, power cuts in the middle of a write, blackouts of a shard or of all; clients that restart |
+| one replica alone | its archive fails, also while its write or snapshot is in flight; it panics in the middle of a turn; its own folder is damaged, wiped or put back from an old copy |
+| clocks | drift of up to a fifth; leaps |
+| disks | slow, full, failing, wiped, a flipped bit anywhere or in the log, an old copy, a traceless rollback with or without a reboot, and perhaps a second restart after it; the trap in which a bare majority holds an entry, one of them forgets it and the rest go away; a minority that falls far behind and copies slowly while others fail |
+| operators | handovers, SIGTERM, seats that move while the old holder runs on, to a new machine or to a running server; seats and whole shards that move after a copy, which may be slow or called off |
+| their mistakes | two moves at once; a replica that is away for several; the first cluster file with a raised revision, with wrong addresses, or on an empty folder; an old copy of a machine that comes back; one seat given to two machines at one address |
+
+Faults also pounce within milliseconds of an election, snapshot, skip, checkpoint, revert, handover, restart
+or move. They stay within [what is promised of disks](../docs/disks.md): fewer than half of a shard's are bad
+at once, and without `strict` a traceless rollback happens only while all else is well.
+
+**Most seeds then check [liveness](#liveness)**, while faults go on.
+
+**Then it heals**, sometimes to a bare majority first. Within 10 simulated seconds every receipt must be
+settled, every acknowledged transfer told its end, and no lot or dependent debit left. Some seeds then live
+again: restored from a checkpoint that caught money in escrow, or under a retention.
+
+**3% of seeds go on to a busy cluster** of four shards, in which offers may gather and one leader's machine is slow. That leader must leave within 8 s if its followers
+have machines of their own. In half of these runs a fault strikes during the handover, and in the others nothing may be reverted.
+
+### Layouts
+
+Each seed draws one of these, and `--layout` forces it.
+
+| layout | share of seeds | how replicas are put on machines |
+|---|--:|---|
+| `separate` | 40% | each has a process and a machine of its own, which is a host with a set of one |
+| `groups` | 25% | up to three shards share a fixed group of machines, and each machine runs one server |
+| `overlapping` | 15% | each shard has some of its machines in common with the next |
+| `crowded` | 10% | five seats on three machines, or three on two |
+| `mixed` | 10% | as `groups`, but the replicas of every other machine have processes of their own |
+
+A shared server has one to four event loops, and another number after each restart. They take their turns one at a time, so a loop can be behind with the news of the others.
+In the simulator two servers have one ordered connection, so a cut, a stall or a reset hits all their replicas. So does whatever happens to a process, a
+clock or a disk, and a disk is damaged only if every shard on it can bear that. A server opens its replicas one by one. When one stops
+alone, its port and its sessions are closed, and the server opens it again later.
+
+### Liveness
+
+A cluster that merely waits for its faults to end would pass a check that heals them first. So in seven seeds of ten,
+only a *core* of each shard is healed at first. The core is usually a bare majority. Its replicas run, reach each other,
+and have sound disks whose syncs take up to a second. They may all just have lost power. Under `strict` they may only have
+been killed, and must have their marks, or else the core is the whole shard, since [that is when a shard may wait](../docs/disks.md#what-a-starting-replica-waits-for).
+A shard in which no majority has marks is excused if it has no path both ways to some other shard ([bug 136](bugs/bug-136-one-way-paths-to-a-witness.md)).
+
+Everything else gets faults that last until the check is over:
+
+| | |
+|---|---|
+| replicas outside the core | down; connected to only some of the others, in one direction or both; a copied, old or empty disk; a full one, or one whose syncs take up to a minute; a network that comes and goes; pauses; a crash loop; a crash at every election that it wins. One of them is often the old leader, with the longest log |
+| paths between shards | dead between the likely leaders, or up to nine in ten of all paths, in one direction or both |
+
+A shared server that some core needs is spared as a whole, and so are the paths within a core. Its other replicas may still be down, crash or
+lose their folders alone.
+
+Meanwhile a client, which can reach every replica, keeps asking each shard to commit, and pays from each to the others.
+
+1. While the client waits, its shard must never go 10 s without a commit, however slow the core's disks are.
+2. The client must hear of its own commit within 10 s.
+3. Every receipt must be settled within 10 s, if a path leads each way among the replicas of its two shards. A replica
+   counts as part of a path if it stays up, and if the other shard has heard of its last move.
+
+The last two take several commits, and start again whenever a leader outside the core fails. So on slow disks they also get the
+time of seven syncs, which is one failover and one commit. A failure lists each replica's faults and state.
+
+### What is checked
+
+The oracle watches every write, sync and answer, and checks in the very turn in which they happen.
+
+| | |
+|---|---|
+| P1 | after every entry, and at every checkpoint, balances and receipts add up to what was issued |
+| P2 | every lot has an acknowledged debit behind it, is not final there already, and goes by its timeout |
+| P3 | an ID is decided once, credited or refunded once, and settled only after its credit |
+| P4, P5 | an entry is synced on a majority before anyone applies it; every answer but `tentative` is committed before it is given |
+| P6 | a debit commits only after all that it depends on; every ticket is honoured |
+| P7, P8 | the books' balances are those of the oracle's own accounts, which no revert touches, and never below zero |
+| P9 | amount, total, count, age, depth and incoming value stay within their caps; a downgrade was allowed, and says so |
+| P10 | [liveness](#liveness), and the 10 seconds after healing; a sound disk is never taken for a bad one |
+| P11 | no channel has more in flight than its window; a log-only replica holds no more than its limit; no replica spins |
+| P12 | a replica rejoins only with every committed entry that its seat had ever synced; it skips only what a majority has in full, and does not lead until it has that too |
+| agreement | all replicas have the same log, books and events; one leader a term; no channel halts; no replica panics |
+| seats | each generation is given once, by its shard's log; no cluster file holds any other, or goes back; no move leaves a shard short of a majority; a joiner is silent in consensus, is not seeded from the replica that it replaces, and gets its seat only after every earlier newcomer has caught up |
+| reads | balances, lookups and history are linearizable; a feed misses nothing; a cut is the true one |
+| handover | only a leader agrees to one, and only to a seat that exists; it then calls nothing `tentative` until all that it had called so is committed |
+| lease | no leader with a successor says `tentative`, unless a clock has misled it or an injected fault has held elections |
+| no needless harm | a rejection is deserved at its place in the log, and misses no payment that was acknowledged before and commits, even one that was only tentative; nothing built on a debit that commits is reverted, unless its lot timed out; planned handovers and restarts lose nothing |
+
+The clients' history then goes to the black-box checker, which shares nothing with the oracle.
+
+With `--paths` a batch counts the rare paths that it reached, and fails if it missed one. Random faults rarely let a resend be rejected before its ticket is shown,
+so 3% of the seeds go on to a cluster that stages that. The batch of `.ci/run` reaches each path about ten times or more.
+
+Two seeded unit tests copy history in shards that lose commits: `random_backfills` in `crates/consensus`, and `random_copies` in `crates/replica`.

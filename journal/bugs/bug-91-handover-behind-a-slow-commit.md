@@ -11,7 +11,7 @@ With the fixes of bugs 64 and 72 added to that commit, both seeds failed at the 
 **Fix.** Every handover by such a leader may wait 2.5 s for the last entry, and has an election timeout from when the successor is first asked. During any handover, a replica that has started gets no entry. It asks again at each heartbeat.
 
 **Tests.** `and_even_if_its_own_slow_disk_is_needed_for_every_commit` and `and_even_if_a_follower_restarts_more_often_than_the_disks_sync` in `crates/consensus`. Each fails without its part of the fix.
-With this fix and those of bugs 64, 72 and 87 added to `3c17482`, both seeds keep their course until the first handover, and then pass. Without this one, seed 8396 still fails. Nine more seeds of [a long run](../../docs/testing.md#the-last-long-run) failed in the same way, and pass with this fix and that of bug 87.
+With this fix and those of bugs 64, 72 and 87 added to `3c17482`, both seeds keep their course until the first handover, and then pass. Without this one, seed 8396 still fails. Nine more seeds of [a long run](../simulator.md#later-long-runs) failed in the same way, and pass with this fix and that of bug 87.
 
 **Cost.** If the successor dies before it is asked, the leader proposes nothing for up to 2.5 s longer. It was already refusing new payments. A replica that starts during a handover may rejoin only after it.
 
