@@ -36,3 +36,16 @@ leader that would have checked its token was the dead one. It now asks another s
 
 The tests asked whether a false token is refused, and it always was. None asked what it holds until then. The order must be: check the
 right, and then take the resource. The right is the scope that the resource exists for, and not merely a token that is genuine.
+
+## The limits on connections without a valid token, in full
+
+If the cluster has tokens, at most 1,024 connections are read on which none has succeeded yet. Others wait for their turn, which takes up to about a second during a flood, or up to about 30 s if meanwhile no shard has a leader.
+While any wait, a connection that has sent no valid token within 500 ms of its handshake is closed. If no leader can check its token, its requests get 3 s more to finish.
+With HTTP/1.1, one that has sent at most 4 KiB first gets 30 s to read an answer that has begun, such as a large cluster file. Beyond 1,024 of those, the one that has stalled for longest is closed.
+With HTTP/2, such a connection counts once more for every 64 KiB that it sends before its first success, and then does not get those 3 s.
+While a body over HTTP/2 waits for the check of its token, at most about 320 KiB more are read from its connection.
+A connection on which a token has stopped succeeding has its last token checked every 60 s, and is closed if that is not valid. Its requests get 6 s to finish.
+
+The token of an event stream, or of an answer over 4 KiB that is still being read, is checked every 10 s. If it has been revoked, the connection is closed.
+
+The places for HTTP/2 requests beyond each connection's first are as many as there may be connections. Connections on which no token has succeeded in the last 10 s share a further quarter of that. If those places are taken, a request with a token waits in one of another quarter while a leader checks the token. A stream that finds no place is reset with `REFUSED_STREAM`
