@@ -9,7 +9,10 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_wire::{Buffer, frame::StreamId};
+use tollgate_wire::{
+    Buffer,
+    frame::{self, Block, StreamId},
+};
 
 use super::congestion::Congestion;
 
@@ -48,6 +51,28 @@ impl CallQueues {
     pub fn admits(&mut self, now: Instant, stream: StreamId) -> bool {
         let Some(limit) = self.congestion.limit(now, self.bytes) else { return true };
         self.queues.get(&stream).is_none_or(|queue| queue.bytes * self.queues.len() < limit)
+    }
+
+    /// A block of this stream has been refused. If the connection is swamped, and the stream has a backlog
+    /// from before, gives up twice as many of its oldest payments and reads, and adds them to `refused`.
+    pub fn note_refused(&mut self, stream: StreamId, block: Block, refused: &mut Vec<u64>) {
+        self.congestion.note_refused(block.bytes);
+        let Some(kept_max) = self.congestion.kept_max() else { return };
+        let share = kept_max / self.queues.len();
+        let queue = self.queues.get_mut(&stream).expect("or it would have been admitted");
+        for _ in 0..2 * block.calls {
+            if queue.bytes <= share || queue.chunks.len() < 2 {
+                return;
+            }
+            let mut rest = queue.chunks[0].bytes();
+            let Some(request) = frame::skip_plain(&mut rest) else { return };
+            let length = queue.chunks[0].len() - rest.len();
+            queue.chunks[0].consume(length);
+            queue.chunks.pop_front_if(|chunk| chunk.is_empty());
+            queue.bytes -= length;
+            self.bytes -= length;
+            refused.push(request);
+        }
     }
 
     /// How long an answer to their client may wait for others.
@@ -95,10 +120,7 @@ impl CallQueues {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_wire::{
-        Call, Request, clock,
-        frame::{self, ClientFrame},
-    };
+    use tollgate_wire::{Call, Request, clock, frame::ClientFrame};
 
     use super::*;
 

@@ -1,7 +1,8 @@
 //! Tells overload from a burst, by how long a call would wait in its queue.
 //!
 //! A burst is queued whole. Only a queue that stays too long is held to what passes in [`WAIT_MAX`],
-//! so that it vanishes soon after the load falls.
+//! so that it vanishes soon after the load falls. What it had taken in by then is still served, unless
+//! the client goes on offering half as much again as passes. That is no burst, and the queue is *swamped*.
 
 use std::time::{Duration, Instant};
 
@@ -28,13 +29,24 @@ pub struct Congestion {
     /// How many would pass in `WAIT_MAX`, and for how many periods in a row the queue has been too long.
     passes: usize,
     periods: u32,
+    /// How many bytes were refused in this period, and for how many in a row that has been over half of what passed.
+    refused: usize,
+    swamped_periods: u32,
     /// What its client may bring in a turn.
     pub turn_work: usize,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
-        Self { since: None, passed: 0, passes: 0, periods: 0, turn_work: CLIENT_WORK_PER_TURN }
+        Self {
+            since: None,
+            passed: 0,
+            passes: 0,
+            periods: 0,
+            refused: 0,
+            swamped_periods: 0,
+            turn_work: CLIENT_WORK_PER_TURN,
+        }
     }
 }
 
@@ -46,6 +58,15 @@ impl Congestion {
         }
     }
 
+    pub fn note_refused(&mut self, bytes: usize) {
+        self.refused += bytes;
+    }
+
+    /// How many bytes may stay queued, if the queue is swamped.
+    pub fn kept_max(&self) -> Option<usize> {
+        (self.swamped_periods >= PERIODS_TOLERATED).then(|| 2 * self.allowed())
+    }
+
     /// How many bytes may be queued, if the queue is overloaded.
     pub fn limit(&mut self, now: Instant, queued: usize) -> Option<usize> {
         let elapsed = now - *self.since.get_or_insert(now);
@@ -55,8 +76,11 @@ impl Congestion {
             // Refusals keep the queue short, so only its running dry shows that an overload is over.
             let persists = self.is_overloaded() || (self.passed > 0 && queued > self.allowed());
             self.periods = if persists { self.periods.saturating_add(1) } else { 0 };
+            let is_swamped = self.passed > 0 && self.refused > self.passed / 2;
+            self.swamped_periods =
+                if is_swamped { self.swamped_periods.saturating_add(1) } else { 0 };
             self.since = Some(now);
-            self.passed = 0;
+            (self.passed, self.refused) = (0, 0);
         }
         self.is_overloaded().then(|| self.allowed())
     }

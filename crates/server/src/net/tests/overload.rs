@@ -142,3 +142,21 @@ fn a_client_with_a_long_queue_is_not_written_to_in_every_turn() {
     load.run(1_500, 3 * CLIENT_WORK_PER_TURN, &read());
     assert!((100..250).contains(&load.deliveries), "{}", load.deliveries);
 }
+
+#[test]
+fn a_payroll_is_served_whole_while_light_traffic_goes_on() {
+    let mut load = Load::new();
+    load.run(1, 2_000 * CLIENT_WORK_PER_TURN, &read());
+    let rows = load.sent_at.len() as u64;
+    load.run(3_000, CLIENT_WORK_PER_TURN / 4, &read());
+    assert_eq!(load.served.iter().filter(|&&(number, _)| number < rows).count() as u64, rows);
+}
+
+#[test]
+fn a_lasting_overload_does_not_keep_the_backlog_of_its_first_moments() {
+    let mut load = Load::new();
+    load.run(1, 2_500 * CLIENT_WORK_PER_TURN, &read());
+    load.run(1_500, 3 * CLIENT_WORK_PER_TURN, &read());
+    load.run(500, 0, &read());
+    load.assert_each_was_served_in_order_or_refused();
+}
