@@ -149,8 +149,8 @@ class Cluster(Stage):
         command = words([self.binary, "status", "--json", "--no-gateways", *self.file])
         status = json.loads(subprocess.run(command, capture_output=True).stdout)
         replicas = [it for shard in status["shards"] for it in shard["replicas"]]
-        roles = {it["role"] for it in replicas if it["machine"] == machine}
-        return roles <= {"leader", "follower"}
+        own = [it for it in replicas if it["machine"] == machine]
+        return all(it["role"] in ("leader", "follower") and not it["trouble"] for it in own)
 
     def offer(self, seconds: int) -> Result:
         return self.bench("--skip-setup", "--rate", self.args.rate, "--duration", seconds)
