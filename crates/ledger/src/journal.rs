@@ -57,10 +57,11 @@ pub(crate) struct Journal {
 }
 
 impl Journal {
-    #[inline]
+    #[inline(always)]
     pub fn note_write(&mut self, id: WalletId, before: &Wallet, wallets: usize) {
         // A payment writes both balances, and then links both wallets to its event.
-        let is_noted = || self.open.iter().rev().take(2).any(|note| note.0 == id);
+        let is_noted =
+            || matches!(&self.open[..], [.., one, other] if one.0 == id || other.0 == id);
         if before.last_event < self.first_event && !is_noted() {
             self.push((id, Some(*before)), wallets);
         }
@@ -73,7 +74,7 @@ impl Journal {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, note: Note, wallets: usize) {
         self.open.push(note);
         if self.open.len() == CHUNK_NOTES {
@@ -91,7 +92,8 @@ impl Journal {
 
     #[cold]
     fn seal(&mut self, wallets: usize) {
-        let chunk = Arc::new(mem::take(&mut self.open));
+        let next = Vec::with_capacity(self.open.len().next_power_of_two());
+        let chunk = Arc::new(mem::replace(&mut self.open, next));
         let notes_max = (wallets / WALLETS_PER_NOTE_MIN).max(CHUNK_NOTES);
         self.unsaved.take_if(|trail| trail.push(&chunk) > notes_max);
         self.unsummed.take_if(|trail| trail.push(&chunk) > notes_max);
