@@ -64,3 +64,21 @@ A day of 100,000 transfers a second, nearly all across shards, is about a teraby
 
 Reading the whole chain back at each backup would have made the cost follow the whole history after all. The base's books stand in for its events: their balances and the new events must lead to the new balances.
 That cannot tell two histories apart that differ only in their keys, so the base's last event must also have the same leader in the shard's feed. A test loses three payments and makes three equal ones.
+
+## Two lengths of history
+
+`compare/history.py` ran twice at each length, with eight shards on three servers and 100,000 wallets. All shared four cores of a crowded machine, without TLS, and with no load while they were timed.
+
+| events | a whole backup | adding 600,000 events | restoring one machine | filling an empty machine |
+|---|---|---|---|---|
+| 1.8 and 2.4 million | 1.5, 2.0 s | 0.56, 0.64 s | 1.5, 2.0 s | 1.5, 1.7 s |
+| 17.6 and 18.2 million | 15.0, 18.6 s | 0.77, 0.75 s | 12.2, 12.3 s | 10.2, 10.3 s |
+
+That is 46 bytes an event. A backup takes 1.1 million events a second, a restore 1.5 million and an empty machine 1.8 million. The next table only extends those lines, over four orders of magnitude, to twelve weeks on forty machines.
+
+| transfers a second | events | a whole backup | one day's increment | restoring, on all machines at once | replacing a machine |
+|---|---|---|---|---|---|
+| 50,000, with 30% across shards | 580 billion, 27 TB | 6 days | 1.7 hours | 13 hours | 11 hours |
+| 100,000, with 98% across | 2,100 billion, 99 TB | 23 days | 6.5 hours | 50 hours | 41 hours |
+
+So increments keep up with either target, but the rest is far from what disks could do. One client fetches every shard, and a restore rebuilds each index from the events.

@@ -65,3 +65,8 @@ This is by calculation, for the server of the first table.
 **A second reading** checked the sums, and ran nothing. They are right: 534 MiB in 9 s are 59 MiB a second, and 450 MiB at 27 MiB a second become 158 at 77. But they are estimates for two families of designs, and no proof.
 The first assumes that payers are spread evenly and that one read brings one wallet. A load with few busy wallets would be served early by paged books. The second assumes that the log is no more compact than it is.
 What holds for any design is that some disk is too slow. So this stays an open bug, and is not among those that no design can fix.
+
+## Packed wallets and increments
+
+Two assumptions above were wrong. A wallet packs into 6 to 8 bytes, and saving only the changed wallets is far more compact than the log. With [both](../increments.md), servers of 62 million wallets in eight shards
+read 580 MiB, and served 6.5 s after a power cut on an imitated disk of 125 MiB a second. A server of 64 small shards gains only the packing under load, and was not measured again. The bug stays open for slower disks.
