@@ -91,7 +91,7 @@ impl LogWriter {
         queue: Arc<dyn Queue>,
         loops: &[Notifier],
     ) -> io::Result<Vec<Self>> {
-        let thread = Pool::new("log", 1, || {}, &loops[0])?;
+        let thread = Pool::new("log", 1, tollgate_storage::go_first, &loops[0])?;
         let (log, speed) = (Mutex::new(Box::new(log) as _), Mutex::default());
         let disk = Arc::new(Disk { log, queue, loops: loops.to_vec(), slow_sync, speed });
         let writer = |(event_loop, notifier)| Self {

@@ -1,32 +1,14 @@
-//! Keeping background threads out of the way of those that clients wait for.
+//! Keeping background writes out of the way of those that clients wait for.
 //!
 //! A disk that is handed megabytes at once holds up every log on it, and on a virtual machine the
 //! network too. So background work writes a write chunk, syncs it, and rests for as long as it can afford.
 
 use std::time::{Duration, Instant};
 
-/// Enough that a waking event loop always goes first, and little enough that a saturated machine
-/// still gives the background about a tenth of a loop's share.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
-
 /// A batch of the archive, a segment of the log and a usual snapshot are each 20 to 40 write chunks.
 const RESTS_PER_PERIOD: u32 = 64;
 /// This is 5 MiB a second, which nothing notices.
 const REST_MAX: Duration = Duration::from_millis(50);
-
-/// Lowers the calling thread's claim on the CPU. Only Linux has that for a single thread.
-///
-/// However nice it is, a thread that wakes may take a loop's core for milliseconds. A batch thread does not.
-#[allow(unsafe_code, reason = "no library here sets a thread's policy")]
-pub fn give_way() {
-    #[cfg(target_os = "linux")]
-    {
-        // SAFETY: zeros are a valid priority, which the kernel only reads.
-        unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-        let _ = rustix::process::nice(NICENESS);
-    }
-}
 
 /// The rest between the write chunks of a chore that comes up once in a `period`.
 pub(crate) fn rest_for(period: Duration) -> Duration {

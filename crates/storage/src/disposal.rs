@@ -41,7 +41,10 @@ pub(crate) fn rename(from: &Path, to: &Path) -> io::Result<()> {
 fn dispose_of(path: &Path, take_name: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     static WAITING: LazyLock<SyncSender<Doomed>> = LazyLock::new(|| {
         let (sender, receiver) = mpsc::sync_channel(WAITING_MAX);
-        let work = || receiver.into_iter().for_each(|it: Doomed| _ = it.shorten());
+        let work = || {
+            crate::give_way();
+            receiver.into_iter().for_each(|it: Doomed| _ = it.shorten());
+        };
         thread::Builder::new().name("disposal".into()).spawn(work).ok();
         sender
     });

@@ -152,7 +152,11 @@ impl Files for RealFiles {
     }
 
     fn spawn(&self, chore: Box<dyn FnOnce() + Send>) -> io::Result<()> {
-        thread::Builder::new().name("log-chore".into()).spawn(chore).map(drop)
+        let work = || {
+            crate::give_way();
+            chore();
+        };
+        thread::Builder::new().name("log-chore".into()).spawn(work).map(drop)
     }
 
     fn rest(&self, pace: Pace) {
