@@ -176,7 +176,10 @@ impl Command {
             Self::Vouch(args) => trust_disk::vouch(args),
             Self::TrustDisk(args) => trust_disk::run(args),
             Self::Fault(args) => light(fault::run(args)),
-            Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
+            Self::Bench(args) => {
+                crate::purging::move_to_background();
+                light(async { bench::run(&args).await.map(Exit::unless) })
+            }
             Self::Echo(args) => echo::run(&args).map(|()| Exit::Done),
             Self::Check(args) => check::run(&args).map(Exit::unless),
             Self::Drill(args) => light(drill::run(args)),

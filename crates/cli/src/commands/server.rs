@@ -77,6 +77,7 @@ fn run(
     let (watch, cluster) = (Some(cluster.clone()), read_cluster(&cluster)?);
     let memory_bytes = memory_bytes.unwrap_or_else(default_memory_bytes);
     crate::huge_pages::allow_for_server(server.nodes(&cluster).len(), memory_bytes);
+    crate::purging::move_to_background();
     tollgate_server::run(Options {
         cluster,
         watch,
