@@ -2,26 +2,47 @@
 
 use std::time::{Duration, Instant};
 
+use tollgate_replica::Sharing;
+
 /// A host that has had replicas waiting for their turns for this long is saturated.
 const BEHIND_MAX: Duration = Duration::from_millis(10);
 /// It counts as that for a while longer, since the work that it then saves lets it catch up.
 const SATURATED_FOR: Duration = Duration::from_millis(100);
+/// A host is busy for this long after any poll that has left a replica waiting.
+const BUSY_FOR: Duration = Duration::from_millis(20);
+/// The leaders of a busy host do as much unawaited work together as so many would alone.
+const LEADERS_PER_THRIFT: u32 = 4;
+const THRIFT_MAX: u32 = 4;
 
 pub(crate) struct Slack {
+    busy_until: Instant,
     behind_since: Option<Instant>,
     saturated_until: Instant,
 }
 
 impl Slack {
     pub fn new(now: Instant) -> Self {
-        Self { behind_since: None, saturated_until: now }
+        Self { busy_until: now, behind_since: None, saturated_until: now }
     }
 
     /// A poll has ended. The host `is_behind` if that has left a replica ready.
     pub fn note_poll(&mut self, now: Instant, is_behind: bool) {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        if is_behind {
+            self.busy_until = now + BUSY_FOR;
+        }
         if self.behind_since.is_some_and(|since| now >= since + BEHIND_MAX) {
             self.saturated_until = now + SATURATED_FOR;
+        }
+    }
+
+    /// How each of the host's leaders should pace itself.
+    pub fn sharing(&self, now: Instant, leaders: u32) -> Sharing {
+        let thrift = (leaders / LEADERS_PER_THRIFT).clamp(1, THRIFT_MAX);
+        Sharing {
+            // A frame that needs no packet still takes time.
+            frames_per_packet: if self.is_saturated(now) { 1 } else { leaders.max(1) },
+            thrift: if now < self.busy_until { thrift } else { 1 },
         }
     }
 
@@ -33,6 +54,16 @@ impl Slack {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_many_leaders_of_a_busy_host_put_work_off() {
+        let now = Instant::now();
+        let mut slack = Slack::new(now);
+        let thrifts = |slack: &Slack, at| [5, 9, 99].map(|it| slack.sharing(at, it).thrift);
+        assert_eq!(thrifts(&slack, now), [1; 3]);
+        slack.note_poll(now, true);
+        assert_eq!([now, now + BUSY_FOR].map(|at| thrifts(&slack, at)), [[1, 2, 4], [1; 3]]);
+    }
 
     #[test]
     fn only_a_host_that_stays_behind_is_saturated_and_not_for_long() {

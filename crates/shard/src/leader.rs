@@ -187,6 +187,11 @@ impl Leader {
         self.roll.set_machines(self.peers.shard_count(), machines);
     }
 
+    pub fn set_sharing(&mut self, sharing: crate::Sharing) {
+        self.proposer.set_thrift(sharing.thrift);
+        self.peers.set_sharing(sharing);
+    }
+
     pub fn set_lease(&mut self, lease: Option<Instant>) {
         self.speculation.set_lease(lease);
     }

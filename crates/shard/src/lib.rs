@@ -43,6 +43,7 @@ mod request;
 mod retention;
 mod roll;
 mod scheduler;
+mod sharing;
 mod speculating;
 mod split;
 mod strain;
@@ -61,4 +62,5 @@ pub use self::{
     },
     roll::Polling,
 };
+pub use sharing::Sharing;
 pub use tollgate_ledger::TokenId;

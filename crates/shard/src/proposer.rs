@@ -40,6 +40,9 @@ pub(crate) struct Proposer {
     latency: Duration,
     strain: Strain,
     lazy_pause: Duration,
+    /// That pause is so many times as long. It stays well below the age at which nothing more goes instant.
+    thrift: u32,
+    thrift_max: u32,
     /// For each round, the index of its last entry, and when it began.
     in_flight: VecDeque<(u64, Instant)>,
     /// The entries of those rounds, with their indexes.
@@ -61,6 +64,9 @@ impl Proposer {
             strain: Strain::new(now),
             gap_min: Duration::from_micros(settings.round_gap_us),
             lazy_pause: Duration::from_micros(settings.lazy_round_us),
+            thrift: 1,
+            thrift_max: (settings.caps.age_ms * 1_000 / 4 / settings.lazy_round_us.max(1))
+                .clamp(1, u32::MAX.into()) as u32,
             in_flight: VecDeque::new(),
             entries: VecDeque::new(),
             backlog: 0,
@@ -68,6 +74,10 @@ impl Proposer {
             awaited: false,
             blocked: false,
         }
+    }
+
+    pub fn set_thrift(&mut self, thrift: u32) {
+        self.thrift = thrift.min(self.thrift_max);
     }
 
     /// Queues ops that nobody is waiting for.
@@ -178,7 +188,7 @@ impl Proposer {
         } else if self.in_flight.len() >= self.in_flight_max {
             None
         } else if !self.awaited {
-            Some(self.last_at + self.lazy_pause)
+            Some(self.last_at + self.lazy_pause * self.thrift)
         } else if self.in_flight.is_empty() {
             Some(self.last_at)
         } else {
@@ -234,6 +244,20 @@ fn pack_witnesses(ops: impl ExactSizeIterator<Item = Op>) -> Vec<Op> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn thrift_delays_no_awaited_round_and_none_beyond_a_quarter_of_the_cap_on_age() {
+        let (now, mut settings) = (tollgate_wire::clock::now(), Settings::default());
+        for (age_ms, pause_ms) in [(250, 40), (100, 20), (20, 10)] {
+            settings.caps.age_ms = age_ms;
+            let mut proposer = Proposer::new(now, &settings);
+            proposer.set_thrift(4);
+            proposer.extend([Op::Forget(1)]);
+            assert_eq!(proposer.next_wake(), Some(now + Duration::from_millis(pause_ms)));
+            proposer.mark_urgent();
+            assert_eq!(proposer.next_wake(), Some(now));
+        }
+    }
 
     #[test]
     fn a_long_backlog_turns_clients_away_only_once_its_oldest_round_is_late() {

@@ -17,6 +17,7 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::Settings;
 
 use super::link::{Priority, ScheduleChange};
+use crate::Sharing;
 
 /// When many leaders do not answer, the cluster is starting or overloaded, and more hellos only add
 /// messages and connections. So each beyond the first few puts the next hellos off, up to a limit.
@@ -33,24 +34,17 @@ const PRIORITIES: [Priority; 4] =
 /// A rate of frames, and the time through which it has been spent.
 struct Bucket {
     frame_cost: Duration,
-    /// So many frames are charged as one.
-    frames_per_packet: u32,
     spent_until: Instant,
 }
 
 impl Bucket {
     fn new(now: Instant, frames_per_s: u32) -> Self {
-        Self {
-            frame_cost: Duration::from_secs(1) / frames_per_s,
-            frames_per_packet: 1,
-            spent_until: now,
-        }
+        Self { frame_cost: Duration::from_secs(1) / frames_per_s, spent_until: now }
     }
 
     /// A frame that could not wait runs up no debt, or no later one would ever be early.
-    fn spend(&mut self, now: Instant) {
+    fn spend(&mut self, now: Instant, cost: Duration) {
         let most = now + self.frame_cost * (BURST_FRAMES + 1);
-        let cost = self.frame_cost / self.frames_per_packet;
         self.spent_until = (self.spent_until.max(now) + cost).min(most);
     }
 
@@ -65,6 +59,7 @@ pub(super) struct Pacer {
     /// Each frame that nobody awaits is charged to both.
     visible: Bucket,
     bookkeeping: Bucket,
+    sharing: Sharing,
     /// When the next batch of withdrawals may leave, the least time between two, and whether one
     /// is leaving now.
     batch_at: Instant,
@@ -82,6 +77,7 @@ impl Pacer {
             queues: Default::default(),
             visible: Bucket::new(now, settings.offer_frames_per_s),
             bookkeeping: Bucket::new(now, settings.lazy_frames_per_s),
+            sharing: Sharing { frames_per_packet: 1, thrift: 1 },
             batch_at: now,
             batch_gap: ride_along,
             is_in_batch: false,
@@ -102,9 +98,8 @@ impl Pacer {
         self.hello_at = self.hello_at.into_iter().chain(change.hello_at).min();
     }
 
-    /// So many leaders write to the same connections, and their frames share packets.
-    pub fn share_packets(&mut self, leaders: u32) {
-        self.visible.frames_per_packet = leaders.max(1);
+    pub fn set_sharing(&mut self, sharing: Sharing) {
+        self.sharing = sharing;
     }
 
     /// More withdrawals will come at that time, and the next batch can wait for them.
@@ -137,8 +132,9 @@ impl Pacer {
             Priority::Awaited => {}
             Priority::Spreading => self.is_in_batch = true,
             Priority::Visible | Priority::Bookkeeping => {
-                self.visible.spend(now);
-                self.bookkeeping.spend(now);
+                let Sharing { frames_per_packet, thrift } = self.sharing;
+                self.visible.spend(now, self.visible.frame_cost / frames_per_packet);
+                self.bookkeeping.spend(now, self.bookkeeping.frame_cost * thrift);
             }
         }
         self.queues[priority as usize].pop_front().map(|(peer, _)| peer)

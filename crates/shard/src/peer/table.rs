@@ -18,7 +18,7 @@ use super::{
     pacer::Pacer,
     sources::Sources,
 };
-use crate::{Context, request::peers_paid};
+use crate::{Context, Sharing, request::peers_paid};
 
 /// How many times `funds_wait_ms` a silent shard is waited for: by default, past a failover.
 const ABSENT_AFTER_WAITS: u32 = 4;
@@ -351,9 +351,8 @@ impl Peers {
         self.get(node.shard).seats.strain_of(node.seat)
     }
 
-    /// Its host has so many leaders, whose frames share packets.
-    pub fn share_packets(&mut self, leaders: u32) {
-        self.pacer.share_packets(leaders);
+    pub(crate) fn set_sharing(&mut self, sharing: Sharing) {
+        self.pacer.set_sharing(sharing);
     }
 
     /// A client says that money which it has sent to `shard` is being spent.
