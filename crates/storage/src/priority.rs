@@ -4,8 +4,11 @@
 //! waits for the rest of the other thread's time slice, which is up to 3 ms. The log's thread wakes
 //! two or three times for each sync, so those waits look like a slow disk (`journal/waiting-for-a-core.md`).
 
+use crate::cores::{Duty, settle};
+
 /// Lowers the calling thread's claim on the CPU. Every thread that no client waits for calls this.
 pub fn give_way() {
+    settle(Duty::Background);
     #[cfg(target_os = "linux")]
     linux::change(|it| {
         // However nice it is, an ordinary thread that wakes may take a loop's core.
@@ -15,9 +18,10 @@ pub fn give_way() {
     });
 }
 
-/// Lets the calling thread run as soon as it wakes, from Linux 6.12 on. Its share of the CPU stays
+/// Lets the log's thread run as soon as it wakes, from Linux 6.12 on. Its share of the CPU stays
 /// the same, so this takes no privilege.
 pub fn go_first() {
+    settle(Duty::Log);
     #[cfg(target_os = "linux")]
     linux::change(|it| it.sched_runtime = linux::SHORTEST_SLICE_NS);
 }
