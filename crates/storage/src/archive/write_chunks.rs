@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{JOB_CANCELLED, pool::Pool};
+use super::{JOB_CANCELLED, batch::EVENTS_MAX, pool::Pool};
 use crate::{background::rest_for, files::WRITE_CHUNK_BYTES};
 
 /// A few hundred entries of the index, which take about 200 µs.
@@ -53,9 +53,12 @@ impl Tempo {
     }
 
     /// A batch has filled, and now this many of its archive wait for the disk.
-    pub fn note_full(&self, unwritten: usize) {
+    ///
+    /// Many archives have small batches, which fill more often at the same rate of events. So times
+    /// count as if the `capacity` were the largest.
+    pub fn note_full(&self, capacity: usize, unwritten: usize) {
         let mut beat = self.lock();
-        let time = beat.filled_at.elapsed();
+        let time = beat.filled_at.elapsed().mul_f64(EVENTS_MAX as f64 / capacity as f64);
         beat.rest = if unwritten > 1 { Duration::ZERO } else { rest_for(time) };
         // A long lull must not keep the next burst from being noticed.
         beat.period =
@@ -146,5 +149,23 @@ impl Rests {
                 thread::sleep(rest);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pool_is_busy_by_its_rate_of_events_and_not_of_batches() {
+        let is_busy = |capacity| {
+            let tempo = Tempo::new();
+            for _ in 0..4 * PERIODS_AVERAGED {
+                tempo.lock().filled_at -= BUSY_PERIOD / 4;
+                tempo.note_full(capacity, 1);
+            }
+            tempo.is_busy()
+        };
+        assert_eq!([EVENTS_MAX, EVENTS_MAX / 8].map(is_busy), [true, false]);
     }
 }
