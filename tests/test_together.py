@@ -77,7 +77,8 @@ class Market:
         for answer in answers:
             self.note(answer)
         for answer in answers:
-            if "refund_of" in answer and answer["status"] != "completed":
+            is_lost = fault == "kill-leader" and answer["reason"] == "leader_lost"
+            if "refund_of" in answer and answer["status"] != "completed" and not is_lost:
                 assert answer["reason"] == "exceeds_payment"
                 assert answer["amount"] > self.left[payment_of(answer)]
         self.times.append(time.time_ns() // 1_000_000 - 20)
