@@ -390,3 +390,68 @@ These are of commit `22038bf` or an earlier one.
 | a replica breaks an invariant, or its archive fails | it stops alone, and the server starts it again | its process ends, and `up` starts it again |
 | the process is killed, or runs out of memory | every shard that it led has an election | one shard at most has an election |
 | the log is damaged | all its replicas doubt their disks, and catch up from their peers | one replica does |
+
+## Beside TigerBeetle
+
+**On five real machines, Tollgate sustains about TigerBeetle's throughput, with a third of its median latency and a worse p99.** The aims of twice its throughput and a fifth of its p99 are missed.
+These are three runs in turns at `f36725c`, on machines with four cores, with a million accounts. TigerBeetle is credited with its best pacing for each figure, and Tollgate only with rates at which it shed nothing.
+
+| | TigerBeetle 0.17.8 | Tollgate, one shard, safe |
+|---|---|---|
+| most transfers a second, for 5 s | 218,000, 197,000, 203,000 | 296,000, 205,000, 164,000 |
+| p50 at 50,000/s, ms | 15.9, 17.7, 17.7 | 5.6, 6.0, 5.7 |
+| p99 at 50,000/s, ms | 61, 64, 77 | **95, 88, 109** |
+
+Tollgate's run at 50,000/s came just after TigerBeetle had been stopped, and the echo beside it then had a p99 of over 40 ms too. Alone on the same machines, five runs had a p99 of 8 to 10 ms,
+two of them just after a file of TigerBeetle's size was deleted. So something stalls the whole machine at that moment, and we have not found what. TigerBeetle's third run was stopped before its balances were checked.
+
+An earlier comparison flattered Tollgate, since it counted rates at which Tollgate was shedding load. Each machine had
+eight cores and a disk of its own, and two were losing a third or more of their CPU to their hosts. These are three runs in turns at `a3ffacb`:
+
+| | TigerBeetle 0.17.8 | Tollgate, one shard |
+|---|---|---|
+| most transfers a second | 292,000, 201,000, 174,000 | 350,000, 467,000, 412,000 (overloaded, and shedding the rest) |
+| p50 at 50,000/s, ms | 27, 29, 26 | 5.8, 6.2, 5.9 |
+| p99 at 50,000/s, ms | 160, 168, 177 | 9, **86**, **88** |
+
+We have not traced our slow tail in two of those runs. Everything below was measured on one machine, which flatters our p99. So did our
+driver in all these tables: it let transfers gather for only 0.1 ms before it handed them to TigerBeetle. With 40 ms, TigerBeetle's p99 on one machine fell from 183 to 55 ms.
+The driver now [tries several pacings](../docs/comparisons.md#how-each-is-driven).
+
+Tollgate has become [quicker by half or more](one-shard.md#results) since the first comparison, which is further down. The latest was
+at `26b64f9`, on an otherwise idle 32-core virtual machine with one disk. All three runs are shown.
+
+| | transfers a second | p50, ms | p99, ms |
+|---|---|---|---|
+| TigerBeetle 0.17.8, at its best | 157,000, 115,000, 184,000 | 138, 200, 124 | 335, 425, 324 |
+| Tollgate, offered 367,000/s | 310,000, 329,000, 312,000 (all fell behind, and shed the rest) | 164, 119, 165 | 261, 309, 342 |
+| TigerBeetle, offered 50,000/s | | 46, 68, 53 | 196, 272, 211 |
+| Tollgate, offered 50,000/s | | 1.8, 1.5, 1.7 | 5.7, 2.7, 2.9 |
+
+The medians give 1.99 times its throughput, where the aim is 2. Best against best, it is 1.8 times.
+
+Two more were made on a 32-core Intel virtual machine that **other work kept at a load of 16 to 21**, with both sides' data in memory. All runs are shown.
+
+| | transfers a second | p50, ms | p99, ms |
+|---|---|---|---|
+| TigerBeetle 0.17.8, at its best | 153,000, 176,000, 149,000 | 127, 110, 153 | 315, 381, 304 |
+| Tollgate at `7ae0fd5`, offered 335,000/s | 136,000, 303,000, 252,000 (all fell behind) | 199, 56, 178 | 449, 299, 375 |
+| TigerBeetle, the second time | 127,000, 165,000, 182,000 | 160, 123, 114 | 379, 312, 302 |
+| Tollgate at `307ccbd`, offered 350,000/s | 338,000 (it fell behind), 350,000, 310,000 (it fell behind) | 2.0, 1.5, 139 | 168, 42, 455 |
+| TigerBeetle, offered 50,000/s, all six | | 43 to 126 | 175 to 763 |
+| Tollgate, offered 50,000/s, all six | | 0.4 to 1.0 | 0.8 to 3.8 |
+
+Those medians give 1.65 times its throughput the first time and 2.05 the second. So twice is within reach
+and not established. Alone on an idle AMD machine, with TLS and a disk, Tollgate did 331,000, 369,000 and 370,000/s.
+
+The first comparison was at `1a996e7`, on an otherwise idle 32-core AMD EPYC virtual machine with one disk. All three runs are shown.
+
+| | transfers a second | p50, ms | p99, ms |
+|---|---|---|---|
+| TigerBeetle 0.17.8, at its best | 169,000, 175,000, 171,000 | 118, 115, 121 | 345, 309, 292 |
+| Tollgate, offered 316,000/s | 281,000 (it fell behind), 305,000, 316,000 | 770, 41, 7.9 | 909, 217, 58 |
+| TigerBeetle, offered 50,000/s | | 49, 46, 44 | 181, 178, 168 |
+| Tollgate, offered 50,000/s | | 1.2, 0.9, 0.9 | 6.0, 3.2, 2.7 |
+
+That was 1.8 times its throughput. With its data in memory instead,
+TigerBeetle reached 214,000 to 262,000/s in short trials on a busy machine, so on a quicker disk the gap may close.
