@@ -3,7 +3,7 @@
 ## The problem
 
 One shard should carry five times TigerBeetle's best, which is about 900,000 safe transfers a second. It did about 480,000, since its leader's thread spent over 2,000 ns on each, where the roofline is 210.
-[The last attempt](blocks.md) had concluded that this thread waits for memory. **The aim is missed again.**
+[The last attempt](blocks.md) had concluded that this thread waits for memory. **The aim is missed again**, at about 630,000.
 
 ## Where the time goes
 
@@ -33,6 +33,18 @@ These are from the driver, with a million skewed wallets and syncs of eight turn
 | All five, 64 shards and 100 calls a turn | | 0.97, 0.94, 0.97 |
 
 No single row stands clear of the noise. A sixth of the instructions bought a tenth of the time.
+
+Two changes need real sockets or real syncs, and **neither was measured properly alone**.
+
+- **The write thread.** Its first form completed 523,000 and 577,000 a second, and the same build without it 528,000, in single runs. On a busy machine the kernel's share of the leader's samples fell from 17% to 10%.
+- **A leader applies four slices of its own entries in a poll**, so no queue of committed transfers forms. Applying earlier terms' entries that quickly too made a replay's polls long, which a test caught.
+
+## On real servers
+
+[Performance](../docs/performance.md#one-shard) has the rates of all changes together, and their method. In those runs the leader's thread took 1,625, 1,543 and 1,548 ns for a safe transfer, against 2,105, 2,214 and 2,440 before.
+A follower's took 785 to 864, against 945 to 1,054. The later build also has all other work since `41a7352`, such as incremental snapshots.
+
+In all three pairs, a lone transfer waited 0.04 to 0.16 ms longer than before. The write thread is not used at that rate, and we have not found the cause.
 
 ## What failed, and what was not built
 
