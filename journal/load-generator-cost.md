@@ -75,6 +75,23 @@ Eight threads were the old default at 100,000/s.
 **What is left.** It is still seven times the roofline at best. The profile is flat: about 14% is fetching wallets, 10% copying values of 200 bytes between the router and its caller, and 15% serde.
 Each transfer is one request and up to three answers, which are each decoded, routed and reported by themselves. Only a protocol that carries blocks removes that.
 
+## Resting under overload
+
+**The aim of a generator that is several times cheaper is missed.** These are the cores that its threads took of 32, in the three runs of [that entry](overload.md#the-figures).
+
+| offered | `41a7352` | `47f5c87` |
+|---|---|---|
+| `brief`, 1,000,000/s | 7.0, 7.2, 7.3 | 5.8, 5.9, 5.9 |
+| `wallet`, 600,000/s | 7.7, 7.8, 7.8 | 6.2, 6.4, 6.4 |
+| `wallet`, 1,800,000/s, of which the later build completed over twice as many | 14.2, 14.2, 14.6 | 9.5, 9.3, 9.4 |
+
+The client no longer queues calls and answers as actions, and fetches orders and payees in batches. Waits are counted in batches, and a read of one wallet is spelled a word at a time.
+Those were not measured one by one. With the client's part and a first form of the rests, one thread at 150,000/s took 4,726 ns against 4,565, in one run on a busy machine: again, saved time became smaller turns.
+
+So a thread now rests between turns once most of its transfers are late. In one run at 1,800,000/s, that alone took it from 13.6 cores to 9.6.
+A first version counted late answers, and seldom rested under the worst overload, which brings few answers. It now compares the timely ones with what was sent.
+A resting thread also sends fuller packets, so it is a kinder client than before. Some of what the servers gained is that.
+
 ## Reporting overload
 
 `refusals` counted a leader's refusal, the client's own shedding and a timeout together, and the timeline had only whole seconds. The tally now keeps tenths of a second, by class.

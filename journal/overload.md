@@ -79,7 +79,7 @@ We expected the decoding to be two fifths of a refusal, as a profile said. The r
 The plan was to lower them. But a leader already refused at 65,536 uncommitted ops, which at its best rate is one sync of 130 ms. It now refuses only if its oldest round is also 250 ms old.
 That follows from arithmetic, and no run has shown its gain. The bound of 200,000 transfers stays, and limits memory.
 
-## What is left
+## What that left
 
 - 64 shards that were offered 3,000,000/s of the `brief` mix completed 871,000/s at `73a0b96` and 914,000/s at `03b1a45`, in one run each. Their best single run was 976,000.
   They were on time again after 1.0 and 0.9 s.
@@ -89,3 +89,66 @@ That follows from arithmetic, and no run has shown its gain. The bound of 200,00
 - Where the loops must wait for a core, that mix fares far worse. With 14 cores for five servers, `bench` and other work, overloaded runs completed 19,000 to 145,000/s.
 - One shard keeps about 70% of its best at three times that rate. Refusing a whole block with one frame would not spare reading and decrypting it.
 - Requests still carry no deadline. One that counts from its arrival would miss the wait in the socket, and one by the clock would need clocks that agree.
+
+## Why the `wallet` mix collapsed
+
+Offered 1,800,000/s, `41a7352` completed 339,000 to 404,000/s, and a refusal took 131 to 285 ms. The mix's own work was not the cause. It makes `bench` use 22 threads of two clients each, so a loop has 44 connections.
+
+- **`bench` took the cores.** It used 14 of the 32, and left the fifteen loops 11. [Its threads now rest](load-generator-cost.md#resting-under-overload).
+- **A round of clients took a quarter of a second.** Each brought 256 calls in its turn, and was read, and so refused, only then. The 32 KiB that each could always queue took several rounds to pass.
+  A client's turn, and that floor, now shrink with the number that wait, to an eighth.
+- **Turns were too short for their fixed costs:** a frame to each other shard, and a write to each client. On four cores 44% of a loop's time was the kernel's.
+  A saturated loop now takes *long strides*, of 2,048 calls and 2 ms. Answers to a client with a long queue wait for up to 6 ms.
+- **Clients doubted every leader** whose stream was silent for 100 ms, and pinged all its seats. In a test, one sent 301 pings in a second, and now sends 11. The price is that a leader which refuses, and is then replaced, can be left up to 500 ms later.
+
+We had suspected the bound on refusals, and the declines. The bound is unchanged. The search for a declined wallet's money is under 2% of a loop.
+
+### The figures
+
+These ran on 32 idle cores: 64 shards of 5 on five servers, TLS, syncs, a round trip of 2 ms, a million wallets and the merchant at 8,000/s. A run counts what completed in 2 s, after 1 s of warm-up.
+The two builds took turns. `47f5c87` also has other work on the leader and the books, so this is not the gain of these changes alone. No run had a violation.
+
+| offered | build | completed, thousands a second | refused, % | a refusal's median wait, ms | the worst tier's p99, ms |
+|---|---|---|---|---|---|
+| `wallet`, 600,000 | `41a7352` | 530, 536, 539 | 10.5, 11.0, 10.0 | 15, 14, 14 | 293, 167, 252 |
+| | `47f5c87` | 576, 569, 574 | under 0.05 | | 459, 557, 344 |
+| `wallet`, 1,800,000 | `41a7352` | 339, 404, 385 | 85, 85, 87 | 285, 156, 131 | 3,703, 1,958, 1,925 |
+| | `47f5c87` | 890, 873, 958 | 47, 48, 43 | 23, 22, 22 | 532, 553, 516 |
+| `brief`, 1,000,000 | `41a7352` | 949, 961, 982 | 1.8, 2.3, 0.7 | 22, 15, 23 | 455, 395, 322 |
+| | `47f5c87` | 996, 1,007, 1,005 | none | | 145, 104, 116 |
+
+At 600,000 the p99 got worse. We think that it is the payroll, which was refused before and is now queued.
+
+Switches in that one build gave these, in one run each.
+
+| | `wallet`, 1,800,000: completed, a refusal's wait, p99 | `brief`, 1,000,000: refused, p99 |
+|---|---|---|
+| only the cheaper client, the rests and the quicker reads | 589, 51, 1,106 | 0.1%, 182 |
+| and shorter turns for many clients, gathered answers and fewer pings | 597, 20, 549 | 0.4%, 287 |
+| and long strides, as above | 873 to 958, 22, 516 to 553 | none, 104 to 145 |
+| that, with strides of 6,144 calls and 5 ms | 1,127, 34, 848 | none, 148 |
+| with four loops, and not three | 1,042, 59, 1,147 | none, 105 |
+| with five | 1,075, 212, 2,687 | none, 126 |
+| searching 16 offers for a declined wallet, and not 512 | 1,058, 23, 573 | |
+| the same, without the rests | 624, 34, 827 | |
+
+Longer strides and more loops buy rate with a longer tail, and were not taken. The shorter search may be a gain, but it also changes declines at ordinary rates, where it was not measured.
+The three changes of the second row were separated only in tests with made-up time. With forty clients there, the queue's wait fell from 2,660 to 520 ms, and one client's writes from 1,200 to under 250.
+
+### Recovery is still missed
+
+A load of 10,000/s had a burst of 3 s, in one run each.
+
+| burst | build | completed | p99, ms | % on time 0.5 to 1.5 s after it, and in the next second | on time again after |
+|---|---|---|---|---|---|
+| `wallet`, 1,800,000 | `41a7352` | 379,000/s | 3,604 | 43, 99 | 1.3 s |
+| | `47f5c87` | 669,000/s | 4,260 | 3, 75 | not within the run |
+| `brief`, 2,500,000 | `47f5c87` | 1,564,000/s | 848 | 45, 98 | not within the run |
+
+**So the `wallet` mix recovered later than before.** By arithmetic, a payroll of 180,000 arrives just before refusals begin, and then gets a fifth of its loop.
+So a connection that has had a third of its calls refused for 300 ms now loses that backlog too, oldest first. A payroll beside light traffic is still served whole.
+Two tests show both. **That change has not been measured on 32 cores,** and nor has the guess been checked.
+
+With it, 220,000/s of the `wallet` mix on four cores had a server paused for a second in one run, and killed in another. Both histories were right.
+
+Three times the new best rates were not offered. Requests still carry no deadline, and the bounds of 12 MiB and 200,000 transfers are unchanged.
