@@ -64,6 +64,7 @@ in the repository.
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
 | [late-payments](late-payments.md) | Where a late payment's time goes; syncs follow each other at once, siblings carry messages, and stalls matter most |
+| [waiting-for-a-core](waiting-for-a-core.md) | The disk's stalls were waits for a core; dividing the cores, and comparing switches second by second |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |
