@@ -100,8 +100,24 @@ These are runs of 8 s on fresh clusters, in turns, just before the changes were 
 **So whole runs show no gain.** The misses on a quiet host now have long tails: one run on 256 shards had a p99 of 143 ms. That suggests one episode of some hundred milliseconds, and we did not trace it.
 We have not ruled out that dividing the cores causes it, since a confined loop cannot leave a core that the load generator has taken.
 
+## The merged build
+
+`68d5c1fd` then ran three times for 8 s on a quiet host, which took under 1 s from each cluster. No earlier build ran beside it. The last column is from other hosts, with `af15268` or `0348515`.
+
+| | the worst class in each run, % on time | runs held | before |
+|---|---|---|---|
+| `wallet`, 50,000/s | 98.8, 96.7, 98.6 | **0** | 2 |
+| `wallet`, 100,000/s, next on the same cluster | 97.9, 100, 95.6 | 1 | 0 |
+| `national`, 50,000/s | 100, 96.1, 97.6 | 1 | 1 |
+| `market`, 50,000/s | 98.1, 99.2, 98.7 | 1 | 0 |
+| the merchant at 25,000/s | 99.8, 99.5, 99.2 | 3 | 1 |
+
+The best runs are better than before, and **the instant tier is worse**: 97.7% to 99.1% at 50,000/s, where it had 99.5% to 99.8%. We suspect the confined loops.
+The shuffled runs confined them for only a second or a few at a time, which may have hidden such episodes. Other changes were merged in the same hour, so this is not shown.
+
 ## What is left
 
+- **First, run whole ladders with and without `settle(Duty::EventLoop)`, and without `divide_cores`**, and remove whichever loses.
 - **A burst, and 256 shards, are short of CPU in the quarter of each second that has the salaries.** On 256 shards nearly every salary is a round of its own. By our reading, its frame and its entry also name the commits of most other shards.
   Sending those once between two servers is the next thing to try.
 - We found no regression on 256 shards, but did not run `bbfdc7d4` again. With much the same code, one host had 93% to 99% of safe payments on time, and another 30% to 56%.
