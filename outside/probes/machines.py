@@ -329,7 +329,13 @@ def the_unit_never_founds(it):
         words = words.replace("/var/lib/tollgate", f"{cluster.folder}/empty-{up.machine}")
         up.command, up.environment["TOLLGATE_MACHINE"] = [cluster.binary, *shlex.split(words)], up.machine
     cluster.heal()
-    until(lambda: cluster.operate("status", "--json").stdout.count("never_founded") == 3 * SHARDS, "all said so")
+
+    def unfounded():
+        shards = json.loads(cluster.operate("status", "--json").stdout or "{}").get("shards", [])
+        troubles = (replica["trouble"] or {} for shard in shards for replica in shard["replicas"])
+        return sum(trouble.get("code") == "never_founded" for trouble in troubles)
+
+    until(lambda: unfounded() == 3 * SHARDS, "all said so")
     expect(it.ask("POST", "/v1/wallets", {"id": wallet}), code="unavailable")
 
 
