@@ -10,6 +10,7 @@ in the repository.
 | **The design** | |
 | [job-and-target](job-and-target.md) | The number that counts is the share of all offered transfers that is answered on time, at the tier asked for |
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
+| [guards](guards.md) | Each danger that the design meets, the mechanism that answers it, and the words of the code |
 | [leader-parts](leader-parts.md) | The leader only routes events between parts with private state, which costs 1% in instructions and a fifth more lines |
 | [recovery-folders](recovery-folders.md) | How recovery was separated from Raft, and what still joins them |
 | [fault-points](fault-points.md) | Planted bugs are named conditions that only one build of the simulator can switch on |

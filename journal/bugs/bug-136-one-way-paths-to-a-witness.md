@@ -23,7 +23,7 @@ The shard still waited if the replica that can be asked reached the one that can
 **The fix.** The asker chooses the way back, and tries one way at a time. After as many repeats as it takes to try every pair of replicas, and one more for each shard of the cluster, each repeat carries one more question.
 That question names one of the asker's peers to take the answers, and it may name one of the witness's peers to send them. The messages had both fields already, and the witness keeps no state for this.
 
-**Why it cannot cost a right answer.** The fix changes only the route of an answer, and [the argument for the answers](../../docs/disks.md#why-the-other-shards-answers-are-enough) rests on no route.
+**Why it cannot cost a right answer.** The fix changes only the route of an answer, and [the argument for the answers](../recovery-argument.md#why-the-other-shards-answers-are-enough) rests on no route.
 - What an answer says, when a witness raises its fence, and which answers are enough are all unchanged.
 - An answer is fresh because of the name that it bears. The peer that takes it counts it only for its own inquiry of that name, so it could have asked that very question itself.
 - In a reconciliation, one replica's books now make the question and another's judge the answer. The name shows that both have applied an entry of the same leader, and the books do not change while that leader waits.

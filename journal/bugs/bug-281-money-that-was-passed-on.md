@@ -1,6 +1,6 @@
 # Bug 281: money that had been passed on was spent again when two shards went back together
 
-**How it showed.** By reading the argument for [the other shards' answers](../../docs/disks.md#why-the-other-shards-answers-are-enough), and then in a story. Alice pays Bob 80, and he pays them to Carol.
+**How it showed.** By reading the argument for [the other shards' answers](../recovery-argument.md#why-the-other-shards-answers-are-enough), and then in a story. Alice pays Bob 80, and he pays them to Carol.
 Every volume of the first two shards then goes back across a reboot, as one group of shared servers can. Carol's shard knows better than Bob's, which shows `missing_commit`. But nobody refuted Alice's.
 She redeemed the 80, and so did Carol. No operator had vouched for anything.
 

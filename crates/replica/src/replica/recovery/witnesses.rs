@@ -13,8 +13,8 @@
 //! - through its leader and a majority in that leader's term. That log holds all that can ever commit there.
 //!
 //! A mere majority would not do. Its disks may have gone back too, and an entry that only an absent
-//! replica holds may yet commit. "Why the other shards' answers are enough", in `docs/disks.md`, has the
-//! whole argument and its assumptions. Each field of a [`Testimony`] serves one step of it.
+//! replica holds may yet commit. "Why the other shards' answers are enough", in `journal/recovery-argument.md`,
+//! has the whole argument and its assumptions. Each field of a [`Testimony`] serves one step of it.
 //!
 //! An inquiry takes one connection for each pair of shards, and not one for each pair of replicas. The
 //! askers share out the other shards and tell each other who has answered, and the replica that is asked

@@ -1,0 +1,28 @@
+# The tests that are expected to fail
+
+These tests show the [known issues](../../docs/known-issues.md). They run with all the others, and the suite fails if one of them passes.
+
+| known issue | kind | tests |
+|---|---|---|
+| [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
+| [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
+| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 184](bug-184-one-broken-path-held-up-all-shards.md) | `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut`, `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers` |
+| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` |
+| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others`, `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` |
+| [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
+| [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
+| [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted`, `a_copy_ends_however_long_it_is` |
+| [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | no fix | `or_although_the_third_has_never_started` |
+| [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | open, [bug 131](bug-131-first-start-waits-for-all.md) | `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` |
+| [A removed machine can still be believed](../../docs/known-issues.md#a-removed-machine-can-still-be-believed) | open, [bug 31](bug-31-cluster-file-believed-and-unbounded.md) | `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard`, `a_deceived_machine_that_is_admitted_with_its_folder_passes_no_lie_on` |
+| [Two shards cannot find each other](../../docs/known-issues.md#two-shards-cannot-find-each-other) | no fix, [bug 43](bug-43-shards-lose-each-other.md) | `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead` |
+| [Memory and traffic grow while a replica is away](../../docs/known-issues.md#memory-and-traffic-grow-while-a-replica-is-away) | open, [bug 45](bug-45-lineage-grows.md) | `the_lineage_stays_short_while_a_seat_is_away` |
+| [One old disk stops its shard after a power cut](../../docs/known-issues.md#one-old-disk-stops-its-shard-after-a-power-cut) | open, [bug 277](bug-277-restored-copy-has-the-longest-log.md) | `and_even_if_only_that_log_has_a_credit` |
+| [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 278](bug-278-rollback-past-the-lineage.md) | `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` |
+| [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 303](bug-303-lineage-through-a-third-shard.md) | `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` |
+| [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
+| [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
+| [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals` |
+| [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
+| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
+| [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
