@@ -19,6 +19,6 @@ Those come from the code, so they cannot fall behind it as easily. Internal budg
 
 ## The result
 
-The pages have about 23,500 words, with a new index. The aim was 17,000, and was missed.
+The pages have about 23,300 words. The aim was 17,000, and was missed.
 Examples and the bars of tables count as words, and the lists of routes, codes, settings, metrics and alerts are required by tests.
 Going further would have meant dropping steps and limits that users need, or compressing the sentences again.
