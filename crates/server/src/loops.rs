@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
-use tollgate_storage::{Duty, Tenancy};
+use tollgate_storage::Duty;
 use tollgate_wire::Cluster;
 
 use crate::{Exit, MEMORY_BYTES_MIN, event_loop::EventLoop};
@@ -35,11 +35,13 @@ fn count_for(cores: usize, replicas: usize, memory_bytes: u64) -> u8 {
     (cores / 2).min(replicas / REPLICAS_PER_LOOP_MIN).min(by_memory).clamp(1, LOOPS_MAX) as u8
 }
 
-/// Gives each of the server's `loops` cores of its own, if the machine has enough.
-pub fn divide_cores(cluster: &Cluster, machine: &str, loops: u8) {
-    let place = cluster.machines.iter().position(|it| it.name == machine).filter(|_| cluster.dev);
-    let (server, servers) = place.map_or((0, 1), |place| (place, cluster.machines.len()));
-    tollgate_storage::divide_cores(Tenancy { server, servers, loops: loops.into() });
+/// Keeps a server's background work off the cores of its `loops`, if it has several and the machine has enough.
+pub fn divide_cores(cluster: &Cluster, loops: u8) {
+    let servers = if cluster.dev { cluster.machines.len() } else { 1 };
+    if loops > 1 {
+        // A log's thread runs for under half of the time.
+        tollgate_storage::divide_cores(servers * usize::from(loops) + servers.div_ceil(2));
+    }
 }
 
 /// Whether a core is likely to be idle beside a lone loop, its log and its archives.
@@ -56,7 +58,7 @@ pub fn run(mut loops: Vec<EventLoop>) -> Result<Exit> {
     for (index, event_loop) in loops.into_iter().enumerate() {
         let ended = ended.clone();
         thread::Builder::new().name(format!("loop-{index}")).spawn(move || {
-            tollgate_storage::settle(Duty::EventLoop(index));
+            tollgate_storage::settle(Duty::Foreground);
             let end = panic::catch_unwind(AssertUnwindSafe(|| event_loop.run()));
             ended.send(end.unwrap_or_else(|_| Err(anyhow!("an event loop has died")))).ok();
         })?;

@@ -1,16 +1,12 @@
 //! Which cores each of a server's threads may run on, under Linux.
 //!
-//! No priority helps against a thread that is inside a kernel which does not preempt itself. And two
-//! event loops that land on one core both fall behind, never sleep, and so stay there for tens of
-//! milliseconds. A large machine's cores are therefore divided (`journal/waiting-for-a-core.md`).
-//!
-//! The background gets the first quarter, and the loops divide all the rest. So no core lies idle
-//! because several servers on one host have made the same choice.
+//! No priority helps against a thread that is inside a kernel which does not preempt itself. So on a
+//! large machine the background gets the first quarter of the cores, and the loops and the log share
+//! the rest (`journal/waiting-for-a-core.md`).
 
 use std::sync::OnceLock;
 
-/// A smaller machine needs every core for every kind of work.
-const CORES_MIN: usize = 8;
+use tollgate_wire::cores;
 
 static CORES: OnceLock<Cores> = OnceLock::new();
 
@@ -19,107 +15,47 @@ static CORES: OnceLock<Cores> = OnceLock::new();
 pub enum Duty {
     /// Work that no client waits for.
     Background,
-    /// Syncing the log.
-    Log,
-    /// The server's event loop with this index.
-    EventLoop(usize),
+    /// Running an event loop, or syncing the log.
+    Foreground,
 }
 
-/// A server's place among those that are known to share its cores.
-#[derive(Clone, Copy)]
-pub struct Tenancy {
-    /// Below `servers`.
-    pub server: usize,
-    /// It counts this one.
-    pub servers: usize,
-    /// How many event loops each has.
-    pub loops: usize,
-}
-
-struct Cores {
-    allowed: Vec<usize>,
-    tenancy: Tenancy,
-}
+struct Cores(Vec<usize>);
 
 impl Cores {
-    /// Each loop and each log must have a core to itself.
-    fn new(allowed: Vec<usize>, tenancy: Tenancy) -> Option<Self> {
-        let cores = Self { allowed, tenancy };
-        let has_room = cores.of(Duty::Log).len() >= tenancy.servers * (tenancy.loops + 1);
-        (has_room && tenancy.loops > 1 && cores.allowed.len() >= CORES_MIN).then_some(cores)
+    /// Each of the `busy` threads of the foreground must find a core.
+    fn new(all: Vec<usize>, busy: usize) -> Option<Self> {
+        Some(Self(all)).filter(|cores| cores.of(Duty::Foreground).len() >= busy)
     }
 
     fn of(&self, duty: Duty) -> &[usize] {
-        let (background, rest) = self.allowed.split_at(self.allowed.len() / 4);
-        let Tenancy { server, servers, loops } = self.tenancy;
-        let first_of = |index| rest.len() * (server * loops + index) / (servers * loops);
+        let (background, foreground) = self.0.split_at(self.0.len().div_ceil(4));
         match duty {
             Duty::Background => background,
-            Duty::Log => rest,
-            Duty::EventLoop(index) => &rest[first_of(index)..first_of(index + 1)],
+            Duty::Foreground => foreground,
         }
     }
 }
 
-/// Divides the cores that the calling thread may use, if there are enough.
-pub fn divide_cores(tenancy: Tenancy) {
-    Cores::new(allowed(), tenancy).map(|cores| CORES.set(cores));
+/// Divides the cores that the calling thread may use, if that leaves one for each of so many `busy` threads.
+pub fn divide_cores(busy: usize) {
+    cores::undisturbed().and_then(|all| Cores::new(all, busy)).map(|cores| CORES.set(cores));
 }
 
 /// Keeps the calling thread to the cores of its duty, if they have been divided.
 pub fn settle(duty: Duty) {
-    CORES.get().inspect(|cores| allow(cores.of(duty)));
+    CORES.get().inspect(|all| cores::keep_to(all.of(duty)));
 }
-
-#[cfg(target_os = "linux")]
-fn allowed() -> Vec<usize> {
-    let set = rustix::thread::sched_getaffinity(None).unwrap_or_default();
-    (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect()
-}
-
-/// A kernel that refuses changes only speed.
-#[cfg(target_os = "linux")]
-fn allow(cores: &[usize]) {
-    let mut set = rustix::thread::CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    rustix::thread::sched_setaffinity(None, &set).ok();
-}
-
-#[cfg(not(target_os = "linux"))]
-fn allowed() -> Vec<usize> {
-    Vec::new()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn allow(_: &[usize]) {}
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn cores(count: usize, server: usize, servers: usize, loops: usize) -> Option<Cores> {
-        Cores::new((10..).step_by(2).take(count).collect(), Tenancy { server, servers, loops })
-    }
-
     #[test]
-    fn every_allowed_core_goes_to_the_background_or_to_one_loop() {
-        for (count, servers, loops) in [(32, 5, 3), (8, 1, 4), (97, 1, 2)] {
-            let first = cores(count, 0, servers, loops).unwrap();
-            let mut given = first.of(Duty::Background).to_vec();
-            for cores in (0..servers).map(|server| cores(count, server, servers, loops).unwrap()) {
-                for own in (0..loops).map(|index| cores.of(Duty::EventLoop(index))) {
-                    assert!(!own.is_empty());
-                    given.extend(own);
-                }
-            }
-            assert_eq!(given, first.allowed);
-        }
-    }
-
-    #[test]
-    fn a_small_or_crowded_machine_is_not_divided_nor_is_a_lone_loop_confined() {
-        for (count, servers, loops) in [(0, 1, 2), (7, 1, 2), (8, 1, 6), (32, 5, 4), (32, 1, 1)] {
-            assert!(cores(count, 0, servers, loops).is_none());
-        }
+    fn the_background_gets_a_quarter_unless_that_would_crowd_the_foreground() {
+        let divided = |busy| Cores::new(vec![0, 1, 2, 4, 5, 6, 9], busy);
+        let cores = divided(5).unwrap();
+        assert_eq!(cores.of(Duty::Background), [0, 1]);
+        assert_eq!(cores.of(Duty::Foreground), [2, 4, 5, 6, 9]);
+        assert!(divided(6).is_none());
     }
 }

@@ -21,7 +21,7 @@ pub fn give_way() {
 /// Lets the log's thread run as soon as it wakes, from Linux 6.12 on. Its share of the CPU stays
 /// the same, so this takes no privilege.
 pub fn go_first() {
-    settle(Duty::Log);
+    settle(Duty::Foreground);
     #[cfg(target_os = "linux")]
     linux::change(|it| it.sched_runtime = linux::SHORTEST_SLICE_NS);
 }

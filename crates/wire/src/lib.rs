@@ -6,6 +6,7 @@ mod buffer;
 mod by_name;
 pub mod clock;
 mod cluster;
+pub mod cores;
 pub mod descriptors;
 pub mod durable;
 pub mod frame;

@@ -197,6 +197,8 @@ impl Load {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
             context.spawn("lane", async move |context: LoadContext| {
+                let undisturbed = tollgate_wire::cores::undisturbed();
+                undisturbed.inspect(|cores| tollgate_wire::cores::keep_to(cores));
                 let mut via = Via::new(&context, traffic.needs_other_client())?;
                 let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
                 drop(connecting);
