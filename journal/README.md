@@ -113,6 +113,7 @@ in the repository.
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines; the `wallet` mix, and checking reads as they come |
 | [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
 | [outside-market](outside-market.md) | Holds, refunds, assets, statements and tokens share one recorded load, so every older rule covers them |
+| [outside-runs](outside-runs.md) | Every run of the check from outside, and the cause of each that failed |
 | [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
 | [lossy-leaders](lossy-leaders.md) | Followers count the heartbeats that they miss, and a leader that loses many is replaced |

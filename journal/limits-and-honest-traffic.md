@@ -58,7 +58,7 @@ They ran with the same change for TLS, in a release build, with their data on a 
 | the same, unrelated p99 meanwhile. It is about 1 ms before, so **the aim was missed** | 758 to 823 ms | 6.9 ms |
 | `hot-merchant`: the stall with its leader killed and paused, and then until escrow was resolved | 259, 304 and 283 ms | 262, 317 and 357 ms |
 | `exposure`: reverted, against a cap of 1,000,000 | 999,610 | 999,841 |
-| the same, most incoming. **The aim that downgrades name both caps was missed**, as before. [The cause](../outside/promises/results.md#the-aims-that-the-drills-missed) is in the drill | 2,593,530 | 3,689,244 |
+| the same, most incoming. **The aim that downgrades name both caps was missed**, as before. [The cause](outside-runs.md#the-aims-that-the-drills-missed) is in the drill | 2,593,530 | 3,689,244 |
 | `blackout`: until escrow was resolved after the one's return, and after the restart of all | 2,197 and 476 ms | 2,059 and 1,390 ms |
 | `random`, 30 s | 24 faults, 142,875 transfers | 577 faults, 148,525 transfers |
 

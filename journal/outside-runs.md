@@ -1,0 +1,268 @@
+# The runs of the check from outside
+
+This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
+
+## What was run
+
+Up to `d3b4137`, a whole check was 61 runs of a release build with real processes, each with a fresh seed. They ran side by side on one machine with 32 cores and one disk, which other work mostly kept busy.
+Earlier ones had about 40, and until `3f15d7c` they had 38, without the faults `witnesses` and the probes in [`probes/`](../outside/probes).
+
+| runs | load |
+|---|---|
+| `outside/run` in both layouts: every group of faults, every disaster, and a retention with wrong clocks. Also the usual faults on 64 shards of shared servers | Some hundreds of transfers a second, with TLS and tokens |
+| `outside/probe` and `outside/power-cuts`, in both layouts | |
+| A *second checker*, which was also written from the documents alone and is not part of this repository. It kills, pauses, cuts off, wipes and restores several replicas at once, on 8 shards in both layouts and on 64 of shared servers | 2,000 to 3,000 transfers a second, of races and resends |
+| The drills `cascade`, `hot-merchant`, `exposure`, `blackout` and `random` on 64 shards of 5 in both layouts. Their checker is the project's own | [Their own](drill-runs.md) |
+
+Both checkers were also given forged records. Neither excuses a rejection because its funding's shard was out of reach.
+One rule of the second checker, `rejections_are_true`, kept that excuse until it was removed before the check of `96ca80c`.
+That checker also excused a rejection whenever its tentative funding had been sent twice. Since the later runs on `1ffb9bc`, it does so only if a new term began before the funding's debit.
+
+| commit | seeds from | runs | failed |
+|---|---|---|---|
+| `c0f8459` | 61000 | 36 | 4 |
+| `719bc8b` | 62000 | 14, of which 6 mixed faults in further ways | none |
+| `54bd57e` | 63000 | 38 | 13 |
+| `f3be629` | 64000 | 38 | 1 |
+| `75a591c` | 65000 | 38 | none |
+| `96ca80c` | 70000 | 38 | 2 |
+| `8e7207b` | 71000 | 38 | none |
+| `3f15d7c` | 80000 | 44, of which 6 mixed faults in further ways | none |
+| `3f15d7c` | 80100 | 7 of the faults `witnesses`, which were new | all |
+| `34f7410` | 80200 | 6, with extreme settings | none |
+| `06f4610` | 81000 | 48, of which 8 mixed faults in further ways | 3, and one more made no fault |
+| `06f4610` | 81100 | 7, after three faults of the test bed were corrected | none |
+| `90b3e6e` | 81200 | 2, the probes | none |
+| `fae4948` | 82000 | 29 | 7, all by mistakes in the check |
+| `c9055a5` | 82100 | 34 | 1, which did not start |
+| `1ffb9bc` | 83000 | 43 | none |
+| `546f9dd` | 84000 | 44 | none |
+| `515e01f` | 84300 | 19 | 1 |
+| `515e01f` | 85000 | 17, of which 3 had 64 shards | none |
+| `56f1807` | 86000 | 28 | 1 |
+| `17e4f0f` | 86100 | 8: the slow probes, and 6 with 64 shards | 2, by mistakes in new probes |
+| `6cf6ed7` | 86300 | 14, of which 1 had 64 shards | none |
+| `87b5dd1` | 86500 | 3, and the two that had met bug 208, with their old seeds | 1 |
+| `ca8fe2b` | 86600 | 3, of witnesses and rollbacks | 1 |
+| `1f98076` | 87000 | 35, of which 4 had 64 shards | none |
+| `811fed8` | 87300 | 13, of which 2 had 64 shards | none |
+| `4f1795e` | 87400 | 32, of which 4 had 64 shards, and the one that had met bug 240, with its old seed | none |
+| `6306e1d` | 90000 | 12, of which 6 had 64 shards: the retention, the forgeries, the three failures and the slow probes | 1, by mistakes in the check |
+| `a341b60` | 90200 | 27, of which 3 had 64 shards | 2 |
+| `a4e8b78` | 90300 | 8: the quick probes, the staged histories and held-up sendings, witnesses and rollbacks | none |
+| `f6bd9fe` | 90400 | 12: the same, and one each of a restore, a wiped majority, moves and power cuts | none |
+| `f588271` | 91000 | 25, of which 12 had 64 shards: the drills, random faults, lost leaders, floods, hardware, damaged logs, power cuts and forgeries | 3, for lack of CPU |
+| `094623a` | 92000 | 61, the whole check, of which 19 had 64 shards | 1, by a mistake in the check |
+| `094623a` | 91050 | the three drills that had failed on `f588271`, with their old seeds, on 32 cores | none |
+| `624fa7c` | 92200 | 10: the quick probes, the staged histories and held-up sendings, witnesses, rollbacks and moves | none |
+| `5f28c3e` | 92300 | 8: the same without the moves, after the fix of bug 303 had been undone | none |
+| `9eda01a` | 92400 | 4: the moves, and four probes of moves and removals in both layouts, after the fix of bug 304 | none |
+| `6b963f7` | 92500 | 4: the same and one more probe, after the fix of bug 306 | none |
+| `c01793e` | 94000 | 46 of the 61, of which 9 had 64 shards | none |
+| `dbcb708d` | 95000 | 17: the usual faults, the commands of `.ci/faults`, and five of the second checker, of which 1 had 64 shards | none |
+| `3118a8a4` | 95010 | 7: all probes on shared servers, five disasters and power cuts | 1, by a mistake in how it was run |
+| `17adac3b` | 30 | 3 of the second checker, of which 1 had 64 shards | none |
+| `7cf1face` | 95100 | 16: the usual faults, the commands of `.ci/faults`, and four of the second checker, of which 1 had 64 shards | 3: one by bug 208, and two by a mistake in a probe |
+| `3e323560` | 101 | 1 of the second checker | none |
+| `e78db556` | 102, 401 | 8: the usual faults, rollbacks, moves, the new probes, and two of the second checker, of which 1 had 64 shards | 2, by bugs 208 and 326 |
+| `6b6e611a` | 408 | 5: the quick probes, overload, a restore, and on 64 shards the usual faults and the drill `random` | 1, by a mistake in a probe |
+| `af15268f` | 96001 | 20, of which 3 had 64 shards, and then the probe that was written for bug 329 | only that probe |
+| `029f4f08` | 1, 2, and from 90002 | 13, and the quick probes on shared servers | 2 and a probe, all by [mistakes in the check](outside-market.md#wrong-guesses) |
+| `e2c3ac97` | 90011 | 4, of which 1 had 64 shards | none |
+| `68d5c1fd` | 91002 | 9, of which 2 had 64 shards | 1, by a rule about time |
+| `0348515f` | 96030 | 6, after the fix of bug 329: its probe, the usual faults on 10 shards, rollbacks on 12, and on 64 the second checker and `blackout` in both layouts | none |
+
+The runs on `fae4948` and `c9055a5` had four cores, and kept their data in memory. `outside/run` began 100 stories a second there, and the second checker sent 2,000 to 3,000 transfers.
+That checker also judged the brief's three failures on 64 shards of 5, in both layouts, with 3,000 payments a second to the merchant. Under its random faults, 320 processes overloaded those cores, and some answers took 43 s.
+
+The runs on `1ffb9bc` had 16 cores and those on `546f9dd` had 20, and both kept their data in memory. `outside/run` began 200 stories a second, and the second checker sent 3,000 transfers.
+On both commits it judged the brief's three failures on 64 shards of 5, in both layouts, with 8,000 payments a second to the merchant. Forged records were given to the checkers on `1ffb9bc`.
+The four drills ran on `546f9dd` on shared servers. With a process for each replica they last ran on `06f4610`.
+`515e01f` narrowed bug 182 further. The usual faults, witnesses, rollbacks, moves, power cuts, quick probes and three disasters ran again on it in both layouts, and the second checker once. The rows name it only for a breach.
+The runs from `56f1807` on had four cores, at the lower rates above, and kept their data in memory. Those with 64 shards had shared servers. Forged records were not given again. The rows do not name `6cf6ed7` or `87b5dd1`, on which only some of the runs were repeated.
+The runs from `1f98076` on had 20 cores and the higher rates, at load averages of up to 254, and kept their data in memory. On that commit the faults, disasters, retention, power cuts, all probes and the second checker ran in both layouts.
+Both checkers were given forged records, and the second judged the brief's three failures on 64 shards of shared servers. The probe of bug 213 failed, as it is expected to. The drills were not repeated.
+On `811fed8` the second checker also made its random faults on 64 shards with a process for each replica.
+`4f1795e` has the fix of bugs 264 and 266. The faults, disasters, power cuts, quick probes and second checker ran again on it in both layouts, and the three failures on shared servers.
+The slow probes, the retention and the forgeries were not repeated there, so the rows name `1f98076`.
+The runs from `6306e1d` on had four cores again, at the lower rates. On that commit the second checker judged the three failures on 64 shards of 5 in both layouts. The drills were not repeated.
+The probes `histories` were also given binaries from just before the fixes of bugs 182 and 264. The first let Bob redeem money that nobody had issued in all four probes of bugs 182, 264 and 266, and the second in the last two.
+On `f588271` the drills ran [with TLS](limits-and-honest-traffic.md), on four cores. On 64 shards of shared servers all five had no violation, and `hot-merchant` met every aim.
+With a process for each replica, `cascade` had none either and was unwound in 1.35 s, but three others failed, as the table below says. Those three had no violation with 16 shards.
+The second checker's random faults found no breach on 64 shards in either layout.
+The whole check of `094623a` had twelve cores, at the lower rates, and kept its data in memory. Its drills ran with TLS. Four of those with 320 processes had all 32 cores, at load averages of up to 75.
+No drill had a violation. The probe of bug 213 failed, as it is expected to. The commits from there to `6b963f7` had only the shorter runs that the table lists.
+`c01793e` has every fix, up to those of bugs 290, 305, 306 and 307. Its check had twelve cores, at the lower rates and at load averages of up to 134, and kept its data in memory.
+Every group of faults, every disaster, the retention, the power cuts and all probes ran in both layouts, and `outside/run` was given forged records. The probe of bug 213 failed, as it is expected to.
+The second checker made its random faults on 8 shards in both layouts and on 64 of shared servers, where it also judged the brief's three failures. All five drills ran on 64 shards of shared servers, without TLS.
+None had a violation, and `cascade` and `exposure` missed their [usual aims](#the-aims-that-the-drills-missed).
+**Fifteen runs were not repeated on `c01793e`, for lack of time.** They are the nine with 320 processes, the three drills on 16 shards, the usual faults on 64 shards, the second checker's forgeries, and one of its three runs of lost leaders.
+So the rows that name a drill or the second checker still name `094623a`. No check here stages the later cases of bug 290, or bugs 305, 306 and 307.
+A run with a retention reaches only the first gateway, since the others then show that one's certificate.
+The recorder still picks its gateways at random, so with seed 94028 its load began only after 63 s. That start was repeated with the same seed. It took as long again, and the first status that got through, at 7 s, was healthy.
+
+The runs from `dbcb708d` on had five to eight cores of a busy machine, so the commands of `.ci/faults` ran three at a time, with that script's own seed. Shared servers were given two or three event loops, and on `7cf1face` gateways had two threads.
+The second checker sent 2,000 to 3,000 transfers a second, with seeds from 11 to 44. Its faults on shared servers included reboots and power cuts, and three of its runs had `lost_after_ms`.
+On `7cf1face`, the slow probes of overload and of the upgrade in place ran too, on shared servers.
+**Not repeated since `c01793e`** are the drills, the faults under a retention, the second checker's forgeries, and most slow probes with a process for each replica. No run had 320 processes.
+A row names `7cf1face` only if all its checks met their hard case there. Its remarks on other cases may be from earlier runs.
+
+The check of `af15268f` had ten cores of a busy machine, and kept its data in memory. Shared servers had two event loops in most runs. The recorder now also sends legs and references.
+The usual faults, rollbacks, moves, all quick probes and the second checker ran in both layouts. That checker sent 1,500 to 2,500 transfers a second, through reboots and power cuts too.
+Witnesses, fundings, tokens, cancels, overload, a wiped majority and the drill `random` ran on shared servers. Hardware and a restore ran with a process for each replica.
+**Not run there** were the floods, `outside/power-cuts`, the faults under a retention, two of the disasters, the other slow probes, the drills `cascade`, `hot-merchant` and `exposure`, and the forgeries of all but five rules.
+The rows before D96 have not been rewritten for this check.
+
+The check of `68d5c1fd` had eight cores of a busy machine, for up to three runs at once. The recorder now also sends holds, refunds and two further assets, with four tokens, and reads statements. Only probes check freezes.
+
+| run on `68d5c1fd` | transfers sent a second | result |
+|---|---|---|
+| Every usual fault and [an overload](outside-market.md#overload), with a process for each replica | 1,500 | no breach |
+| The same on 6 shards of shared servers | 900 | no breach |
+| Ten of the usual faults on 64 shards of shared servers | 480 | no breach |
+| Rollbacks, and a restore with forged records, on shared servers | 300 | no breach, and all 72 forgeries that could be made were caught |
+| The second checker with reboots and power cuts, on 8 shards with a process for each replica, and on 64 of shared servers | 2,000 | no breach |
+| The same on 8 shards of shared servers | 2,000 | [one rule failed](#every-run-that-failed) |
+| The probes of statements, backup chains, the payroll and overload, on shared servers | | held |
+
+**Not run there** were the other groups of faults, the other disasters, a retention, `outside/power-cuts`, the drills, the other probes, and 64 shards with a process for each replica. The rows before D108 have not been rewritten for this check.
+
+The simulator ran 3,400 fresh seeds of six kinds on `af15268f`, and none failed. Of 2,300 on `0348515f`, seed 1741000239 missed the 10 s of P10, as it does on `af15268f`.
+Its trace shows open [bug 255](bugs/bug-255-logs-that-cannot-be-compared.md): a refund lay only in the unapplied end of a leaderless shard's logs.
+The hunt on `af15268f` caught 96 of the 98 planted bugs. It missed `no-claims` in 1,500 seeds, and its search for `newcomer-turned-away` was stopped after 47 minutes of CPU. Stories catch both, and the hunt now names those.
+The oracle notices an overtaken payment only if that is rejected, so the fix of bug 328 most likely hides `no-claims` from it.
+
+Each row below names the last commits on which all its checks ran, and a breach from `06f4610` on counts. The reproduction of bug 77 last ran on `96ca80c`, and passed.
+Some drills missed an aim without a violation, as B14 and B16 say.
+
+The same checks fail on `22038bf`, from before the fixes. All six that were tried there did: rollbacks, fundings and tokens, floods and hardware, `wipe_majority`, `restore_backup`, and the second checker.
+
+A second reader went through those changes to the second checker. Each only adds a demand or removes an excuse. On one record, 7,317 more acknowledgments were binding, and no ticket of theirs said `reverted`.
+Of 3,000 forged rejections the new `rejections_are_true` caught 2,997, and the old one 21 of the same.
+Another went through the changes that followed its missed forgeries on `6306e1d`. The two rules read all that they read before, and more. `escrow_resolves` is unchanged, and its forgery now picks a delay that the rule must not excuse.
+All three forgeries were then caught in a fresh record.
+That reader found one part of the change to `the_client_follows_a_lost_payment` weaker. Its timer began before the funding was sent, so a funding that waited for its commit would have passed. That part was undone, and the probe then held eleven times of eleven.
+
+## Every run that failed
+
+| commit | run | cause |
+|---|---|---|
+| `68d5c1fd` | The second checker's `dead_shards_are_not_waited_for`, with seed 91011: payments of shard 2 took 2.5 s at the median | The logs show that the shard had a leader from 0.7 s into those 3.8 s, and it answered. All eight shards took 1.7 to 3.1 s, just after several servers and the gateway had restarted, and the recorder itself was up to 3.1 s late. The load average was 62 two minutes later. A lack of CPU is the likely cause. It is not explained why one status still showed no leader 4 s after the election. No answer about money was wrong, and the run was not repeated |
+| `af15268f` | `a_restart_just_after_vouch_still_asks_every_shard` read a balance that had been paid away | **[Bug 329](bugs/bug-329-vouched-disk-asked-only-its-share.md)**, which is fixed |
+| `6b6e611a` | `a_backup_restores_to_another_shape` ended with an exception | It expected three tables in an export, which now has five. It reads the same three by name |
+| `e78db556` | `a_dead_first_address_does_not_hide_a_receiver` got no delivery | **[Bug 326](bugs/bug-326-webhook-waited-on-the-first-address.md)**, which is fixed |
+| `e78db556` | The second checker breached D11 for one of 64 shards, with seed 102. The median wait was 1.2 s | The gateway was killed at 4.8 s, during an outage, and the requests that the rule counted were sent from 5.1 to 6.7 s. That is the open part of [bug 208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md) |
+| `7cf1face` | The second checker breached its rule that dead shards are not waited for (D11) on 64 shards, with seed 43 | After a power cut and a wipe, the gateway and a server were killed, and the new gateway started at 37.7 s. Every slow request was sent to that one, and was refused at most 2.4 s after its start. The one shard that was traced had just elected a leader, which was still reconciling. That is the open part of [bug 208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md). No other rule was breached, and the run was not repeated |
+| `7cf1face` | `the_client_follows_a_lost_payment` got a 503 at its deadline, in both layouts | As on `a341b60`, but each thread of a gateway now finds the leaders by itself, and the probe had waited for only one. It held twice with one thread, and did not end within 50 s in two runs with two. It now waits for every thread, demands the same, and held six times of six |
+| `3118a8a4` | `outside/power-cuts` did not recover from a cut, since every server got an I/O error at its start | It ran beside probes that copy the mounts into namespaces of their own. Such a copy keeps a file system that was shut down from being mounted afresh, which was confirmed without Tollgate. In a namespace of its own, the same seed passed nine cuts |
+| `dbcb708d` | Six trials of new probes failed | Two had slips. In the other four the peers exposed a rollback that was meant to leave no trace, or the order was rightly refused. One showed that the status said "Nothing is lost" while the survivors knew of a commit that they lacked. That wording is corrected |
+| `094623a` | The second checker missed 1 of its 36 forgeries, though its record had no breach | The forgery said `rejected` in the first of an ID's two last answers, and `tickets_are_not_rejected` reads only the second. `status_moves_forward` caught that very forgery. Made in an ID's final answer in the same record, it was caught by the rule that it was meant for. The checker was not changed, so this can recur |
+| `f588271` | With 320 processes on four cores, `hot-merchant` (seed 91050) resolved escrow after 33 s and `blackout` (seed 91052) after 19 s, where P10 allows 10 s. No other rule was violated | The lack of CPU. On `094623a` with 32 cores, the same seeds took 0.5 and 1.9 s, and fresh seeds 0.6 and at most 2.1 s. That is a later commit, and `f588271` itself was not run again. On four cores, both used over 3.5 of the four cores throughout. In `blackout` 355 leaders took office in 14 s before its first fault. In `hot-merchant` single turns of the merchant's replicas took up to 4 s, against an election timeout of 300 ms, so its shard had 24 leaders before one lasted. On 64 shards of shared servers the same steps took 1.1 and 0.8 s, and with 80 processes 0.5 and 0.8 s. `22038bf` [missed the same limit](limits-and-honest-traffic.md) in `blackout` on a busy machine |
+| `f588271` | `exposure` with 320 processes on four cores (seed 91051) gave up waiting for its load to be sent | It asks for 630,000 transfers a second, and the cores were full. It gave no verdict. On `094623a` with 32 cores, that seed and a fresh one finished with no violation |
+| `f6bd9fe` | A trial of the new probe `a_cursor_expires_though_its_term_is_given_again` missed its hard case, twice | The test bed's first founding ends in term 2, so the probe now founds both histories itself. It holds there, and fails on `56f1807` |
+| `a341b60` | `the_client_follows_a_lost_payment` got a 503 at its deadline, in both layouts | It paused a shard's followers before one gateway had learnt that seat 0 led again. Since the fix of [bug 274](bugs/bug-274-held-up-sending-completes.md), a gateway whose sending waits at a paused seat rightly calls nothing tentative. The probe now lets its gateways find the leader first, and demands the same |
+| `6306e1d` | Four new probes failed | They show bugs that had been found by reading: [bug 274](bugs/bug-274-held-up-sending-completes.md), [bug 281](bugs/bug-281-money-that-was-passed-on.md), [bug 289](bugs/bug-289-held-up-set.md) and, once 281 was fixed, [bug 290](bugs/bug-290-money-that-was-passed-on-late.md). Seven more trials failed by slips in new probes, and those of 289 and 290 at first missed their bugs in some runs |
+| `6306e1d` | The second checker missed 3 of its forgeries, though its record had no breach | Two rules read only one of an ID's last answers, and now read all. The third forgery hid its delay in an outage, and now avoids one. All three were then caught in the same record, which still had no breach |
+| `ca8fe2b` | The faults `witnesses` breached `other_shards_go_on` (P10) on shared servers, with seed 86620 | **[Bug 240](bugs/bug-240-rolled-back-shard-holds-up-its-witness.md)**, which is fixed. The same seed passed on `4f1795e` |
+| `87b5dd1` | The second checker breached its rule that dead shards are not waited for (D11) again with seed 86004 | Shard 0 had no leader from 27.3 to 37.4 s. Every process was last killed at 34.5 s, the gateway started at 35.4 s, and its first 503 came 2.0 s later. The replicas had just started too, so none could say how long the outage had lasted. That is the part of [bug 208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md) that has no fix, and it can recur |
+| `17e4f0f` | Two new slow probes failed, one in both layouts and one on shared servers | One expected a 429 for a body that never ended, but a refusal is sent only at a body's end. The other paused the leader that it meant to ask. Both were corrected, and then held. Six more trials of new probes had failed by slips of their own |
+| `56f1807` | Three new probes failed | **Bugs [211](bugs/bug-211-later-row-overtakes-one-not-sent.md), [212](bugs/bug-212-raised-retention-takes-future-keys.md) and [213](bugs/bug-213-most-clocks-wrong.md)** |
+| `56f1807` | The second checker breached its rule that dead shards are not waited for (D11) on 8 shards of shared servers, with seed 86004 | Every process was killed four times, and the rule took that for one outage of 7 s, since no status fell into the moments when the shard served. The last outage lasted from 36.1 to 38.7 s, and a new gateway started at 37.0 s. Requests waited for up to 1.8 s, and were then paid. For the last 0.6 s they were due a 503, which is bug 208 again. The rule was not changed |
+| `515e01f` | The second checker breached its rule that dead shards are not waited for (D11) on 8 shards, with seed 84403 | **A gateway that has just started waits 2 s for a shard that has long been down.** Shard 0 was paused from 24.3 to 34.3 s, and its requests got 503 at once from 26.5 s. The gateway was killed at 27.6 and 29.5 s, and requests that were sent from 30 s on got their 503 only at about 32.2 s. The cause was read from that record, and not from the code. No answer was wrong. It is [bug 208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md), and the rule was not changed, so this can recur |
+| `c9055a5` | The second checker's cascade on 320 processes did not start | It was given an election timeout that is too short for the heartbeat that `dev` chooses on four cores |
+| `fae4948` | `a_retention_cannot_be_undone` failed before its first request, in both layouts | A new wait for every gateway met the certificate that a dev cluster's gateways share. It now waits only for the first there |
+| `fae4948` | `damage_every_log` breached `other_shards_go_on`, and stopped the test bed on shared servers | Its single shard was given faults that need a second. It passed on `c9055a5` with kills alone |
+| `fae4948` | Three runs of the second checker ended with an error after finding no breach | The script that ran them tried to stop a cluster that had already stopped |
+| `06f4610` | `readers_do_not_crowd_out_payments` saw a leader replaced, on shared servers | **The cause is not proven.** A million reads a second were offered at a load average over 140, and one turn of the leader's server took 1.8 s, with an election timeout of 1.5 s. The other servers had turns of 0.4 to 1.2 s. In two runs that were made to measure this, the longest turns took 108 and 45 ms, so the host was probably starved. No payment failed. The probe was not changed, and held in both layouts on `c9055a5`. [Reading and eight kinds of flood](election-during-a-flood.md) have since found no way for a flood to make a turn that long |
+| `06f4610` | The faults `witnesses` breached `escrow_resolves`, in both layouts | The test bed recorded the outage as over, and then took 9 and 20 s to put the true volumes back, since syncs took up to 5.6 s. That delay also left a trace in the files, so the shard needed the override. Both are corrected, and the shard must now return without the override |
+| `06f4610` | Floods and hardware passed on shared servers without making a fault | The cluster was first healthy after the run's time was up. A run now makes every fault that it was asked for |
+| `06f4610` | `a_dead_shard_is_answered_for` got a 503 for a lookup, in a trial of `.ci/faults` | **The cause is not proven, since the logs were not kept.** The payer's shard did not answer within a second. Sixteen clusters shared four cores, beside a whole check, at a load average over 140. A change of leader on the payer's shard must also bring such a 503, so the probe now pays again if the term has changed. It has held in all four runs since, and that script now keeps its logs. A shard that is slow for a second brought that 503 by itself, which is [bug 224](bugs/bug-224-slow-shard-got-a-503.md) and is fixed. The probe now pays again only if the 503 names the payee's shard |
+| `3f15d7c` | Each of the five ways to keep a witness away lost acknowledged payments between shards, and halted a channel | **[Bug 102](bugs/bug-102-long-election-timeout-eats-the-grace.md)**, at the default settings. None has lost one since its fix, also with a long election timeout or a short grace |
+| `3f15d7c` | Nine of the new probes failed while they were being written | They had a slip in their code, expected the wrong answer or the wrong sign of a stop, forged a file or a certificate badly, or took a leader's own handover for an election. One of them, `pending_value_stays_within_the_payees_cap`, also once got an error that was not kept. It had paused the followers of a leader that may just have taken over, and now first waits until every leader has paid every other |
+| `96ca80c` | The retention on shared servers breached `tickets_are_not_rejected` (P6) once, with seed 70013 | **[Bug 103](bugs/bug-103-ticket-outlives-the-retention.md).** An instant payment was lost when every process was killed, its gateway too. Its resend was rejected, and the client next showed its ticket 95 s later, with a retention of 20 s. The answer was `expired`, so the payment never ended `reverted` as `superseded`. No money moved, and D29 and F6 foresee each step, but P6 and the rule make no such exception. The rule was not changed, so this can recur |
+| `96ca80c` | The probe `escrow_outlasts_its_key` got a 503, with a process for each replica | It made a safe payment 24 ms after the payee's shard had elected a leader. A gateway [looks for one ten times a second](../docs/api.md#when-a-shard-is-down), and until then rightly answers 503 with `effect: unknown`. The probe did not wait for that. The probes now give the gateway 2 s to find every leader, and still send each payment once |
+| `54bd57e` | `wipe_majority` on shared servers never recovered | **[Bug 77](bugs/bug-77-override-during-start.md).** Later runs passed only because their servers started sooner, until it was fixed |
+| `54bd57e` | 11 runs breached `cluster_recovers`, and no other rule | In the same minute, syncs on the machine's disk took up to 4.9 s. The clusters went on committing, but the rule wants no escrow older than 0.5 s. Each recovered when the disk did. The rule was not changed |
+| `54bd57e`, `f3be629` | The second checker missed 1 and 3 of its forgeries, though its records had no breach | One forgery hid its delay in an outage, and three changed an answer that those rules do not read. They were corrected, and were then caught in the same records |
+| `c0f8459` | `exposure` on 320 processes gave no verdict | Its 630,000 transfers a second could not be sent in time, at a load average over 200 |
+| `c0f8459` | The retention on shared servers did not start | The test bed looked for the servers' folders in the wrong place, which is fixed |
+| `c0f8459` | `outside/power-cuts` stopped at its first cut, in both layouts | It read logs from the disk that it had just shut down, which is fixed |
+
+## The aims that the drills missed
+
+Two aims are missed at 64 shards. Neither miss breaks a promise. The runs below were without TLS, and missed them as those with TLS had.
+
+**Unrelated payments in `cascade`.** On five shared servers their p99 rose from under 2 ms to 758 ms while 27,000 transfers were unwound. It rose to the same 758 ms with only 90 transfers (`--roots 10`).
+The kill takes twelve other leaders along, and the drill sets an election timeout of a second, so those payments waited for their own shards' elections. With a process for each replica no other leader dies, and the p99 was 6.9 ms.
+That is more than twice the usual, but it is no stall, and the list leaves aims for latency out.
+
+**The caps in `exposure`.** The aim is met if downgrades name both `allowance` and `total`. On ten shared servers 427,064 named `allowance`, so the destination's cap did bind. What is incoming stays below that cap, here at 3,411,924 of 4,000,000, because each source has a share of its own.
+No downgrade named `total`. Yet the leader that was cut off reached 999,785 of 1,000,000, which leaves no room for another payment. A downgraded payment is answered only once it has committed, so that leader died without answering any. No cap was exceeded, and no downgrade was silent.
+
+On `094623a` both aims were missed again in both layouts. The p99 in `cascade` rose to 659 ms on shared servers, and from 1.9 to 29 ms with a process for each replica.
+`hot-merchant` also missed its aim for other traffic in two of four runs, on a busy machine. That p99 rose from 2.8 to 17 ms with seed 91050, and from 2.4 to 5.7 ms with 16 shards.
+
+## What else was seen
+
+Twice on `1ffb9bc`, a spend was rejected for lack of funds although its instant funding had been acknowledged before it, and later completed. The spend had not named that funding.
+In one case the funding was lost with its leader, the spend was then rejected, and a resend paid the funding 3 ms later. The first acknowledgment had been reverted, so P8 is not counted as broken.
+In the other case the funding had also been sent more than once, but the record was not kept, so its loss is not proven. It met the older form of the rule. No later run has breached the stricter one.
+
+A bit was flipped in the memory of one leader, so that a balance grew. Until the next checkpoint stopped it, that leader showed the false balance, and answered `completed` to an overdraft that its followers skipped.
+The payee's shard kept the credit, the audit failed, and the channel halted. The promises assume that no replica lies, so no row is counted as broken by this. A flipped bit that was not spent did no lasting harm.
+
+## The first runs
+
+A row speaks only for its own commit, and only for the faults that its check makes. **Wrong answers have been found by other means:**
+
+- Before `46e6970`, [funded payments were rejected](funds-pending.md#one-dead-path-to-a-healthy-shard) on real machines whenever
+  the path between two leaders was cut. That broke P8.
+- Later reviews found more, which the runs below on `83c5046` and `28c8ead` had missed: [lost commits after a rollback](forgotten-terms.md), a waiting
+  payment whose [final funds were taken](funds-pending.md#order-within-a-wallet), and a batch's row that
+  [outran its funding](funds-pending.md#a-funding-in-the-same-batch). Each is fixed, and has a test.
+- A long run of the simulator then found that [two superseded disks](simulator.md#earlier-long-runs) could make a majority and lose a commit, which broke P12. The defect was older than that run, and `8909e7d` fixed it.
+
+P10 was missed on real machines with [a starved disk](../outside/promises/details.md#p10-no-majority). The checker that made the runs on five real machines is not in this repository, so they are not listed.
+
+| check | what it went through | result |
+|---|---|---|
+| Outside, on `83c5046` | seed 73 | Nothing breached; `lost_causes_are_true` was not exercised |
+| [Power cuts of a real ext4](../outside/README.md#power-cuts) under all replicas, on `6801d04` | `outside/power-cuts --binary target/release/tollgate --seconds 90 --seed 1`: 43 cuts, 921,160 transfers with random keys, 977 reverts | Nothing breached. With syncs turned off, the same check fails |
+| `.ci/run`, on `b18dc15` | every test, and the check from outside in both layouts | Nothing breached |
+| Simulator, on `e17c94d` | 60,000 fresh seeds | **[Five failed](simulator.md#earlier-long-runs)**, four of them through the product's fault, and two of those broke P12. Each cause has since been fixed. [A later run](simulator.md#later-long-runs) took other seeds |
+
+### Earlier results
+
+These are from before the present elections, catching up, seat moves and waits for funds.
+
+| check | what it went through | exercised |
+|---|---|---|
+| Outside, one machine, on `3479d61` | seeds 33 and 34 for 180 s, and 35 on 4 shards of 3: 135 faults of 24 kinds, 215 reverts | all 49 rules; with seed 34, all but `escrow_is_bounded`, which needs an odd seed |
+| The same on `26b64f9`, seed 34 with `offer_frames_per_s=20` | 144 faults, 292 reverts | the same. **Seed 33 found a wrong status**; see below |
+| Outside with `--forge`, on `91294c2` | seeds 33, 35 and 38: 135 faults, 356 reverts. Seeds 33 to 36 before the five newest rules: 160 faults, 514 reverts | every rule, and every forgery caught |
+| The five drills, on `91294c2` and `26b64f9` | seed 1; each history through `tollgate check` | |
+| Replays on 8 shards of 5, checked | 9 faults in 30 s: at 58,000/s with gathered offers on both commits; on `91294c2` also at 39,000/s, and at 29,000/s over HTTP. 2,900 to 5,500 reverts each | |
+| Overload, on `91294c2`, checked | one shard offered 890,000/s, and its leader killed: 1.7 million shed, 403 reverts | |
+| A slow machine, on `91294c2`, checked | 10 shards at 20,000/s; SIGHUP to every process, `up` too; one machine of five stopped and continued every few milliseconds. Both its leaders left, and nothing was reverted | |
+| Outside, five machines with 1% loss, on `26b64f9` | 240 s; 4 power cuts of one machine, one of them wiped, and 2 of all five; 6 partitions, 2 pauses; 62 reverts | 38 of the 44 rules that it then had. The other six need a full window, or to know what was done |
+| Simulator, on `26b64f9` and `3479d61` | seeds 0 to 99,999 | every rare path |
+| `.ci/run`, on `3479d61` | every test named above | |
+| Forty machines at the peak, on `91294c2` | [seven kinds of failure](earlier-figures.md#failures-at-the-peak), each history checked | |
+
+```sh
+outside/run --binary target/release/tollgate --seed 33 --seconds 180
+cargo run --release -p tollgate-sim -- 0 --count 100000 --paths
+```
+
+The outside check's load is a few hundred transfers a second. Its first runs, on earlier commits, found two breaches, which
+[the journal](tenure.md) tells of. One early run was repeated with no fix: the shell that had started it ended, and
+a paused replica got SIGHUP, which `cluster_recovers` reported. That happened once more, and replicas now
+[outlive it](supervision.md#hangups).
+
+The newest rules and faults fail on `6724aa2`, from before their promises were made: it rejected 108 spends that had been funded,
+said `tentative` after resets, served from a shard of old copies, left a cause unnamed, and died of SIGHUP. It had no hints.
+
+Simulator seed 52,866 failed on `91294c2`: a replaced leader said `tentative` after its seat had been given to a successor that died. `26b64f9` [fixed that](tenure.md).
+
+Seed 33 on `26b64f9` failed `hints_name_the_leader`. The hints were right, but a leader that woke from a pause showed itself, for one turn, as the leader of its
+successor's term. The rule was at first blamed, and loosened in `0174e20`. A second reader found the bug, and `3479d61` fixed it and made the rule stricter than it had been.
