@@ -83,8 +83,8 @@ def numbers_keep_digits(history, check):
 
 @rule("F23", "hints with a tentative answer, whose term's leader a status showed", needs_whole=False)
 def hints_name_the_leader(history, check):
-    cluster = history.header["cluster"]
-    gateways = {machine["name"]: f"{machine['host']}:{machine['gateway_port']}" for machine in cluster["machines"]}
+    machines = sum((line["machines"] for line in history.lines["added"]), history.header["cluster"]["machines"])
+    gateways = {machine["name"]: f"{machine['host']}:{machine['gateway_port']}" for machine in machines}
     leaders = defaultdict(set)
     for shard in (s for call in history.answered("status") for s in call["body"]["shards"] if s["leader"] is not None):
         leaders[shard["shard"], shard["term"]].add(gateways[shard["replicas"][shard["leader"]]["machine"]])
