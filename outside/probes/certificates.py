@@ -1,9 +1,13 @@
-"""Rotations of certificates under load, which are interrupted at random moments."""
+"""Rotations of certificates under load, which are interrupted at random moments. Expiry, and a company's own."""
 
 import random
 import shutil
+import ssl
 import subprocess
 import time
+from pathlib import Path
+
+from testbed import hardware
 
 from .caller import STEADY, alone, expect, until
 from .traffic import Traffic
@@ -65,3 +69,58 @@ def a_machine_that_missed_a_rotation_makes_no_majority_until_it_is_admitted(it):
     shutil.copytree(folder / "secrets", own, dirs_exist_ok=True)
     until(lambda: it.ask("POST", "/v1/issues", request).get("status") == "completed", "it counted again")
     expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=6)
+
+
+@alone("D107", settings=STEADY)
+def an_expiry_is_announced_and_harms_no_data(it):
+    cluster, wallet = it.cluster, it.wallet(0, 5)
+    assert not it.status()["warnings"]
+    finish(it, "cert", "rotate", "--valid-for=2d", secrets(it))
+    until(lambda: any("expire" in warning for warning in it.status()["warnings"]), "the status warned", 5)
+    samples = [line for line in it.metrics().splitlines() if line.startswith("tollgate_certificate_expiry")]
+    assert abs(min(float(line.split()[-1]) for line in samples) - time.time() - 2 * 86_400) < 600, samples
+
+    cluster.stop()
+    hardware.prepare(cluster)
+    for server in cluster.servers:
+        Path(server.environment["CLOCK_SHIFT"]).symlink_to(str(3 * 86_400))
+    cluster.heal()
+    time.sleep(3)
+    assert it.run("status", "--check"), "expired certificates were accepted"
+    assert any("expired" in server.log.read_text() for server in cluster.servers), "no log gives the cause"
+    cluster.stop()
+    finish(it, "cert", "rotate", "--unchecked", secrets(it))
+    it.heal()
+    expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=5)
+
+
+@alone("D107")
+def a_gateway_takes_up_a_renewed_certificate_of_its_company(it):
+    gateway, chain, key = it.cluster.gateways[1], it.cluster.folder / "chain.pem", it.cluster.folder / "key.pem"
+
+    def renew():
+        words = [
+            "openssl",
+            "req",
+            "-x509",
+            "-newkey=ed25519",
+            "-nodes",
+            "-subj=/CN=shop",
+            "-out",
+            chain,
+            "-keyout",
+            key,
+        ]
+        names = ["-addext", f"subjectAltName=IP:{gateway.host}", "-addext", "basicConstraints=CA:FALSE"]
+        subprocess.run([*words, *names], check=True, capture_output=True)
+
+    def is_shown():
+        return ssl.get_server_certificate((gateway.host, gateway.ports[0])) == chain.read_text()
+
+    renew()
+    gateway.kill()
+    gateway.environment |= {"TOLLGATE_GATEWAY_CERT": chain, "TOLLGATE_GATEWAY_KEY": key}
+    it.heal()
+    assert is_shown()
+    renew()
+    until(is_shown, "the new certificate was shown", 2)

@@ -11,8 +11,8 @@ from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
 from . import (  # noqa: F401
-    access, backups, boots, certificates, client, disks, histories, holds, inputs, limits, losses, machines, overload,
-    payments, payrolls, readme, releases, restraints, retention, statements, strays, webhooks,
+    access, assets, backups, boots, certificates, client, disks, histories, holds, inputs, limits, losses, machines,
+    overload, payments, payrolls, readme, releases, restraints, retention, statements, strays, tokens, webhooks,
 )  # fmt: skip
 from .caller import LONE_PROBES, Caller
 

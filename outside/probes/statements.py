@@ -4,8 +4,9 @@ import json
 import random
 import shutil
 import time
+from pathlib import Path
 
-from .caller import SHARDS, alone, expect, new_key
+from .caller import SHARDS, STEADY, alone, expect, new_key, until
 from .holds import decide, hold_request
 from .traffic import Traffic
 
@@ -54,11 +55,11 @@ class Shop:
     def statements(self):
         """The oldest come first, so that no earlier read has left markers for them."""
         found = []
-        for since, until, closings in zip(self.bounds, self.bounds[1:], self.closings, strict=False):
+        for since, end, closings in zip(self.bounds, self.bounds[1:], self.closings, strict=False):
             for wallet, balance in closings.items():
-                found.append(statement := lines(self.it, "statement", wallet, "--since", since, "--until", until))
+                found.append(statement := lines(self.it, "statement", wallet, "--since", since, "--until", end))
                 expect(statement[-1], type="closing", balance=balance, asset="EUR", complete=True)
-                expect(decide(self.it, "GET", f"/v1/wallets/{wallet}?at_ms={until - 1}"), final=balance)
+                expect(decide(self.it, "GET", f"/v1/wallets/{wallet}?at_ms={end - 1}"), final=balance)
                 running = statement[0]["balance"]
                 for event in statement[1:-1]:
                     running += event["amount"] * (1 if event["credit"] == wallet else -1)
@@ -129,3 +130,69 @@ def a_chain_of_backups_restores_statements_holds_and_refunds(it):
     shop.finish_orders()
     shop.trade_for_a_period()
     assert_same(shop.statements(), before)
+
+
+def pay_units(it, payer, payee, count):
+    """Returns a time after those payments, and before any that follows."""
+    for result in it.insist("POST", "/v1/transfers/batch", [it.payment(payer, payee, 1) for _ in range(count)])[
+        "results"
+    ]:
+        expect(result, status="completed")
+    time.sleep(0.02)
+    after_ms = int(time.time() * 1000)
+    time.sleep(0.02)
+    return after_ms
+
+
+@alone("D111", retention_s=5, settings=["snapshot_bytes=131072", *STEADY], is_slow=True)
+def balances_stay_right_while_their_history_is_forgotten(it):
+    payer, payee = it.wallet(0, FUNDS), it.wallet(0)
+    times, path = [], f"/v1/wallets/{payee}"
+
+    def count_forgotten():
+        answers = [it.insist("GET", f"{path}?at_ms={at_ms}") for at_ms in times]
+        for count, (at_ms, answer) in enumerate(zip(times, answers, strict=True), 1):
+            page = it.insist("GET", f"{path}/history?order=oldest&limit=1&from_ms={at_ms}")
+            for found, field in ((answer, "final"), (page, "opening_balance")):
+                if "code" in found:
+                    expect(found, code="expired", status=410)
+                    assert time.time() - at_ms / 1000 >= 5, "it was forgotten early"
+                else:
+                    expect(found, **{field: count * ROWS})
+        return sum("code" in answer for answer in answers)
+
+    def is_much_forgotten():
+        times.append(pay_units(it, payer, payee, ROWS))
+        return count_forgotten() >= 3
+
+    def check_statement():
+        opening, *kept, closing = lines(it, "statement", payee)
+        assert opening["balance"] >= 3 * ROWS and closing["balance"] == len(times) * ROWS, (opening, closing)
+        assert [event["balance_after"] - 1 for event in kept] == list(range(opening["balance"], closing["balance"]))
+        assert count_forgotten() >= 3
+
+    until(is_much_forgotten, "the first payments were forgotten", 120)
+    for server in it.cluster.shards[0]:
+        it.cluster.stop()
+        shutil.rmtree(server.folder)
+        it.heal()
+        count_forgotten()
+    check_statement()
+
+
+@alone("D111", settings=[*STEADY, "strain_limit_percent=0"], is_slow=True)
+def a_page_costs_no_more_in_a_long_history(it):
+    payer, payee = it.wallet(0, FUNDS), it.wallet(0)
+    it.wait_for_first_seats()
+    times = [pay_units(it, payer, payee, 5 * ROWS) for _ in range(100)]
+    # Nothing of that history is then in the leader's memory.
+    it.cluster.stop()
+    it.heal()
+    it.wait_for_first_seats()
+    counters = Path(f"/proc/{it.cluster.shards[0][0].child.pid}/io")
+    for n in (0, 30, 60):
+        before = int(counters.read_text().split()[1])
+        page = it.insist("GET", f"/v1/wallets/{payee}/history?order=oldest&limit=10&from_ms={times[n]}")
+        read = int(counters.read_text().split()[1]) - before
+        expect(page, opening_balance=(n + 1) * 5 * ROWS, closing_balance=(n + 1) * 5 * ROWS + 10)
+        assert 0 < read < 2_000_000, f"a page read {read} bytes, of a history of about 35 MB"
