@@ -26,8 +26,9 @@ The two times are not comparable, since the second may have had six cores. It to
 
 ## Overload
 
-[A patch](patches/overload-under-the-recorded-load.patch) adds a fault that throttles a leader's server, floods it with reads and then kills it. Reads move no money, so the record stays whole.
-Each time, the server refused 300,000 to 700,000 reads, and none of the recorder's payments. So the fault shows that answers stay true under overload, and does not try the refusal of a payment.
+The fault `overload_leader` throttles a leader's server, floods it with reads and then kills it. Reads move no money, so the record stays whole.
+At first the server refused 300,000 to 700,000 reads each time, and none of the recorder's payments, because each connection has its own queue and is always allowed 32 KiB.
+So the bursts now take one gateway, go to one shard, and have references of 128 bytes. The server then refused 1,900 to 2,500 of 12,000 payments.
 
 ## Two tests that were read again
 

@@ -21,8 +21,8 @@ OWN_COPY = []  # in the process that tries one: the record, indexed and as lines
 JOBS_MAX = 4
 
 
-def forges(name):
-    return lambda forgery: FORGERIES.setdefault(name, []).append(forgery)
+def forges(*names):
+    return lambda forgery: [FORGERIES.setdefault(name, []).append(forgery) for name in names]
 
 
 def report(lines, only):
@@ -196,7 +196,7 @@ def an_open_payee_turns_money_away(history, _):
     history.header["unopened"].remove(some(history, lambda t: t.reason == "unknown_payee").payee)
 
 
-@forges("none_means_none")
+@forges("none_means_none", "overload_refuses_truly")
 def a_transfer_that_happened_was_said_not_to_have(history, _):
     paid = some(history, lambda t: len(t.sends) == 1 and t.outcome == "completed")
     paid.sends[0].update(code=429, body={"code": "overloaded", "effect": "none"})

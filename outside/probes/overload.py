@@ -1,26 +1,16 @@
 """More payments than the servers can carry. The flood and its verdict come from the project's `bench` and `check`."""
 
 import json
-import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+
+from testbed.overloads import throttle
 
 from .caller import STEADY, alone, events
 from .traffic import Traffic
 
 FLOOD_S = 10
-# The servers run for this much of each period, so that any machine can overload them.
-RUNNING_S, PERIOD_S = 0.002, 0.03
-
-
-def throttle(servers, is_over):
-    while not is_over.wait(RUNNING_S):
-        for server in servers:
-            server.pause()
-        time.sleep(PERIOD_S - RUNNING_S)
-        for server in servers:
-            server.signal(signal.SIGCONT)
 
 
 @alone("D89", settings=[*STEADY, "strain_limit_percent=0"], is_slow=True)

@@ -83,6 +83,9 @@ class Cluster:
             process.group = group if may_cut else None
         self.network = Network(self.processes) if may_cut else None
 
+    def read_file(self):
+        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+
     def found_with_retention(self, seconds):
         """Only a dev cluster may have a retention of less than a day. `up` runs none, so this does without it.
 
@@ -192,7 +195,7 @@ class Cluster:
 
     def _init(self, *options):
         subprocess.run([self.binary, "init", *options, *self.init_options], check=True, stdout=subprocess.DEVNULL)
-        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        self.read_file()
         self.ca, self.token = self.folder / "secrets/ca.pem", (self.folder / "secrets/root.token").read_text().strip()
 
     def _on_machine(self, name, folder, *arguments):

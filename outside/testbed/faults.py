@@ -18,15 +18,15 @@ from recorder import probes
 from recorder.api import insist, transfer_id
 from recorder.session import is_healthy, say
 
-from . import cancels, disks, floods, fundings, hardware, moves, rollbacks, tokens, witnesses
+from . import (
+    cancels, disks, expansions, floods, fundings, hardware, moves, overloads, rollbacks, tokens, upgrades, witnesses,
+)  # fmt: skip
 
 RECOVERY_LIMIT_S = 60
 OVERRIDE_AFTER_S = 5
 # These come only if they are asked for, by their own names or by their group's.
-GROUPS = {
-    module.__name__.rpartition(".")[2]: module.FAULTS
-    for module in (rollbacks, witnesses, fundings, tokens, floods, hardware, moves, cancels)
-}
+FURTHER = (rollbacks, witnesses, fundings, tokens, floods, hardware, moves, cancels, overloads, expansions, upgrades)
+GROUPS = {module.__name__.rpartition(".")[2]: module.FAULTS for module in FURTHER}
 CUTTING_GROUPS = ("rollbacks", "witnesses", "fundings", "tokens")
 NEED_NETWORK = {"wipe_majority", "wipe_and_found_majority"}.union(
     *({group, *(fault.__name__ for fault in GROUPS[group])} for group in CUTTING_GROUPS)
@@ -34,7 +34,7 @@ NEED_NETWORK = {"wipe_majority", "wipe_and_found_majority"}.union(
 
 
 class Faults:
-    def __init__(self, cluster, api, rng, only):
+    def __init__(self, cluster, api, rng, only, successor):
         self.cluster, self.api, self.rng = cluster, api, rng
         self.network, self.record = cluster.network, api.record
         self.minority = len(cluster.shards[0]) // 2
@@ -51,6 +51,7 @@ class Faults:
         if only:
             self.kinds = self.choose(only)
         self.token_names = (f"token{n}" for n in itertools.count())
+        self.successor, self.upgrade_steps = successor, iter(upgrades.STEPS)
         self.revoked = []  # tokens to be tried again at the end
 
     def choose(self, names):

@@ -1,11 +1,11 @@
 """Seats that move, and machines that are taken out, while machines or the command itself die.
 
-Only `tollgate up` starts a replica that has moved. So these faults have a cluster of their own kind, and cannot be
-mixed with others.
+Only `tollgate up` starts a replica that has moved. So these faults have a cluster of their own kind, and mix only with
+`expansions`.
 """
 
 import asyncio
-import tomllib
+import itertools
 
 from .cluster import Cluster, Process
 
@@ -16,14 +16,21 @@ COMMAND_LIMIT_S = 90
 class SupervisedCluster(Cluster):
     """Each process here is one machine's `up`, whose own processes die with it."""
 
+    processes = ()
+
     def __init__(self, binary, folder, shards, replicas, settings, _may_cut, shared, machine_count=None):
         machine_count = machine_count or replicas + SPARE_MACHINES
         super().__init__(binary, folder, shards, replicas, settings, False, shared, machine_count)
         self.servers = self.processes = [self._up(machine) for machine in self.file["machines"]]
+        self.unused_numbers = itertools.count(machine_count)
         self.read_file()
 
+    def add(self, machine):
+        self.processes.append(up := self._up(machine))
+        up.start()
+
     def read_file(self):
-        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        super().read_file()
         machines = {up.machine: up for up in self.processes}
         self.shards = [[machines.get(seat["machine"]) for seat in shard["seats"]] for shard in self.file["shards"]]
 

@@ -42,6 +42,10 @@ def sized(content):
     return varint(len(content)) + content
 
 
+def framed(*frames):
+    return b"".join(struct.pack("<I", len(frame)) + frame for frame in frames)
+
+
 def greeting(version, cluster=None):
     """That of a client which speaks only this version."""
     return varint(version) * 2 + (b"\1" + sized(cluster) if cluster else b"\0") + bytes(4)
@@ -52,7 +56,7 @@ class Connection:
         self.socket = connect(address, tls or unchecked_tls())
 
     def write(self, *frames):
-        self.socket.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
+        self.socket.sendall(framed(*frames))
 
     def read(self):
         return self._exactly(struct.unpack("<I", self._exactly(4))[0])
@@ -97,7 +101,7 @@ def answers_without_tls(address, version):
     """Whether a plain greeting gets anything but an alert of TLS."""
     with socket.create_connection(address, LIMIT_S) as plain:
         frames = [greeting(version), b"\1\1\0\0", b"\0\1\0\1" + SERVES]
-        plain.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
+        plain.sendall(framed(*frames))
         try:
             return plain.recv(1) not in (b"", b"\x15")
         except ConnectionResetError:

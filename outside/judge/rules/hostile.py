@@ -24,6 +24,17 @@ def floods_stop_nothing(history, check):
         check(line["memory_bytes"] <= FLOOD_MEMORY_BYTES, "it filled the memory", line, telling=False)
 
 
+@rule("D89", "payments of which every send was refused by an overloaded server")
+def overload_refuses_truly(history, check):
+    for transfer in history.transfers.values():
+        if refusals := [call for call in transfer.sends if call["body"].get("code") == "overloaded"]:
+            is_refused = len(refusals) == len(transfer.sends)
+            check(not (is_refused and transfer.events), "it happened", transfer, telling=is_refused)
+    for call in history.lines["lookup"]:
+        if call["ticket"]:
+            check(call["body"].get("code") != "overloaded", "a ticket was refused", call, telling=False)
+
+
 def dated_with_right_clocks(history):
     """The events that cannot have been proposed while a clock was wrong."""
     for event in (event for log in history.logs.values() for event in log):

@@ -135,7 +135,7 @@ def cluster_recovers(history, check):
         check(is_excused, "a process stopped by itself", line, telling=False)
 
 
-@rule("D46", "commands that move seats, while machines or the command died", needs_whole=False)
+@rule("D46", "commands that move seats or finalize an upgrade, while machines or the command died", needs_whole=False)
 def operations_finish(history, check):
     for line in history.lines["operation"]:
         check(line["codes"][-1] == 0 and line["done"], "it did not do its work", line)
