@@ -147,10 +147,13 @@ class Tollgate(Stage):
     def offer(self, rate: float, seconds: int, *flags: object) -> Result:
         """Offers safe transfers, open loop, and checks every balance and the audit."""
         times = ["--warmup", WARMUP_S, "--duration", seconds]
-        mix = ["--mix", "brief", "--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
-        load = ["--rate", int(rate), *times, *mix, *flags]
-        report = self.bench("--skip-setup", "--check-all", *load)
-        assert report["violations"] == 0 and report["balances_checked"] >= self.args.accounts
+        mix = ["--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
+        # The first version has only the brief mix, and checks the wallets that it has touched.
+        can_check_all = "--check-all" in run(self.binary, "bench", "--help")
+        mix += ["--mix", "brief", "--check-all"] if can_check_all else []
+        report = self.bench("--skip-setup", "--rate", int(rate), *times, *mix, *flags)
+        assert report["violations"] == 0
+        assert report["balances_checked"] >= (self.args.accounts if can_check_all else 1)
         failed = sum(report["refusals"].values()) + sum(report["rejections"].values())
         waits = {key: report["tiers"]["safe"][key] for key in ("p50_ms", "p99_ms", "p999_ms")}
         return {"per_s": round(report["goodput"]), **waits, "failed": failed}

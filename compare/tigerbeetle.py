@@ -25,7 +25,6 @@ from harness import (
     sustain,
 )
 
-SIDES = ("Tollgate", "TigerBeetle")
 PEAK = 50_000
 CLUSTER = "--cluster=1"
 CACHES = "--cache-grid=4GiB --experimental --cache-accounts=1GiB"
@@ -104,6 +103,17 @@ def best_of(pacings: list[Result]) -> Result:
     return {"per_s": max(result["per_s"] for result in pacings), **waits}
 
 
+def builds(args: argparse.Namespace) -> dict[str, argparse.Namespace]:
+    """The arguments for each Tollgate, by the name of its rows. The present one is last."""
+    earlier = {
+        Path(binary).name: argparse.Namespace(
+            **vars(args) | {"tollgate": Path(binary), "rate": int(rate)}
+        )
+        for binary, rate in args.earlier
+    }
+    return earlier | {"Tollgate": args}
+
+
 def main() -> None:
     parser = arguments(__doc__, seconds=5)
     rate_arguments(parser)
@@ -128,6 +138,14 @@ def main() -> None:
     parser.add_argument(
         "--minutes", type=float, default=11.5, help="the searches are cut short to end by then"
     )
+    parser.add_argument(
+        "--earlier",
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("BINARY", "RATE"),
+        help="another Tollgate to take turns too, and the rate at which its runs start",
+    )
     args, table = parser.parse_args(), Table()
     began, budget_s = time.monotonic(), 60 * args.minutes
     if shutil.disk_usage(args.dir).free < DISK_GIB << 30:
@@ -135,14 +153,16 @@ def main() -> None:
     args.driver = driver("tigerbeetle")
     print(run(args.binary.resolve(), "version").strip())
 
-    rate = args.rate or highest_rate(args, began + budget_s * TOLLGATE_SEARCH_SHARE)
+    args.rate = args.rate or highest_rate(args, began + budget_s * TOLLGATE_SEARCH_SHARE)
     tried = best_settings(args, began + budget_s * TIGERBEETLE_SEARCH_SHARE)
     first, *others = list(tried)[: args.finalists]
+    tollgates = builds(args)
     for runs_left in range(args.runs, 0, -1):
         now = time.monotonic()
         until = now + (began + budget_s - now) / runs_left - TRIAL_S
-        with Tollgate(args) as tollgate:
-            table.add("Tollgate, 50,000/s", sustain(tollgate, PEAK, args.seconds))
+        for name, build in tollgates.items():
+            with Tollgate(build) as tollgate:
+                table.add(f"{name}, 50,000/s", sustain(tollgate, PEAK, args.seconds))
         pacings = tigerbeetle(args, flags=first[0])
         flat_out = tigerbeetle(args, *first)
         flat_out += [tigerbeetle(args, *it)[0] for it in others if time.monotonic() < until]
@@ -150,13 +170,17 @@ def main() -> None:
             table.add(f"TigerBeetle, gathering for {result.pop('gather_us') / 1000:g} ms", result)
         table.add("TigerBeetle, 50,000/s", best_of(pacings))
         table.add("TigerBeetle, best", max(flat_out, key=lambda result: result["per_s"]))
-        table.add("Tollgate, best", best := best_near(args, rate, until))
-        rate = best["offered"]
+        for done, (name, build) in enumerate(tollgates.items()):
+            now = time.monotonic()
+            best = best_near(build, build.rate, now + (until - now) / (len(tollgates) - done))
+            table.add(f"{name}, best", best)
+            build.rate = best["offered"]
 
     table.summarize("per_s", *WAITS)
     for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):
-        ours, its = (table.median(f"{side}, {load}", column) for side in SIDES)
-        print(f"{load}: Tollgate's {column} is {ours / its:.3g} times TigerBeetle's")
+        for side in "TigerBeetle", *list(tollgates)[:-1]:
+            ours, its = (table.median(f"{name}, {load}", column) for name in ("Tollgate", side))
+            print(f"{load}: Tollgate's {column} is {ours / its:.3g} times {side}'s")
     print(f"TigerBeetle's best trial in the search had {tried[first]:,.0f} a second.")
     print("Every balance was right after every run.")
 

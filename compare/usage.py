@@ -23,6 +23,11 @@ class Usage:
 
 
 def cpu_us(root: int) -> float:
+    return sum(family_ticks(root).values()) * 1e6 / os.sysconf("SC_CLK_TCK")
+
+
+def family_ticks(root: int) -> dict[int, int]:
+    """The CPU time of a process, and of each that it has started."""
     children: dict[int, list[int]] = {}
     ticks: dict[int, int] = {}
     for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
@@ -34,7 +39,7 @@ def cpu_us(root: int) -> float:
     family = [root]
     for pid in family:
         family.extend(children.get(pid, []))
-    return sum(ticks.get(pid, 0) for pid in family) * 1e6 / os.sysconf("SC_CLK_TCK")
+    return {pid: ticks.get(pid, 0) for pid in family}
 
 
 def packets() -> int:
