@@ -1,29 +1,31 @@
 //! Admin requests, from their proposal until they commit: opening and closing wallets, and changing
 //! tokens, settings and seats.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Instant};
 
-use tollgate_ledger::{Asset, Books, Op, Stage, WalletId};
+use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request};
 
 use crate::{
     Caller, Context, Haste, Session,
-    budgets::Permit,
+    budgets::{Class, Permit},
+    commons::Commons,
     scheduler::{Cost, ITEM_COST},
+    tokens::{check_grant, describe_grant},
 };
 
 /// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
-pub(crate) const OPENING_BYTES: usize = 64;
+const OPENING_BYTES: usize = 64;
 /// How many changes may wait to be asked for again. One that is forgotten starts over.
 const ASKED_MAX: usize = 1_024;
 /// The record of an act is cut to this, since the books keep many in one page.
 const ACT_BYTES_MAX: usize = 512;
 
 /// The wallets that a request has asked to open, and how many of them are new.
-pub(crate) struct Opening {
-    pub ids: Vec<WalletId>,
-    pub created: usize,
+struct Opening {
+    ids: Vec<WalletId>,
+    created: usize,
 }
 
 #[derive(Default)]
@@ -41,8 +43,86 @@ pub(crate) struct Admin {
 }
 
 impl Admin {
+    pub fn open(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        caller: Caller,
+        (ids, asset): (Vec<WalletId>, Asset),
+        wallets_max: u64,
+    ) -> Result<(), Refusal> {
+        let permit = commons.budgets.admit(caller, Class::Wallets, ids.len() * OPENING_BYTES)?;
+        check_assets(cx.books, &commons.speculation, &ids, asset)?;
+        let created = commons.speculation.open(cx.books, ids.clone(), asset, wallets_max);
+        let created = created.ok_or(Refusal::WalletLimit(wallets_max))?;
+        commons.collect_urgent(cx.now);
+        self.begin(permit, Some(Opening { ids, created }));
+        Ok(())
+    }
+
+    pub fn close(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        permit: Permit,
+        id: WalletId,
+    ) -> Result<(), Refusal> {
+        if !commons.speculation.close(cx.books, &commons.peers, id) {
+            return Err(Refusal::NotEmpty);
+        }
+        commons.collect_urgent(cx.now);
+        self.begin(permit, None);
+        Ok(())
+    }
+
+    pub fn set(
+        &mut self,
+        now: Instant,
+        commons: &mut Commons,
+        caller: Caller,
+        changes: Vec<(String, Option<u64>)>,
+    ) -> Result<(), Refusal> {
+        let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
+        self.admit_change(caller.session, Request::Set(changes.clone()))?;
+        self.begin(permit, None);
+        self.record(now, commons, caller, describe_set(&changes));
+        commons.proposer.push_urgent(Op::Set(changes));
+        Ok(())
+    }
+
+    pub fn upgrade(
+        &mut self,
+        now: Instant,
+        commons: &mut Commons,
+        caller: Caller,
+        stage: Stage,
+    ) -> Result<(), Refusal> {
+        self.begin(commons.budgets.admit(caller, Class::Admin, 0)?, None);
+        self.record(now, commons, caller, describe_upgrade(stage));
+        commons.proposer.push_urgent(Op::Upgrade(stage));
+        Ok(())
+    }
+
+    pub fn grant(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        caller: Caller,
+        (grant, limits): (Grant, Option<TokenLimits>),
+        root: TokenHash,
+    ) -> Result<(), Refusal> {
+        let grant = check_grant(cx.books, grant, limits.as_ref(), root)?;
+        self.begin(commons.budgets.admit(caller, Class::Admin, 0)?, None);
+        self.record(cx.now, commons, caller, describe_grant(&grant));
+        commons
+            .tokens
+            .grant(cx, caller, grant, limits, root)
+            .for_each(|op| commons.proposer.push_urgent(op));
+        Ok(())
+    }
+
     /// Follows a request whose op has just been proposed, and which is `opening` those wallets.
-    pub fn begin(&mut self, permit: Permit, opening: Option<Opening>) {
+    fn begin(&mut self, permit: Permit, opening: Option<Opening>) {
         self.requests.push_back((permit, opening));
     }
 
@@ -95,11 +175,20 @@ impl Admin {
         }
     }
 
-    /// The op that records an act.
-    pub fn record(&mut self, mut what: String) -> Op {
-        what.truncate(what.floor_char_boundary(ACT_BYTES_MAX));
-        self.unrecorded += 1;
-        Op::Act(what)
+    /// Records an act of the caller's token, ahead of the act's own op.
+    pub fn record(
+        &mut self,
+        now: Instant,
+        commons: &mut Commons,
+        caller: Caller,
+        mut what: String,
+    ) {
+        if caller.token.is_some() {
+            commons.act_for(now, caller);
+            what.truncate(what.floor_char_boundary(ACT_BYTES_MAX));
+            self.unrecorded += 1;
+            commons.proposer.push_urgent(Op::Act(what));
+        }
     }
 
     pub fn recorded(&mut self) {
@@ -115,11 +204,11 @@ impl Admin {
     }
 }
 
-pub(crate) fn describe_upgrade(stage: Stage) -> String {
+fn describe_upgrade(stage: Stage) -> String {
     format!("accept version {}, with {} active", stage.accepted, stage.active)
 }
 
-pub(crate) fn describe_set(changes: &[(String, Option<u64>)]) -> String {
+fn describe_set(changes: &[(String, Option<u64>)]) -> String {
     let describe = |(name, value): &(String, Option<u64>)| match value {
         Some(value) => format!(" {name}={value}"),
         None => format!(" {name}=default"),
@@ -128,7 +217,7 @@ pub(crate) fn describe_set(changes: &[(String, Option<u64>)]) -> String {
 }
 
 /// Refuses to open wallets with one asset if any of them is open with another.
-pub(crate) fn check_assets(
+fn check_assets(
     books: &Books,
     speculation: &Speculation,
     ids: &[WalletId],

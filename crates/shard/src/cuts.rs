@@ -23,6 +23,7 @@ use tollgate_wire::{InstantDebit, Lot, PendingCut, REPLY_LOTS_MAX, Refusal, Repl
 use crate::{
     Caller, Context, Sums,
     budgets::Permit,
+    commons::Commons,
     peer::Peers,
     scheduler::{Cost, ITEM_COST},
 };
@@ -54,8 +55,13 @@ impl Cuts {
         Ok(())
     }
 
-    pub fn is_new(&self, number: u64) -> bool {
-        number > self.last
+    /// Proposes this shard's side of a checkpoint, unless that has been done.
+    pub fn cut(&mut self, cx: &mut Context, commons: &mut Commons, number: u64) {
+        if number > self.last {
+            // A process that was paused has lots that are overdue only because it has not looked yet.
+            while commons.unwind(cx) > 0 {}
+            commons.proposer.extend([self.propose(cx, &commons.speculation, number)]);
+        }
     }
 
     /// The checkpoint that shard 0 should begin now. The other shards follow as they hear of it.
@@ -65,8 +71,8 @@ impl Cuts {
             .then(|| self.last.saturating_add(1))
     }
 
-    /// Notes the lots, and returns the op that cuts a [new](Self::is_new) checkpoint.
-    pub fn propose(&mut self, cx: &Context, speculation: &Speculation, number: u64) -> Op {
+    /// Notes the lots, and returns the op that cuts a new checkpoint.
+    fn propose(&mut self, cx: &Context, speculation: &Speculation, number: u64) -> Op {
         if self.cuts.len() == CUTS_MAX {
             self.cuts.pop_front();
         }

@@ -2,15 +2,14 @@
 //!
 //! Authorisations and captures are transfers, and take the way of any other.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Instant};
 
 use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
 use tollgate_wire::{Answer, Refusal, Reply};
 
 use crate::{
-    Caller, Context, budgets::Permit, inflight::InFlightTable, reads::read_balance,
-    retention::KeyRules,
+    Caller, Context, budgets::Permit, commons::Commons, reads::read_balance, transfers::Transfers,
 };
 
 #[derive(Default)]
@@ -21,8 +20,22 @@ pub(crate) struct HoldRequests {
 }
 
 impl HoldRequests {
-    pub fn await_end(&mut self, id: TransferId, permit: Permit) {
+    /// Proposes the end of a hold. Gives the answer if there is nothing to end.
+    pub fn void(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        transfers: &Transfers,
+        permit: Permit,
+        id: TransferId,
+    ) -> Result<Option<Reply>, Refusal> {
+        commons.act_for(cx.now, permit.caller);
+        if !commons.speculation.void(cx.books, &id) {
+            return answer_idle_void(cx, transfers, &id).map(Some);
+        }
         self.voids.entry(id).or_default().push(permit);
+        commons.collect_urgent(cx.now);
+        Ok(None)
     }
 
     /// An op on a hold has just been applied. If it has ended the hold, its last event says how. The
@@ -41,8 +54,17 @@ impl HoldRequests {
         }
     }
 
-    pub fn await_freeze(&mut self, wallet: WalletId, permit: Permit) {
+    pub fn freeze(
+        &mut self,
+        now: Instant,
+        commons: &mut Commons,
+        permit: Permit,
+        wallet: WalletId,
+        frozen: bool,
+    ) {
+        commons.speculation.freeze(wallet, frozen, permit.caller.token);
         self.freezes.insert(wallet, permit);
+        commons.collect_urgent(now);
     }
 
     /// The wallet's freeze, or the end of it, has committed.
@@ -59,17 +81,16 @@ impl HoldRequests {
 }
 
 /// The answer to a void that has found nothing to end.
-pub(crate) fn answer_idle_void(
+fn answer_idle_void(
     cx: &Context,
-    inflight: &InFlightTable,
-    keys: KeyRules,
+    transfers: &Transfers,
     id: &TransferId,
 ) -> Result<Reply, Refusal> {
     let Some((transfer, status, _)) = cx.books.outcome(id, cx.archive) else {
-        if inflight.contains(id) {
+        if transfers.contains(id) {
             return Err(Refusal::Undecided);
         }
-        return keys.check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
+        return transfers.key_rules().check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
     };
     let state = transfer.is_hold().then(|| cx.books.hold_state(id, cx.archive));
     state.map(|state| reply(transfer, status, state)).ok_or(Refusal::NotFound)

@@ -1,12 +1,13 @@
 //! All that only a shard's leader does. It lasts one term, and is then dropped whole.
 //!
 //! A [`Leader`] owns the parts below, and only routes events between them. A part has private state,
-//! takes the books and an event, and returns what must happen next. No part sees the leader. Two
-//! tables are lent to parts as the books are: `Speculation`, which is the books as they will be, and
-//! [`Peers`], which is the other shards.
+//! takes the books and an event, and returns what must happen next. No part sees the leader. The
+//! `commons` are lent to parts as the books are. Among them are `Speculation`, which is the books as they
+//! will be, and [`Peers`], which is the other shards.
 //!
 //! | part | its one job |
 //! |---|---|
+//! | `transfers` | Takes a transfer through the next three, and through `retention` |
 //! | `admission` | Decides a new transfer, or keeps it waiting in its wallet's line |
 //! | `inflight` | Knows the transfers under way, and answers the clients that wait for each |
 //! | `refunds` | Holds each refund to the payment that it names |
@@ -27,6 +28,7 @@
 mod admin;
 mod admission;
 mod budgets;
+mod commons;
 mod context;
 mod cuts;
 mod fair_queue;
@@ -49,6 +51,7 @@ mod split;
 mod strain;
 mod subscriptions;
 mod tokens;
+mod transfers;
 mod watcher;
 
 pub use self::{

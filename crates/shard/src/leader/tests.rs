@@ -1,13 +1,19 @@
 //! What a leader does in corners that no story reaches.
 
 use tollgate_ledger::{
-    Attempt, Cut, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
+    Amount, Attempt, Cut, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer,
+    TransferId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{BATCH_MAX, Caps, FeedItem, Node, Seal, Ticket, frame::FRAME_BYTES_MAX};
 
 use super::*;
-use crate::{TokenId, context::Sinks, peer::message::ControlItem};
+use crate::{
+    TokenId,
+    context::Sinks,
+    peer::message::{ChannelItem, ControlItem},
+    watcher::Inquiry,
+};
 
 /// At most one checkpoint, which has been summed.
 impl Sums for Option<Cut> {
@@ -40,7 +46,7 @@ fn there_is_no_checkpoint_after_the_last_number() {
     lead(&Op::Cut(u64::MAX), |leader, cx| {
         cx.now += Duration::from_millis(leader.settings.checkpoint_interval_ms);
         leader.tick(cx);
-        assert_eq!(leader.proposer.queued(), []);
+        assert_eq!(leader.commons.proposer.queued(), []);
     });
 }
 
@@ -50,14 +56,14 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
         for request in 0..100_000 {
             let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
             let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
-            leader.submit(cx, caller(request), transfer, Tier::Safe, false, Vec::new()).unwrap();
+            submit(leader, cx, caller(request), transfer, Tier::Safe, false, Vec::new()).unwrap();
             if !cx.responses.is_empty() {
                 break;
             }
         }
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
-        assert_eq!(leader.proposer.queued(), []);
+        assert_eq!(leader.commons.proposer.queued(), []);
     });
 }
 
@@ -67,13 +73,17 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(0), Tier::Safe, Interest::Sender);
-        leader.inflight.open_posted(&transfer, sender);
-        leader.inflight.tell(cx, &transfer, &tollgate_ledger::Status::Debited);
+        leader.transfers.inflight().open_posted(&transfer, sender);
+        leader.transfers.inflight().tell(cx, &transfer, &tollgate_ledger::Status::Debited);
 
         // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
         let claim = Interest::Resender(Box::new(transfer.clone()), true, Box::default());
         let resender = Watcher::new(cx.now, caller(1), Tier::Instant, claim);
-        leader.inquire(cx, Inquiry { id: transfer.id, watcher: resender });
+        leader.transfers.inquire(
+            cx,
+            &mut leader.commons,
+            Inquiry { id: transfer.id, watcher: resender },
+        );
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::UndatedKey)]);
     });
@@ -83,15 +93,15 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
 fn a_new_transfer_is_refused_while_200_000_are_under_way() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         for number in 1..200_000 {
-            leader.inflight.open(format!("2:{number}").parse().unwrap(), None);
+            leader.transfers.inflight().open(format!("2:{number}").parse().unwrap(), None);
         }
         let mut issue = |id: &str| {
             let transfer = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
-            leader.submit(cx, caller(0), transfer, Tier::Safe, false, Vec::new())
+            submit(leader, cx, caller(0), transfer, Tier::Safe, false, Vec::new())
         };
         assert_eq!(issue("2:last"), Ok(()));
         assert_eq!(issue("2:too-many"), Err(Refusal::Overloaded));
-        assert_eq!(leader.proposer.queued().len(), 1);
+        assert_eq!(leader.commons.proposer.queued().len(), 1);
     });
 }
 
@@ -100,12 +110,15 @@ fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begu
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let issue = |id: &str| Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
         let (early, late) = (issue("2:early"), issue("2:late"));
-        leader.submit(cx, caller(0), early.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        submit(leader, cx, caller(0), early.clone(), Tier::Safe, false, Vec::new()).unwrap();
         for transfer in [&early, &late, &late] {
-            assert_eq!(leader.cancel(cx, caller(1), transfer.clone()), Err(Refusal::Undecided));
+            assert_eq!(
+                leader.transfers.cancel(cx, &mut leader.commons, caller(1), transfer.clone()),
+                Err(Refusal::Undecided)
+            );
         }
-        leader.submit(cx, caller(2), late.clone(), Tier::Safe, false, Vec::new()).unwrap();
-        let ops = leader.proposer.queued();
+        submit(leader, cx, caller(2), late.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        let ops = leader.commons.proposer.queued();
         assert!(matches!(&ops[0], Op::Post(transfer, _) if *transfer == early));
         assert_eq!(ops[1..], [Op::Reject(late, Reason::Cancelled, None)]);
     });
@@ -117,24 +130,31 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let rent = Transfer::new(id, Kind::Payment(payee), Amount(1));
-        leader.submit(cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        submit(leader, cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
         let claim = Interest::Resender(Box::new(rent.clone()), false, Box::default());
         let resender = Watcher::new(cx.now, caller(1), Tier::Safe, claim);
-        leader.inquire(cx, Inquiry { id: rent.id.clone(), watcher: resender });
+        leader.transfers.inquire(
+            cx,
+            &mut leader.commons,
+            Inquiry { id: rent.id.clone(), watcher: resender },
+        );
 
         for _ in 0..2 {
-            assert_eq!(leader.cancel(cx, caller(2), rent.clone()), Err(Refusal::Undecided));
+            assert_eq!(
+                leader.transfers.cancel(cx, &mut leader.commons, caller(2), rent.clone()),
+                Err(Refusal::Undecided)
+            );
         }
         let rejection = Op::Reject(rent, Reason::Cancelled, None);
-        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&rejection));
-        leader.review_waiting(cx);
-        assert!(leader.admission.is_empty() && cx.responses.is_empty());
+        assert_eq!(leader.commons.proposer.queued(), std::slice::from_ref(&rejection));
+        review_waiting(leader, cx);
+        assert!(!leader.transfers.is_any_waiting() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
         let cancelled = tollgate_ledger::Status::Rejected(Reason::Cancelled);
         assert_eq!(answers, [&Ok(Reply::Answer(cancelled.into())); 2]);
-        assert_eq!(leader.inflight.len(), 0);
+        assert_eq!(leader.transfers.inflight().len(), 0);
     });
 }
 
@@ -145,12 +165,15 @@ fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_get
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let rent = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let other = Transfer { amount: Amount(2), ..rent.clone() };
-        leader.submit(cx, caller(0), rent, Tier::Safe, false, Vec::new()).unwrap();
-        assert_eq!(leader.cancel(cx, caller(1), other.clone()), Err(Refusal::Undecided));
+        submit(leader, cx, caller(0), rent, Tier::Safe, false, Vec::new()).unwrap();
+        assert_eq!(
+            leader.transfers.cancel(cx, &mut leader.commons, caller(1), other.clone()),
+            Err(Refusal::Undecided)
+        );
         let rejection = Op::Reject(other, Reason::Cancelled, None);
-        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&rejection));
-        leader.review_waiting(cx);
-        assert!(leader.admission.is_empty() && cx.responses.is_empty());
+        assert_eq!(leader.commons.proposer.queued(), std::slice::from_ref(&rejection));
+        review_waiting(leader, cx);
+        assert!(!leader.transfers.is_any_waiting() && cx.responses.is_empty());
 
         leader.applied(cx, &rejection);
         let answers: Vec<_> = cx.responses.iter().map(|(_, it, _)| &it.result).collect();
@@ -164,8 +187,8 @@ fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64
         let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let sender = Watcher::new(cx.now, caller(number), tier, Interest::Sender);
-        leader.inflight.open_posted(&transfer, sender);
-        leader.inflight.debited(cx, &transfer, leader.peers.get(1));
+        leader.transfers.inflight().open_posted(&transfer, sender);
+        leader.transfers.inflight().debited(cx, &transfer, leader.commons.peers.get(1));
     }
 }
 
@@ -181,15 +204,18 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
             if is_known_dead {
                 pass_a_second(leader, cx);
             }
-            let count = leader.budgets.in_flight_max() as u64;
+            let count = leader.commons.budgets.in_flight_max() as u64;
             pay_into_escrow(leader, cx, tier, count);
             if !is_known_dead {
                 pass_a_second(leader, cx);
             }
-            assert!(leader.check_load(cx).is_ok(), "{tier:?}, {is_known_dead}");
+            assert!(
+                leader.transfers.check_load(cx, &leader.commons).is_ok(),
+                "{tier:?}, {is_known_dead}"
+            );
             // Each sender that was dropped has been told to ask again.
             let told = cx.responses.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
-            assert_eq!(told.count() + leader.inflight.len(), count as usize);
+            assert_eq!(told.count() + leader.transfers.inflight().len(), count as usize);
         });
     }
 }
@@ -211,7 +237,7 @@ fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
             items: vec![ChannelItem::Report(report).into()],
         };
         leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
-        assert_eq!(leader.proposer.queued(), [Op::Witness(1, 1, 7)]);
+        assert_eq!(leader.commons.proposer.queued(), [Op::Witness(1, 1, 7)]);
     });
 }
 
@@ -241,7 +267,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
         leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
         let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
         books.apply(&Op::Begin(1, [0; 32], 0), 0, &mut archive).unwrap();
-        for op in leader.proposer.queued() {
+        for op in leader.commons.proposer.queued() {
             books.apply(op, 0, &mut archive).unwrap();
             assert_eq!(books.channel(1).peer_index, 7);
         }
@@ -265,8 +291,8 @@ fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
         items: vec![ControlItem::Allowance(1, Amount::ZERO).into()],
     };
     leader.handle_link(cx, from, LinkMessage::Frame(frame));
-    assert!(leader.peers.get(1).link.is_live());
-    leader.peers.halt(1);
+    assert!(leader.commons.peers.get(1).link.is_live());
+    leader.commons.peers.halt(1);
 }
 
 /// A client follows each debit until it is credited, by a resend or by its ticket.
@@ -291,7 +317,7 @@ fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
                 let ticket = Some(Box::new(Ticket { transfer, seal }));
                 Request::Lookup { id, ticket, wait: Tier::Safe }
             };
-            let count = leader.budgets.in_flight_max() as u64 / 2;
+            let count = leader.commons.budgets.in_flight_max() as u64 / 2;
             pay_into_escrow(leader, cx, Tier::Fast, count);
             let follow = |number| {
                 let (transfer, tier, after) = (pay(number, "1"), Tier::Safe, Vec::new());
@@ -319,7 +345,7 @@ fn flood(
         let id = format!("{payer}:{token}-{}-{request}", cx.counters.refused).parse().unwrap();
         let transfer = Transfer::new(id, Kind::Payment("1".parse().unwrap()), Amount(1));
         let caller = Caller { token: TokenId::of(&[token; 32]), ..caller(*request) };
-        leader.submit(cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
+        submit(leader, cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
         cx.responses.pop().is_none()
     };
     (0..).zip(payers).take_while(waits).count()
@@ -338,7 +364,7 @@ fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_paym
         let (id, payee) = ("1:salary".parse().unwrap(), "8".parse().unwrap());
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 1 };
-        leader.speculation.show(cx.now, cx.books, 1, offer);
+        leader.commons.speculation.show(cx.now, cx.books, 1, offer);
         assert_eq!(flood(leader, cx, 1, [8]), 1);
     });
 }
@@ -350,12 +376,12 @@ fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
     };
     lead(&Op::Open(vec!["2".parse().unwrap(), "4".parse().unwrap()]), |leader, cx| {
         let pay = |leader: &mut Leader, cx: &mut Context, transfer: &Transfer| {
-            leader.submit(cx, caller(0), transfer.clone(), Tier::Safe, false, Vec::new()).unwrap();
+            submit(leader, cx, caller(0), transfer.clone(), Tier::Safe, false, Vec::new()).unwrap();
         };
         let salaries: Vec<_> = (0..5_000).map(|n| payment(&format!("2:{n}"), "4", 1)).collect();
         salaries.iter().for_each(|salary| pay(leader, cx, salary));
         // The money arrives when a review has got part of the way along the line.
-        leader.review_waiting(cx);
+        review_waiting(leader, cx);
         let funding = Transfer { kind: Kind::Issue, ..payment("2:funding", "2", 5_000) };
         pay(leader, cx, &funding);
 
@@ -363,8 +389,8 @@ fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
         for turn in 0..100 {
             cx.now += Duration::from_millis(1);
             pay(leader, cx, &payment(&format!("2:later{turn}"), "4", 1));
-            leader.review_waiting(cx);
-            let ops = leader.proposer.queued()[paid.len()..].to_vec();
+            review_waiting(leader, cx);
+            let ops = leader.commons.proposer.queued()[paid.len()..].to_vec();
             assert!(ops.len() < 1_100, "one turn decided {} transfers", ops.len());
             paid.extend(ops.into_iter().map(|op| {
                 let Op::Post(transfer, _) = op else { panic!("{op:?} was proposed") };
@@ -388,7 +414,7 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
         assert_eq!(open(4, &[2, 8, 8, 12]), Ok(()));
         assert_eq!(open(4, &[6]), Err(Refusal::WalletLimit(4)), "uncommitted ones count");
         assert_eq!(open(1, &[2, 12]), Ok(()), "these exist, or soon will");
-        assert_eq!(leader.proposer.queued(), [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
+        assert_eq!(leader.commons.proposer.queued(), [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
     });
 }
 
@@ -422,11 +448,11 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
             let id = format!("1:{number}").parse().unwrap();
             let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
             let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
-            leader.speculation.show(cx.now, cx.books, 1, offer);
+            leader.commons.speculation.show(cx.now, cx.books, 1, offer);
         }
-        leader.cut(cx, 1);
+        leader.cuts.cut(cx, &mut leader.commons, 1);
         cx.now += Duration::from_secs(60);
-        leader.cut(cx, 2);
+        leader.cuts.cut(cx, &mut leader.commons, 2);
         let lots = [1, 2].map(|number| leader.cuts.get(number).unwrap().lots.len());
         assert_eq!(lots, [1_999, 0]);
     });
@@ -443,7 +469,7 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
                 let id = format!("1:{number:064}").parse().unwrap();
                 let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
                 let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
-                leader.speculation.show(cx.now, cx.books, 1, offer);
+                leader.commons.speculation.show(cx.now, cx.books, 1, offer);
             }
             leader.serve(cx, caller(0), Request::Lots).unwrap();
             leader.handle_read_index(cx, read_index);
@@ -475,9 +501,9 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
         let id = format!("1:{number}").parse().unwrap();
         let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1));
         let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
-        leader.speculation.show(now, &books, 1, offer);
+        leader.commons.speculation.show(now, &books, 1, offer);
     }
-    leader.cut(cx, 1);
+    leader.cuts.cut(cx, &mut leader.commons, 1);
     books.apply(&Op::Cut(1), 0, &mut archive).unwrap();
     let checkpoints = Some(books.cut());
 
@@ -570,14 +596,20 @@ fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_sho
         let seal = Seal::new(cx.books.secret().unwrap(), 0, &transfer, None);
         let ticket = Ticket { transfer: transfer.clone(), seal };
         for request in 0..10 {
-            let permit = leader.budgets.admit(caller(request), Class::FollowUp, 0).unwrap();
+            let permit = leader.commons.budgets.admit(caller(request), Class::FollowUp, 0).unwrap();
             let shown = Some(ticket.clone().into());
-            let need = leader.inflight.lookup(cx, permit, transfer.id.clone(), shown, Tier::Safe);
-            leader.meet(cx, need.unwrap());
+            let need = leader.transfers.inflight().lookup(
+                cx,
+                permit,
+                transfer.id.clone(),
+                shown,
+                Tier::Safe,
+            );
+            leader.transfers.meet(cx, &mut leader.commons, need.unwrap());
             assert_eq!(cx.responses.pop().unwrap().1.result, Err(Refusal::Undecided));
         }
         let op = Op::Supersede(transfer);
-        assert_eq!(leader.proposer.queued(), std::slice::from_ref(&op));
+        assert_eq!(leader.commons.proposer.queued(), std::slice::from_ref(&op));
         leader.applied(cx, &op);
         assert_eq!((cx.counters.reverted_roots, cx.counters.reverted_value), (1, 80));
     });
@@ -596,8 +628,24 @@ fn the_lightest_assets_under_the_widest_caps_overflow_no_sum() {
             let transfer =
                 Transfer::new(id, Kind::Payment(payee), Amount(1 << 58)).with_asset(asset);
             let offer = Offer { attempt: Attempt { term, number: 1 }, transfer, depth: 1 };
-            leader.speculation.show(cx.now, cx.books, 1, offer);
+            leader.commons.speculation.show(cx.now, cx.books, 1, offer);
         }
         assert_eq!(leader.status(cx.now, cx.books).pending, Amount(3 << 58));
     });
+}
+
+fn submit(
+    leader: &mut Leader,
+    cx: &mut Context,
+    caller: Caller,
+    transfer: Transfer,
+    tier: Tier,
+    downgrade: bool,
+    after: Vec<TransferId>,
+) -> Result<(), Refusal> {
+    leader.serve(cx, caller, Request::Submit { transfer, tier, downgrade, after })
+}
+
+fn review_waiting(leader: &mut Leader, cx: &mut Context) {
+    leader.transfers.review_waiting(cx, &mut leader.commons, &mut leader.roll, &leader.settings);
 }

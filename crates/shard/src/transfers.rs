@@ -1,0 +1,509 @@
+//! A transfer's way through a leader, from its submission to its last answer.
+//!
+//! An ID is decided once. So admission, the in-flight table, refunds and the retention must agree on
+//! who has it at every step, and this is the one place that moves a transfer between them.
+
+use std::time::Instant;
+
+use tollgate_ledger::{
+    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, WalletId,
+};
+use tollgate_speculation::Offer;
+use tollgate_wire::{Refusal, Reply, Settings};
+
+use crate::{
+    Caller, Context,
+    admission::{Admission, Decision, Delay, Review},
+    commons::Commons,
+    inflight::{InFlightTable, Need},
+    peer::{
+        Disagreement, Priority, Receipts,
+        message::{ChannelItem, FundingItem, FundingQuery},
+    },
+    read_index::Deferred,
+    reads::Task,
+    refunds::Refunds,
+    request::{check_transfer, follow_up_bytes},
+    retention::{KeyRules, Retention},
+    roll::RollCalls,
+    watcher::{Inquiry, Interest, Submission, Wait},
+};
+
+/// How many of those who had joined a refused transfer are served. The others are told to ask again.
+const JOINED_SERVED_MAX: usize = 8;
+
+pub(crate) struct Transfers {
+    admission: Admission,
+    inflight: InFlightTable,
+    refunds: Refunds,
+    retention: Retention,
+    /// As of the last poll.
+    wall_ms: u64,
+}
+
+impl Transfers {
+    pub fn new(
+        cx: &Context,
+        commons: &mut Commons,
+        wall_ms: u64,
+        term: Term,
+        settings: &Settings,
+    ) -> Self {
+        let secret = *cx.books.secret().expect("a term begins by making sure of it");
+        let mut retention = Retention::new(cx.now, settings, cx.books);
+        commons.proposer.extend(retention.advance([]));
+        Self {
+            admission: Admission::new(cx.now),
+            inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
+            refunds: Refunds::new(cx.now, term),
+            retention,
+            wall_ms,
+        }
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.inflight.into_callers().into_iter().chain(self.admission.into_callers())
+    }
+
+    pub fn set_clock(&mut self, wall_ms: u64) {
+        self.wall_ms = wall_ms;
+    }
+
+    pub fn inflight(&mut self) -> &mut InFlightTable {
+        &mut self.inflight
+    }
+
+    pub fn refunds(&mut self) -> &mut Refunds {
+        &mut self.refunds
+    }
+
+    pub fn retention(&mut self) -> &mut Retention {
+        &mut self.retention
+    }
+
+    pub fn key_rules(&self) -> KeyRules {
+        self.retention.key_rules(self.wall_ms)
+    }
+
+    /// How many are under way.
+    pub fn len(&self) -> usize {
+        self.inflight.len()
+    }
+
+    pub fn contains(&self, id: &TransferId) -> bool {
+        self.inflight.contains(id)
+    }
+
+    /// Whether any has yet to be decided.
+    pub fn is_any_waiting(&self) -> bool {
+        !self.admission.is_empty()
+    }
+
+    /// Whether any of this payer's has.
+    pub fn has_line(&self, payer: WalletId) -> bool {
+        self.admission.has_line(payer)
+    }
+
+    pub fn next_wake(&self, polled_at: Instant) -> Option<Instant> {
+        let refunds = (!self.refunds.is_idle()).then_some(polled_at);
+        self.admission.next_wake().into_iter().chain(refunds).min()
+    }
+
+    pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
+        self.refunds.trim(cx.now, &self.inflight);
+        self.retention.step(cx.now, self.wall_ms, cx.books.horizon());
+        commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
+    }
+}
+
+/// From clients.
+impl Transfers {
+    /// A hint that these transfers are about to be submitted.
+    #[inline]
+    pub fn anticipate(&self, transfers: &[&Transfer]) {
+        transfers.iter().for_each(|transfer| self.inflight.prefetch(&transfer.id));
+    }
+
+    pub fn check_load(&self, cx: &Context, commons: &Commons) -> Result<(), Refusal> {
+        let is_overloaded =
+            commons.proposer.is_full(cx.now) || self.inflight.is_full() || cx.archive.is_behind();
+        if is_overloaded { Err(Refusal::Overloaded) } else { Ok(()) }
+    }
+
+    /// A transfer with a new ID is admitted. Any other is a resend, which can only ask about the first.
+    #[inline(always)]
+    pub fn submit(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
+        check_transfer(cx.books, &submission.transfer, &submission.after)?;
+        let id = &submission.transfer.id;
+        if self.inflight.contains(id) || cx.books.knows(id, cx.archive) {
+            return self.resend(cx, commons, submission);
+        }
+        self.key_rules().check_new(cx.books, id)?;
+        self.check_load(cx, commons)?;
+        self.admit(cx, commons, submission);
+        Ok(())
+    }
+
+    /// Decides a new transfer, refuses it, or makes it wait.
+    #[inline(always)]
+    fn admit(&mut self, cx: &mut Context, commons: &mut Commons, mut submission: Submission) {
+        let (class, bytes) = match self.decide(cx, commons, &mut submission) {
+            Ok(decision) => return self.conclude(cx, commons, submission, decision),
+            Err(delay) => delay.needs(&submission),
+        };
+        let id = &submission.transfer.id;
+        match commons.budgets.admit_payment(submission.sender.caller, id.wallet, class, bytes) {
+            Ok(permit) => {
+                self.inflight.open(id.clone(), None);
+                self.admission.join(cx.now, submission, permit);
+            }
+            Err(refusal) => self.refuse(cx, commons, submission, refusal),
+        }
+    }
+
+    fn decide(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: &mut Submission,
+    ) -> Result<Decision, Delay> {
+        if let Err(refusal) = commons.tokens.check_unrevoked(submission.sender.caller) {
+            return Ok(Decision::Refused(refusal));
+        }
+        let Submission { transfer, sender, .. } = &*submission;
+        let mut tally = None;
+        if let Some(payment) = transfer.refund_of() {
+            match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
+                None => {
+                    return Err(Delay::Payment(payment.transfer.wallet.shard(cx.books.shards())));
+                }
+                Some(Err(reason)) => {
+                    commons.reject(cx.now, sender.caller, transfer, reason, sender.downgraded);
+                    return Ok(Decision::Rejected);
+                }
+                Some(Ok(next)) => tally = Some(next),
+            }
+        }
+        let decision = commons.proposer.take_during(&mut commons.speculation, |speculation| {
+            let decision = self.admission.decide(cx, speculation, &commons.peers, submission)?;
+            if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
+                speculation.count_refund(tally);
+                self.refunds.accept(&submission.transfer, tally);
+            }
+            Ok(decision)
+        })?;
+        if !commons.speculation.is_drained() {
+            commons.collect(cx.now);
+        }
+        Ok(decision)
+    }
+
+    #[inline(always)]
+    fn conclude(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+        decision: Decision,
+    ) {
+        match decision {
+            Decision::Tentative(depends_on) => {
+                let Submission { transfer, sender, .. } = submission;
+                self.inflight.open_tentative(cx, &transfer, sender, depends_on);
+            }
+            Decision::Posted => {
+                commons.proposer.mark_urgent();
+                self.inflight.open_posted(&submission.transfer, submission.sender);
+            }
+            Decision::Rejected => {
+                commons.proposer.mark_urgent();
+                self.inflight.open(submission.transfer.id, Some(submission.sender));
+            }
+            // Nobody has asked about that funding, so the resend is tried in this one's place.
+            Decision::Unfunded if self.inflight.has_resend_naming_more(&submission) => {
+                self.refuse(cx, commons, submission, Refusal::FundsPending(None));
+            }
+            Decision::Unfunded => {
+                let Submission { transfer, sender, .. } = submission;
+                let reason = Reason::InsufficientFunds;
+                commons.reject(cx.now, sender.caller, &transfer, reason, sender.downgraded);
+                self.inflight.open(transfer.id, Some(sender));
+            }
+            Decision::Refused(refusal) => self.refuse(cx, commons, submission, refusal),
+        }
+    }
+
+    /// The ID is free again, so a resend that had joined the transfer now has a turn of its own.
+    #[cold]
+    fn refuse(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+        refusal: Refusal,
+    ) {
+        cx.counters.refused += 1;
+        cx.answer(submission.sender.caller, Err(refusal));
+        let id = submission.transfer.id;
+        let mut joined = self.inflight.abandon(&id);
+        for watcher in joined.by_ref().take(JOINED_SERVED_MAX) {
+            self.inquire(cx, commons, Inquiry { id: id.clone(), watcher });
+        }
+        joined.for_each(|watcher| cx.answer(watcher.caller, Err(Refusal::Undecided)));
+    }
+
+    #[cold]
+    fn resend(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        submission: Submission,
+    ) -> Result<(), Refusal> {
+        let bytes = follow_up_bytes(&submission.transfer, &submission.after);
+        let is_stuck = commons.peers.is_stuck(cx.books, &submission.transfer);
+        let mut inquiry = submission.into_resend();
+        if inquiry.answer_if_terminal(cx) == Wait::Keep {
+            let permit = commons.budgets.admit_follow_up(inquiry.watcher.caller, bytes, is_stuck);
+            // Refusing a resend as overloaded would suggest that the transfer did not happen.
+            let permit = permit.map_err(|_| Refusal::Undecided)?;
+            self.meet(cx, commons, Need::ReadIndex(permit, inquiry));
+        }
+        Ok(())
+    }
+
+    /// Makes sure that a transfer's ID is decided, by rejecting the transfer if none has been accepted
+    /// under it. Until that is committed the client asks again.
+    pub fn cancel(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        caller: Caller,
+        transfer: Transfer,
+    ) -> Result<(), Refusal> {
+        check_transfer(cx.books, &transfer, &[])?;
+        let id = transfer.id.clone();
+        if cx.books.knows(&id, cx.archive) {
+            cx.answer(caller, Ok(Reply::Done));
+            return Ok(());
+        }
+        if !self.inflight.contains(&id) || self.inflight.is_unaccepted(&id) {
+            self.key_rules().check_new(cx.books, &id)?;
+            self.check_load(cx, commons)?;
+        }
+        let displaced = self.interrupt(cx.now, &id);
+        if !self.inflight.contains(&id) {
+            self.inflight.open(id, None);
+            commons.reject(cx.now, caller, &transfer, Reason::Cancelled, None);
+        }
+        displaced.into_iter().for_each(|inquiry| self.inquire(cx, commons, inquiry));
+        commons.proposer.mark_urgent();
+        Err(Refusal::Undecided)
+    }
+
+    /// Frees the ID of a transfer that is merely waiting, for a ticket or a cancel that steady resends
+    /// could otherwise put off for ever. Returns all who waited for it, with its sender as a resender.
+    fn interrupt(&mut self, now: Instant, id: &TransferId) -> Vec<Inquiry> {
+        if self.inflight.is_unaccepted(id)
+            && let Some(submission) = self.admission.remove(now, id)
+        {
+            let joined =
+                self.inflight.abandon(id).map(|watcher| Inquiry { id: id.clone(), watcher });
+            return joined.chain([submission.into_resend()]).collect();
+        }
+        Vec::new()
+    }
+
+    pub fn inquire(&mut self, cx: &mut Context, commons: &mut Commons, inquiry: Inquiry) {
+        // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
+        let is_ticket = matches!(inquiry.watcher.interest(), Interest::Ticket(_));
+        let displaced = if is_ticket { self.interrupt(cx.now, &inquiry.id) } else { Vec::new() };
+        let keys = self.key_rules();
+        let need = self.inflight.inquire(cx, &commons.peers, keys, inquiry);
+        self.meet(cx, commons, need);
+        displaced.into_iter().for_each(|inquiry| self.inquire(cx, commons, inquiry));
+    }
+
+    pub fn meet(&mut self, cx: &mut Context, commons: &mut Commons, need: Need) {
+        match need {
+            Need::Nothing => {}
+            Need::Inquire(inquiry) => self.inquire(cx, commons, inquiry),
+            Need::ReadIndex(permit, inquiry) => {
+                commons.read_index.defer(cx.now, Deferred::Client(permit, Task::Inquiry(inquiry)));
+            }
+            Need::Commit => commons.proposer.mark_urgent(),
+            Need::Propose(op) => commons.proposer.push_urgent(op),
+            Need::Supersede(transfer) => {
+                if self.check_load(cx, commons).is_ok()
+                    && let Some(op) = self.inflight.supersede(transfer)
+                {
+                    commons.proposer.push_urgent(op);
+                }
+            }
+            Need::Admit(submission) => self.admit(cx, commons, submission),
+        }
+    }
+
+    /// Tries again the waiting transfers that are due, and asks other shards what they need to know.
+    pub fn review_waiting(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        roll: &mut RollCalls,
+        settings: &Settings,
+    ) {
+        if self.refunds.has_work() {
+            for wallet in self.refunds.poll(cx, &self.inflight, &mut commons.peers) {
+                if self.admission.has_line(wallet) {
+                    self.admission.wake(cx.now, wallet);
+                }
+            }
+        }
+        let (now, timers) = (cx.now, [self.admission.next_wake(), roll.next_review()]);
+        if timers.into_iter().flatten().all(|due| now < due) {
+            return;
+        }
+        let review = &mut Review::new(roll.review(now, &mut commons.peers), settings);
+        roll.poll_over().for_each(|wallet| self.admission.wake(now, wallet));
+        while let Some(mut waiter) = self.admission.next_due(now, review, &commons.speculation) {
+            let tried = self.decide(cx, commons, &mut waiter.submission);
+            let settled = self.admission.settle(now, review, &commons.peers, waiter, tried);
+            if let Some((submission, decision)) = settled {
+                self.conclude(cx, commons, submission, decision);
+            }
+        }
+        roll.update(now, &review.short, &review.done);
+        self.send_queries(cx, commons);
+    }
+}
+
+/// From other shards.
+impl Transfers {
+    pub fn take_channel_item(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        from: (ShardId, Term),
+        item: ChannelItem,
+    ) -> Result<(), Disagreement> {
+        let (now, books, (peer, _)) = (cx.now, cx.books, from);
+        match item {
+            ChannelItem::Receipt(receipt, is_awaited) => {
+                if is_awaited {
+                    commons.proposer.mark_urgent();
+                }
+                self.admission.note_payment(now, &receipt.transfer.id, receipt.posting());
+                if commons
+                    .peers
+                    .get_mut(peer)
+                    .channel
+                    .take_receipt(books, peer, &receipt, is_awaited)?
+                {
+                    commons.speculation.credit(now, books, from, receipt);
+                    commons.collect(now);
+                }
+            }
+            ChannelItem::Report(report) => {
+                commons.peers.get_mut(peer).channel.take_report(report);
+                self.settle(cx, commons, peer);
+            }
+            ChannelItem::Reported(sequence) => {
+                if sequence > books.channel(peer).received.sequence {
+                    return Err(Disagreement);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The credit of a receipt from `source` has committed.
+    pub fn credited(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        source: ShardId,
+        receipt: &Receipt,
+    ) {
+        self.inflight.credited(cx, receipt);
+        commons.peers.get_mut(source).credited(cx, receipt);
+        self.settle(cx, commons, source);
+    }
+
+    pub fn tell_debited(&mut self, cx: &mut Context, peer: ShardId, receipts: Receipts) {
+        self.inflight.tell_all(cx, peer, receipts, &Status::Debited);
+    }
+
+    pub fn note_offer(&mut self, now: Instant, offer: &Offer) {
+        self.admission.note_payment(now, &offer.transfer.id, offer.posting());
+    }
+
+    pub fn take_funding_reply(
+        &mut self,
+        now: Instant,
+        query: &FundingQuery,
+        coming: Option<Amount>,
+    ) {
+        self.admission.take_reply(now, query, coming);
+    }
+
+    /// Completes the transfers that `peer` has reported.
+    fn settle(&mut self, cx: &mut Context, commons: &mut Commons, peer: ShardId) {
+        while commons.peers.get(peer).channel.has_waiting_reports() {
+            let settlement = commons.peers.get_mut(peer).next_settlement(cx);
+            match settlement {
+                Ok(Some((report, receipts))) => {
+                    self.inflight.tell_all(cx, peer, receipts, &Status::Completed);
+                    commons.proposer.extend([Op::Settle(peer, report)]);
+                }
+                Ok(None) => return,
+                Err(Disagreement) => return commons.suspect(cx.now, peer),
+            }
+        }
+    }
+
+    pub fn answer_query(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        peer: ShardId,
+        query: FundingQuery,
+        confirmed: bool,
+    ) {
+        let coming = self.await_funding(cx.now, commons, &query);
+        self.send_queries(cx, commons);
+        commons.peers.get_mut(peer).reply(cx.now, query, coming, confirmed);
+    }
+
+    /// Sends the queries for other shards, and answers those for this one.
+    fn send_queries(&mut self, cx: &Context, commons: &mut Commons) {
+        while let Some(query) = self.admission.poll_query() {
+            if let Some(peer) = cx.books.remote(query.id.wallet) {
+                let query = FundingItem::Query(query);
+                commons.peers.get_mut(peer).link.send(cx.now, Priority::Awaited, query);
+            } else {
+                // Its payee has counted the amount since it was accepted. A "no" needs no read index,
+                // because a rejection commits only if this is still the leader.
+                let coming = self.await_funding(cx.now, commons, &query).map(|_| Amount::ZERO);
+                self.admission.take_reply(cx.now, &query, coming);
+            }
+        }
+    }
+
+    /// If the transfer in a query may still arrive, hurries it and all that it rests on, and gives
+    /// the part of its amount that no offer has announced.
+    fn await_funding(
+        &mut self,
+        now: Instant,
+        commons: &mut Commons,
+        query: &FundingQuery,
+    ) -> Option<Amount> {
+        let (unannounced, rests_on) = self.inflight.await_credit(&query.id, query.payee)?;
+        commons.proposer.mark_urgent();
+        rests_on.into_iter().for_each(|id| self.admission.hurry(now, id, query.id.wallet));
+        Some(unannounced)
+    }
+}
