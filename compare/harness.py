@@ -198,7 +198,8 @@ def best_near(args: argparse.Namespace, rate: int, until: float = math.inf) -> R
         best = higher
     while not best["sustained"] and best["offered"] > args.search[0]:
         step = SEARCH_RATIO if time.monotonic() < until else SEARCH_RATIO**3
-        best = trial(args, round(best["offered"] / step))
+        completed = max(best["per_s"], args.search[0])
+        best = trial(args, min(round(best["offered"] / step), completed))
     return best
 
 

@@ -41,6 +41,9 @@ TOLLGATE_SEARCH_SHARE = 0.1
 TIGERBEETLE_SEARCH_SHARE = 0.35
 # What is kept at the end of each run's time for a trial that has just begun.
 TRIAL_S = 30
+# A machine's speed varies, so each run's search starts at what a brief overload has just completed.
+PROBE_EXCESS = 1.2
+PROBE_S = 2
 
 
 def tigerbeetle(args: argparse.Namespace, flags: str, clients: int | None = None) -> list[Result]:
@@ -144,7 +147,7 @@ def main() -> None:
         action="append",
         default=[],
         metavar=("BINARY", "RATE"),
-        help="another Tollgate to take turns too, and the rate at which its runs start",
+        help="another Tollgate to take turns too, and about the rate that it sustains",
     )
     args, table = parser.parse_args(), Table()
     began, budget_s = time.monotonic(), 60 * args.minutes
@@ -160,9 +163,11 @@ def main() -> None:
     for runs_left in range(args.runs, 0, -1):
         now = time.monotonic()
         until = now + (began + budget_s - now) / runs_left - TRIAL_S
+        limits = {}
         for name, build in tollgates.items():
             with Tollgate(build) as tollgate:
                 table.add(f"{name}, 50,000/s", sustain(tollgate, PEAK, args.seconds))
+                limits[name] = tollgate.offer(PROBE_EXCESS * build.rate, PROBE_S)["per_s"]
         pacings = tigerbeetle(args, flags=first[0])
         flat_out = tigerbeetle(args, *first)
         flat_out += [tigerbeetle(args, *it)[0] for it in others if time.monotonic() < until]
@@ -172,9 +177,8 @@ def main() -> None:
         table.add("TigerBeetle, best", max(flat_out, key=lambda result: result["per_s"]))
         for done, (name, build) in enumerate(tollgates.items()):
             now = time.monotonic()
-            best = best_near(build, build.rate, now + (until - now) / (len(tollgates) - done))
+            best = best_near(build, limits[name], now + (until - now) / (len(tollgates) - done))
             table.add(f"{name}, best", best)
-            build.rate = best["offered"]
 
     table.summarize("per_s", *WAITS)
     for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):

@@ -393,6 +393,19 @@ These are of commit `22038bf` or an earlier one.
 
 ## Beside TigerBeetle
 
+`b86fd7a` and TigerBeetle 0.18.2 took turns on a machine whose host took a tenth of its CPU even at rest. The third turn was stopped by hand, and Tollgate's search had no time to step up from its first, slow trial.
+Tollgate sustained 232,000 and 234,000 a second, and TigerBeetle 102,000 and 98,000. At 50,000/s their p99s were 29 and 3.1 ms, and 200 and 55.
+Each run's search has since started from a brief overload of its own.
+
+Beside PostgreSQL, `1a996e7` was offered 250,000/s and completed 250,000, 250,000 and 224,000, with p99s of 48, 87 and 1,106 ms.
+
+These are three runs in turns at `d3b4137`, on one machine with one disk, with five replicas on each side and a million accounts.
+
+| | TigerBeetle 0.18.2 | Tollgate, one shard, safe |
+|---|---|---|
+| most transfers a second | 175,000 to 182,000 | 308,000 to 320,000, sustained in one run |
+| p99 at 50,000/s, ms | 53 to 101 | 2.4 to 10.8 |
+
 **On five real machines, Tollgate sustains about TigerBeetle's throughput, with a third of its median latency and a worse p99.** The aims of twice its throughput and a fifth of its p99 are missed.
 These are three runs in turns at `f36725c`, on machines with four cores, with a million accounts. TigerBeetle is credited with its best pacing for each figure, and Tollgate only with rates at which it shed nothing.
 
