@@ -98,6 +98,7 @@ in the repository.
 | [webhooks](webhooks.md) | Why webhooks are a command without a queue, what a message's ID must cover, and what they cost |
 | [legs](legs.md) | One op decides a split, and from then on each leg is an ordinary payment; and what that costs the plain transfer |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
+| [status-under-load](status-under-load.md) | A status waited behind payments, and showed a busy leader as missing. Surveys now have their own connections |
 | [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
 | [certificate-rotation](certificate-rotation.md) | Certificates bear a series, and `ca.pem` says which is the oldest that counts |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |

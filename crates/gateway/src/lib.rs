@@ -163,13 +163,15 @@ pub async fn run_on_threads(
         follow_until: Tier::Fast,
         ..Default::default()
     };
+    let on_demand = tollgate_client::Options { circuit_breaker: false, ..client_options.clone() };
+    let for_surveys = Client::new(cluster.clone(), on_demand)?;
     let shared = Arc::new(Shared {
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
         client: Client::new(cluster.clone(), client_options.clone())?,
         certificates,
-        everywhere: Surveyor::new(None),
-        nearby: Surveyor::new(machine),
+        everywhere: Surveyor::new(for_surveys.clone(), None),
+        nearby: Surveyor::new(for_surveys, machine),
         machines: Default::default(),
         meters: Meters::new(),
         budgets: Budgets::new(),
@@ -235,7 +237,7 @@ async fn follow_file(path: PathBuf, clients: Vec<Client>) {
 
 /// What `GET /v1/status` would answer, asked of the replicas with no gateway between.
 pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
-    let survey = async || routes::status_by(&Surveyor::new(None), client).await;
+    let survey = async || routes::status_by(&Surveyor::new(client.clone(), None), client).await;
     let (given, hasty) = (client.cluster(), client.with_deadline(survey::REPLICA_WAIT));
     let refresh = join_all(given.nodes().map(|node| hasty.refresh_cluster(node)));
     let (mut status, _) = join(survey(), refresh).await;

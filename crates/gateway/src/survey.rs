@@ -2,6 +2,9 @@
 //!
 //! A survey is made with one caller's token and then shown to others, so each caller's token is
 //! first checked by a replica: the gateway cannot do that itself.
+//!
+//! A replica takes a connection's requests in order. So a survey has its own connections, or a leader
+//! with a queue of the gateway's payments would seem to be down.
 
 use std::{
     collections::BTreeMap,
@@ -94,14 +97,16 @@ impl Survey {
 
 /// Surveys the replicas of one machine, or of all.
 pub struct Surveyor {
+    /// Carries no payments.
+    client: Client,
     machine: Option<String>,
     latest: Mutex<Option<Arc<Survey>>>,
     turn: AtomicUsize,
 }
 
 impl Surveyor {
-    pub fn new(machine: Option<String>) -> Self {
-        Self { machine, latest: Mutex::default(), turn: AtomicUsize::new(0) }
+    pub fn new(client: Client, machine: Option<String>) -> Self {
+        Self { client, machine, latest: Mutex::default(), turn: AtomicUsize::new(0) }
     }
 
     /// A recent survey, if `caller` may read. The sums of a checkpoint take a leader's word for that.
@@ -168,14 +173,16 @@ impl Surveyor {
     }
 
     async fn ask_all(&self, caller: &Client, known: Option<Checkpoint>) -> Survey {
-        let cluster = caller.cluster();
+        let direct = &caller.through(&self.client);
+        direct.learn_cluster(&caller.cluster());
+        let cluster = direct.cluster();
         let is_ours = |&node: &Node| {
             self.machine.is_none()
                 || self.machine.as_ref() == cluster.placement(node).map(|place| &place.machine)
         };
-        let ask = async |node| match caller.ask_node(node, Request::Status).await {
+        let ask = async |node| match direct.ask_node(node, Request::Status).await {
             // If the seat has moved meanwhile, either of its holders may have answered.
-            Ok(Reply::Status(status)) if !caller.cluster().has_moved(node, &cluster) => {
+            Ok(Reply::Status(status)) if !direct.cluster().has_moved(node, &cluster) => {
                 (node, Some(status))
             }
             _ => (node, None),
@@ -187,6 +194,7 @@ impl Surveyor {
         let at_ms = crate::unix_ms();
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
+        caller.learn_cluster(&direct.cluster());
         let finished = clock::now();
         let mut survey =
             Survey { cluster, at_ms, replicas, checkpoint: None, unsummed: None, finished };
@@ -196,7 +204,10 @@ impl Surveyor {
             let leaders = survey.up().filter(|status| status.leader.is_some());
             let number = leaders.map(|leader| leader.checkpoint).min().unwrap_or(0);
             let is_new = number > known.as_ref().map_or(0, |known| known.number);
-            (survey.checkpoint, survey.unsummed) = (known, is_new.then_some(number));
+            // A sum would wait for a shard without a leader, and the survey would be stale when shown.
+            let is_led = |shard| self.machine.is_some() || survey.leader(shard).is_some();
+            let can_sum = is_new && (0..survey.cluster.shard_count()).all(is_led);
+            (survey.checkpoint, survey.unsummed) = (known, can_sum.then_some(number));
             survey = survey.summed_by(caller).await;
         }
         Survey { finished: clock::now(), ..survey }
@@ -237,7 +248,7 @@ mod tests {
         let finished = Instant::now() + Duration::from_secs(3_600);
         let survey =
             Survey { cluster, at_ms: 0, replicas, checkpoint: None, unsummed: None, finished };
-        let surveyor = Surveyor::new(None);
+        let surveyor = Surveyor::new(client.clone(), None);
         *surveyor.latest.lock().await = Some(Arc::new(survey));
 
         let mut moved = Cluster::clone(&client.cluster());

@@ -15,6 +15,7 @@ mod outage;
 mod references;
 mod refunds;
 mod retention;
+mod survey;
 mod threads;
 mod transfers;
 mod wallets;
