@@ -8,18 +8,14 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    thread,
 };
 
 use anyhow::{Context, Result, ensure};
 use tollgate_local::{Folder, Layout, read_cluster};
-use tollgate_storage::FolderState;
+use tollgate_storage::{FolderState, in_parallel};
 use tollgate_wire::{Cluster, ServerId};
 
 use crate::exit::Exit;
-
-/// Formatting waits for syncs, which a disk does better many at a time.
-const THREADS_MAX: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,17 +74,4 @@ fn found(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<()> {
         fs::remove_file(saved_cluster)?;
     }
     Ok(tollgate_storage::found(dir, cluster, server)?)
-}
-
-/// Formats each of `servers`.
-pub fn in_parallel(
-    servers: &[ServerId],
-    format: impl Fn(&ServerId) -> Result<()> + Sync,
-) -> Result<()> {
-    thread::scope(|scope| {
-        let shares = servers.chunks(servers.len().div_ceil(THREADS_MAX).max(1));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&format))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("formatting panicked"))
-    })
 }

@@ -1,16 +1,14 @@
 //! `tollgate restore`: founds one machine's replicas, or a dev cluster, on a backup.
 
-use std::{fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluster, write_cluster};
+use tollgate_storage::in_parallel;
 use tollgate_wire::Cluster;
 
-use super::{
-    dev::{paced, processes},
-    found::in_parallel,
-};
+use super::dev::{paced, processes};
 use crate::{
     exit::Exit,
     output::{counted, note, println, warn},
@@ -109,17 +107,19 @@ fn restore(
         ensure!(!path.exists(), "{} exists; restore into a new --dir", path.display());
     }
     let servers = layout.servers(cluster, machine);
+    let nodes = Vec::from_iter(servers.iter().flat_map(|server| server.nodes(cluster)));
+    if !may_be_unbalanced {
+        let shards = BTreeSet::from_iter(nodes.iter().map(|node| node.shard));
+        in_parallel(&Vec::from_iter(shards), |&shard| backup.check_history(shard))?;
+    }
     in_parallel(&servers, |server| {
-        if !may_be_unbalanced {
-            server.nodes(cluster).iter().try_for_each(|node| backup.check_history(node.shard))?;
-        }
         backup.restore(cluster, server, &folder.server(cluster, server))
     })
     // So that it can be tried again. It was not there before, so all that is in it is ours.
     .inspect_err(|_| _ = fs::remove_dir_all(folder.data(layout)))?;
     // The cluster file comes last, so a folder that has one is whole.
     write_cluster(&folder.cluster_file(), cluster)?;
-    Ok(servers.iter().map(|server| server.nodes(cluster).len() as u64).sum())
+    Ok(nodes.len() as u64)
 }
 
 /// `tollgate dev` replaces these ports with free ones each time that it starts.
