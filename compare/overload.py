@@ -2,7 +2,10 @@
 """Interrupts a light load with bursts of rising rates, and prints how the cluster bore each.
 
 For each burst it gives the transfers completed a second, what became of the others, and how long
-after the end every class was on time again. Flags after `--` go to `tollgate bench`.
+after the end every class was on time again. `before` and `after` are the percentages of transfers on
+time in the second before the burst, and in the one that begins a second after its end. If
+`sent_late_ms` is large, the generator could not offer that rate. Flags after `--` go to
+`tollgate bench`.
 """
 
 import shlex
@@ -21,11 +24,16 @@ def burst(cluster: Tollgate, rate: int) -> Result:
     load = ["--rate", args.base, "--duration", args.seconds + CALM_S]
     report = cluster.bench("--skip-setup", *load, *shape, *args.flags)
     outcomes, recovered_ms = report["burst"]["outcomes"], report["burst"]["recovered_after_ms"]
+    on_time = [100 * second["on_time"] for second in report["timeline"]]
     return {
         "per_s": round(report["burst"]["goodput"]),
         **{name: outcomes[name] for name in ("refused", "shed", "timed_out")},
         "refused_p50_ms": report["refused_after"]["p50_ms"] or 0,
         "recovered_ms": float("inf") if recovered_ms is None else recovered_ms,
+        "before": on_time[CALM_S // 2 - 1],
+        "after": on_time[CALM_S // 2 + args.seconds + 1],
+        "p99_ms": max(tier["p99_ms"] for tier in report["tiers"].values()),
+        "sent_late_ms": report["generator_lateness"]["p50_ms"],
     }
 
 
