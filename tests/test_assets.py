@@ -45,6 +45,31 @@ def test_no_unit_enters_a_wallet_of_another_asset(dev):
     assert list(ledger.history(near)) == []
 
 
+def test_every_answer_names_its_asset(dev):
+    ledger, (alice, near, far) = dev.client(), (900, 904, 901)
+    ledger.open_wallets([alice, near, far], asset="EUR")
+    ledger.issue(key="i", to=alice, amount=100, asset="EUR")
+    answers = []
+    for tier in ["instant", "fast", "safe"] * 2:
+        for payee in [near, far]:
+            key = f"{tier}{payee}"
+            answers.append(ledger.transfer(key=key, payer=alice, payee=payee, amount=5, tier=tier))
+            answers.append(ledger.lookup(answers[-1].id))
+    hold = ledger.authorize(key="h", payer=alice, amount=50)
+    answers += [
+        hold,
+        ledger.transfer(key="s", payer=alice, legs=[(near, 1), (far, 2)], hold=hold.id, keep=True),
+        ledger.hold(hold.id),
+        ledger.void(hold.id),
+        ledger.void(hold.id),
+        ledger.transfer(key="r", payer=far, refund_of="900:s~1", amount=1),
+        ledger.transfer(key="overdraft", payer=alice, payee=far, amount=500),
+    ]
+    assert [it.asset for it in answers] == ["EUR"] * len(answers)
+    assert "5 EUR from 900 to 901" in dev.run(BINARY, "lookup", "900:safe901")
+    assert "a hold on 50 EUR" in dev.run(BINARY, "hold", "show", hold.id)
+
+
 def test_a_bad_or_second_asset_opens_nothing(dev):
     def open_as(asset, wallet):
         answer = httpx.post(f"{dev.url}/v1/wallets", json={"id": wallet, "asset": asset})

@@ -21,7 +21,7 @@ const movement = {
   from: exact.nullable(),
   to: exact.nullable(),
   amount: exact,
-  /** Unless it is the default. Outcomes have it only for issues and redemptions. */
+  /** Unless it is the default. */
   asset: text.optional(),
   reference: text.optional(),
   /** The hold that it captures, and whether the rest stays held. */
@@ -111,6 +111,7 @@ export const hold = z.object({
   key: text,
   from: exact,
   amount: exact,
+  asset: text.optional(),
   reference: text.optional(),
   status: z.enum(["active", "captured", "voided", "expired", "rejected"]),
   reason: text.nullable(),

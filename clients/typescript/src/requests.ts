@@ -168,7 +168,7 @@ export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
   return (
     outcome.id === idOf(body) &&
     outcome.from?.toString() === body.from &&
-    outcome.asset === body.asset &&
+    (outcome.kind === "payment" || outcome.asset === body.asset) &&
     (outcome.reference ?? "") === (body.reference ?? "") &&
     paid(outcome.legs ?? [outcome]) === paid(body.legs ?? [body])
   );

@@ -109,7 +109,7 @@ pub fn printable(text: &str) -> String {
 fn describe(outcome: &Outcome) -> String {
     let Outcome { transfer, status, tier, .. } = outcome;
     let style = style_of(status);
-    let movement = movement(&transfer.clone().into());
+    let movement = movement(&api::Movement::new(transfer.clone(), outcome.asset));
     let mut lines = vec![format!("{style}{status}{style:#}  {}  {movement}", transfer.id)];
     lines.extend(outcome.legs().map(|(id, Leg { to, amount }, status)| {
         let style = style_of(status);
@@ -125,7 +125,8 @@ fn describe(outcome: &Outcome) -> String {
 
 fn describe_hold(outcome: &Outcome) -> String {
     let Some(state) = &outcome.hold else { return describe(outcome) };
-    let (id, movement) = (&outcome.transfer.id, movement(&outcome.transfer.clone().into()));
+    let id = &outcome.transfer.id;
+    let movement = movement(&api::Movement::new(outcome.transfer.clone(), outcome.asset));
     let rest = match state.end {
         None => format!("{} remaining until {}", state.remaining, time(Some(state.expires_at_ms))),
         Some(_) => format!("{} released", state.released),

@@ -32,8 +32,8 @@ impl Client {
 
 impl fmt::Display for Conflict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { transfer, status, .. } = &self.existing;
-        let amount = transfer.asset().with_amount(transfer.amount);
+        let Outcome { transfer, asset, status, .. } = &self.existing;
+        let amount = asset.with_amount(transfer.amount);
         let what = match transfer.kind {
             Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),
             Kind::Split => format!("a payment of {amount} in {} legs", transfer.legs().len()),

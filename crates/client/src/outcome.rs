@@ -1,6 +1,8 @@
 //! What a client is told about a transfer.
 
-use tollgate_ledger::{HoldState, Leg, PartId, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Asset, HoldState, Leg, PartId, Status, Tier, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::{Answer, Cap, Ticket};
 
 use crate::Error;
@@ -10,6 +12,8 @@ use crate::Error;
 pub struct Outcome {
     /// The transfer.
     pub transfer: Transfer,
+    /// The asset that it moves. A payment or a hold is in that of its payer.
+    pub asset: Asset,
     /// Its status.
     pub status: Status,
     /// The tier that it was acknowledged at. For a lookup, the highest that its status satisfies,
@@ -36,6 +40,7 @@ impl Outcome {
         let seal = seal.filter(|_| status == Status::Tentative);
         let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
         Self {
+            asset: answer.asset.named().unwrap_or(transfer.asset()),
             transfer,
             status,
             tier,

@@ -86,7 +86,7 @@ async function transfer(id) {
       found.from && ["From", link(found.from)],
       found.to && ["To", link(found.to)],
       [`Amount (${found.kind})`, h("b", whole(found.amount))],
-      steps[0]?.asset && ["Asset", steps[0].asset],
+      found.asset && ["Asset", found.asset],
       found.reference && ["Reference", reference(found)],
       found.hold && ["Captures", link(found.hold)],
       found.refund_of && ["Refunds", link(found.leg === undefined ? found.refund_of : `${found.refund_of}~${found.leg}`)],
@@ -116,14 +116,13 @@ async function hold(id) {
   const found = await get(`holds/${encodeURIComponent(id)}`);
   const events = await history(found.from, HISTORY_SEARCHED).catch(() => []);
   const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
-  const asset = events.find((each) => each.id === found.id)?.asset;
   if (found.status !== "active") settled = id;
   return [
     h("h3", `Hold ${found.id} `, pill(found.status)),
     table(null, [
       ["In", link(found.from)],
       ["Amount", h("b", whole(found.amount))],
-      asset && ["Asset", asset],
+      found.asset && ["Asset", found.asset],
       found.reference && ["Reference", reference(found)],
       found.reason && ["Reason", words(found.reason)],
       ["Remaining", whole(found.remaining)],

@@ -47,8 +47,12 @@ impl HoldRequests {
             && let Some(release) = step.release()
         {
             for permit in self.voids.remove(&transfer.id).into_iter().flatten() {
-                let reply =
-                    reply(transfer.as_sent().into_owned(), Status::Completed, Some(release.into()));
+                let reply = reply(
+                    cx,
+                    transfer.as_sent().into_owned(),
+                    Status::Completed,
+                    Some(release.into()),
+                );
                 cx.answer(permit.caller, Ok(reply));
             }
         }
@@ -93,10 +97,11 @@ fn answer_idle_void(
         return transfers.key_rules().check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
     };
     let state = transfer.is_hold().then(|| cx.books.hold_state(id, cx.archive));
-    state.map(|state| reply(transfer, status, state)).ok_or(Refusal::NotFound)
+    state.map(|state| reply(cx, transfer, status, state)).ok_or(Refusal::NotFound)
 }
 
-fn reply(authorization: Transfer, status: Status, state: Option<HoldState>) -> Reply {
+fn reply(cx: &Context, authorization: Transfer, status: Status, state: Option<HoldState>) -> Reply {
+    let asset = cx.books.asset_of(&authorization);
     let (transfer, hold) = (Some(Box::new(authorization)), state.map(Box::new));
-    Reply::Answer(Answer { transfer, hold, ..status.into() })
+    Reply::Answer(Answer { transfer, hold, asset, ..status.into() })
 }

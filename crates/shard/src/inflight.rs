@@ -9,8 +9,8 @@ mod entry;
 
 use foldhash::HashSet;
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Acceptance, Amount, Destination, Op, Outcome, PartOutcome, Reason, Receipt,
-    ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, Op, Outcome, PartOutcome, Reason,
+    Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -121,20 +121,22 @@ impl InFlightTable {
     }
 
     /// Takes the ID for a transfer that has been accepted as instant, and answers `tentative`.
+    /// `opening` is the asset of a payer that the books do not have yet.
     pub fn open_tentative(
         &mut self,
         cx: &mut Context,
         transfer: &Transfer,
         sender: Watcher,
         depends_on: Vec<TransferId>,
+        opening: Option<Asset>,
     ) {
         let seal = self.seal(transfer, &depends_on);
         let slot = self.entries.slot_or_insert_with(transfer.id.clone(), || Entry::new(false));
         let entry = &mut self.entries[slot];
         entry.add(sender);
-        let news = || tentative(seal.clone(), &depends_on);
+        let news = || tentative(seal.clone(), &depends_on, opening);
         entry.tell(cx, &mut self.stopwatch, transfer, &Status::Tentative, news);
-        entry.accept_as_instant(transfer, depends_on);
+        entry.accept_as_instant(transfer, depends_on, opening);
     }
 
     #[inline]
@@ -411,7 +413,8 @@ impl InFlightTable {
         };
         if let Some(transfer) = entry.tentative(&id)
             && let seal = self.seal(&transfer, entry.depends_on())
-            && watcher.tell(cx, &transfer, &tentative(seal, entry.depends_on())) == Wait::Done
+            && let news = tentative(seal, entry.depends_on(), entry.opening())
+            && watcher.tell(cx, &transfer, &news) == Wait::Done
         {
             return Need::Nothing;
         }
@@ -459,10 +462,11 @@ impl InFlightTable {
 }
 
 #[inline(always)]
-fn tentative(seal: Seal, depends_on: &[TransferId]) -> Answer {
+fn tentative(seal: Seal, depends_on: &[TransferId], opening: Option<Asset>) -> Answer {
     // An empty list is the usual one, and copying that would still be a call.
     let depends_on = if depends_on.is_empty() { Vec::new() } else { depends_on.to_vec() };
-    Answer { seal: Some(seal), depends_on, ..Status::Tentative.into() }
+    let asset = opening.unwrap_or_default();
+    Answer { seal: Some(seal), depends_on, asset, ..Status::Tentative.into() }
 }
 
 /// The status of a part that the books record, or else the shard that must be heard from first.

@@ -214,7 +214,8 @@ impl Transfers {
         match decision {
             Decision::Tentative(depends_on) => {
                 let Submission { transfer, sender, .. } = submission;
-                self.inflight.open_tentative(cx, &transfer, sender, depends_on);
+                let opening = commons.speculation.opening_asset(transfer.id.wallet);
+                self.inflight.open_tentative(cx, &transfer, sender, depends_on, opening);
             }
             Decision::Posted => {
                 commons.proposer.mark_urgent();

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_ledger::{HoldState, Kind, Status, Tier, Transfer, TransferId};
+use tollgate_ledger::{Asset, HoldState, Kind, Reason, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Latency, Refusal, Reply, Ticket};
 
@@ -193,7 +193,12 @@ impl Watcher {
         } else {
             particulars(cx, transfer, follows)
         };
-        let answer = || Answer { downgraded: self.downgraded, transfer: looked_up, hold, ..news() };
+        let asset = cx.books.has_assets().then(|| payers_asset(cx, transfer, status)).flatten();
+        let answer = || {
+            let news = news();
+            let asset = asset.unwrap_or(news.asset);
+            Answer { downgraded: self.downgraded, transfer: looked_up, hold, asset, ..news }
+        };
         cx.respond_with(self.caller, haste, || Ok(Reply::Answer(answer())));
         self.told = true;
         if follows && !status.is_terminal() { Wait::Keep } else { Wait::Done }
@@ -257,6 +262,13 @@ fn particulars(
 ) -> (Option<Box<Transfer>>, Option<Box<HoldState>>) {
     let hold = transfer.is_hold().then(|| cx.books.hold_state(&transfer.id, cx.archive));
     ((!has_sent_it).then(|| Box::new(transfer.clone())), hold.flatten().map(Box::new))
+}
+
+/// The asset of a transfer that names none, if the books had its payer when they decided it.
+#[inline(never)]
+fn payers_asset(cx: &Context, transfer: &Transfer, status: &Status) -> Option<Asset> {
+    let is_payers = !transfer.names_asset() && status.reason() != Some(Reason::UnknownPayer);
+    cx.books.wallet(transfer.id.wallet).filter(|_| is_payers).map(|payer| payer.asset)
 }
 
 /// Counts how long senders have waited for their first answers. Those of one turn have waited alike, so

@@ -76,6 +76,8 @@ pub struct Answer {
     pub hold: Option<Box<HoldState>>,
     /// The status of each leg of a split. If there are none here, each has that of the whole.
     pub legs: Box<[Status]>,
+    /// The asset of its payer, unless it names its own.
+    pub asset: Asset,
 }
 
 impl Answer {
@@ -102,6 +104,7 @@ impl From<Status> for Answer {
             transfer: None,
             hold: None,
             legs: Box::default(),
+            asset: Asset::DEFAULT,
         }
     }
 }

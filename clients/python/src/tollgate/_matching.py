@@ -19,7 +19,8 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
         return key == request["key"] and int(wallet) == int(request.get("from") or request["to"])
     if int(answer["from"] or 0) != int(request.get("from", 0)) or _paid(answer) != _paid(request):
         return False
-    if answer.get("asset") != request.get("asset"):
+    names_asset = answer.get("kind") in ("issue", "redemption")
+    if names_asset and answer.get("asset") != request.get("asset"):
         return False
     is_same_text = answer.get("reference", "") == request.get("reference", "")
     return bool(answer["key"] == request["key"] and is_same_text)

@@ -153,7 +153,7 @@ class Outcome:
     legs: tuple[LegOutcome, ...] = ()
     """If it has any, `payee` is None and `amount` is their sum."""
     asset: str | None = None
-    """The one that an issue or a redemption named. A payment names none."""
+    """What it moves. None is the default asset."""
 
     @property
     def terminal(self) -> bool:
@@ -250,13 +250,15 @@ class Hold:
     captured: int
     released: int
     expires_at_ms: int | None
+    asset: str | None = None
 
     @classmethod
     def from_json(cls, json: Json) -> Hold:
         fields = {name: json[name] for name in ("id", "key", "status", "reason", "expires_at_ms")}
         for name in ("amount", "remaining", "captured", "released"):
             fields[name] = int(json[name])
-        return cls(**fields, payer=int(json["from"]), reference=json.get("reference"))
+        fields |= {name: json.get(name) for name in ("reference", "asset")}
+        return cls(**fields, payer=int(json["from"]))
 
 
 @dataclass(frozen=True, kw_only=True)

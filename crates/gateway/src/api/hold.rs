@@ -4,7 +4,8 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    self as ledger, Amount, HoldEnd, HoldState, Key, Kind, PartId, Reference, Transfer, TransferId,
+    self as ledger, Amount, Asset, HoldEnd, HoldState, Key, Kind, PartId, Reference, Transfer,
+    TransferId,
 };
 use utoipa::ToSchema;
 
@@ -69,6 +70,10 @@ pub struct Hold {
     pub from: Positive,
     /// What was authorised.
     pub amount: Sum,
+    /// The wallet's asset, unless that is the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
     /// The sender's own text, if it gave any.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -89,7 +94,7 @@ pub struct Hold {
 
 impl From<tollgate_client::Outcome> for Hold {
     fn from(
-        tollgate_client::Outcome { transfer, status, hold, .. }: tollgate_client::Outcome,
+        tollgate_client::Outcome { transfer, asset, status, hold, .. }: tollgate_client::Outcome,
     ) -> Self {
         let hold = hold.as_deref();
         let sum = |of: &dyn Fn(&HoldState) -> Amount| hold.map_or(Amount::ZERO, of).into();
@@ -97,6 +102,7 @@ impl From<tollgate_client::Outcome> for Hold {
             key: Text(transfer.id.key.clone()),
             from: transfer.id.wallet.into(),
             amount: transfer.amount.into(),
+            asset: asset.named().map(Text),
             reference: transfer.reference().cloned().map(Text),
             status: match hold.map(|it| it.end) {
                 None => HoldStatus::Rejected,

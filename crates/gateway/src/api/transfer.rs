@@ -247,8 +247,7 @@ pub struct Movement {
     pub to: Option<Positive>,
     /// In the currency's smallest unit.
     pub amount: Sum,
-    /// Its asset, unless that is the default. Every event has it. An answer has it only for an issue or a
-    /// redemption, since only those name one.
+    /// Its asset, unless that is the default. A payment or a hold is in that of its payer.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
     pub asset: Option<Text<Asset>>,
@@ -279,8 +278,16 @@ pub struct Movement {
     pub part_of: Option<Box<Text<TransferId>>>,
 }
 
+/// For the transfer of an event, which bears its asset.
 impl From<Transfer> for Movement {
     fn from(transfer: Transfer) -> Self {
+        let asset = transfer.asset();
+        Self::new(transfer, asset)
+    }
+}
+
+impl Movement {
+    pub fn new(transfer: Transfer, asset: Asset) -> Self {
         Self {
             kind: match transfer.kind {
                 Kind::Payment(_) | Kind::Split => TransferKind::Payment,
@@ -291,7 +298,7 @@ impl From<Transfer> for Movement {
             from: transfer.payer().map(Positive::from),
             to: transfer.payee().map(Positive::from),
             amount: transfer.amount.into(),
-            asset: transfer.asset().named().map(Text),
+            asset: asset.named().map(Text),
             key: Text(transfer.id.key.clone()),
             id: Text(transfer.part_id()),
             reference: transfer.reference().cloned().map(Text),
@@ -397,7 +404,7 @@ impl From<tollgate_client::Outcome> for Outcome {
         });
         Self {
             legs: legs.collect(),
-            transfer: outcome.transfer.into(),
+            transfer: Movement::new(outcome.transfer, outcome.asset),
             status: (&outcome.status).into(),
             tier: outcome.tier,
             downgraded: outcome.downgraded.map(|cap| cap.name().into()),
@@ -442,7 +449,7 @@ impl Outcome {
             reference,
             hold,
             keep,
-            asset: None,
+            asset,
             refund_of: None,
             leg: None,
             leg_count: None,
@@ -461,6 +468,9 @@ impl Outcome {
         json.extend_from_slice(br#","key":""#);
         json.extend_from_within(key_and_quote);
         fields!(kind, from, to, amount);
+        if asset.is_some() {
+            fields!(asset);
+        }
         if reference.is_some() {
             fields!(reference);
         }
@@ -497,6 +507,7 @@ mod tests {
             let seal = Seal::new(&[7; 32], 3, &transfer, Some(&ids[0]));
             let plain = tollgate_client::Outcome {
                 transfer: transfer.clone(),
+                asset: Asset::DEFAULT,
                 status: ledger::Status::Completed,
                 tier: Tier::Safe,
                 downgraded: None,
@@ -509,6 +520,7 @@ mod tests {
             let cause = Some(ids[1].clone().into());
             let full = tollgate_client::Outcome {
                 status: ledger::Status::Reverted { reason: Reason::LeaderLost, cause },
+                asset: "EUR".parse().unwrap(),
                 downgraded: Some(Cap::Amount),
                 ticket: Some(Ticket { transfer, seal }),
                 depends_on: ids.to_vec(),

@@ -3,7 +3,7 @@
 //! Thousands are written and read in turn, so the usual one is small and owns no other memory: it is a
 //! plain payment, for which only its sender waits.
 
-use tollgate_ledger::{Amount, Details, Kind, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Asset, Details, Kind, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::Answer;
 
 use crate::{
@@ -32,9 +32,10 @@ struct Rare {
     later: Vec<Watcher>,
     /// Set once a split is accepted.
     split: Option<Box<SplitProgress>>,
-    /// These two are kept while it is tentative.
+    /// These three are kept while it is tentative.
     details: Details,
     depends_on: Vec<TransferId>,
+    opening: Option<Asset>,
 }
 
 impl Entry {
@@ -52,13 +53,19 @@ impl Entry {
     }
 
     #[inline]
-    pub fn accept_as_instant(&mut self, transfer: &Transfer, depends_on: Vec<TransferId>) {
+    pub fn accept_as_instant(
+        &mut self,
+        transfer: &Transfer,
+        depends_on: Vec<TransferId>,
+        opening: Option<Asset>,
+    ) {
         self.accept(transfer);
         self.is_tentative = true;
-        if !depends_on.is_empty() || !transfer.details.is_empty() {
+        if !depends_on.is_empty() || !transfer.details.is_empty() || opening.is_some() {
             let rare = self.rare.get_or_insert_default();
             rare.details = transfer.details.clone();
             rare.depends_on = depends_on;
+            rare.opening = opening;
         }
     }
 
@@ -83,6 +90,11 @@ impl Entry {
     /// What it depends on, while it is tentative.
     pub fn depends_on(&self) -> &[TransferId] {
         self.rare.as_ref().filter(|_| self.is_tentative).map_or(&[], |it| &it.depends_on)
+    }
+
+    /// The asset of its payer, if that was still being opened when this became tentative.
+    pub fn opening(&self) -> Option<Asset> {
+        self.rare.as_ref()?.opening
     }
 
     pub fn split(&self) -> Option<&SplitProgress> {

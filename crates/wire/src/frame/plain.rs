@@ -38,7 +38,7 @@ mod tag {
 }
 
 /// The fields of a plain answer that follow its seal, which are all empty.
-const ANSWER_END: [u8; 4] = [tag::NONE; 4];
+const ANSWER_END: [u8; 5] = [tag::NONE; 5];
 /// What comes before and after the three sums of a plain balance, which is alone in its list.
 const BALANCE_START: [u8; 2] = [1, tag::SOME];
 const BALANCE_END: [u8; 5] = [tag::NONE; 5];
@@ -131,7 +131,8 @@ fn write_result(writer: &mut Writer, result: &Result<Reply, Refusal>) -> Option<
             transfer: None,
             hold: None,
             legs,
-        })) if depends_on.is_empty() && legs.is_empty() => (status, seal),
+            asset,
+        })) if depends_on.is_empty() && legs.is_empty() && asset.is_default() => (status, seal),
         Ok(Reply::Balances(balances)) => return write_balance(writer, balances),
         Err(Refusal::Overloaded) => return writer.bytes([tag::ERR, tag::OVERLOADED]).end(),
         _ => return None,
