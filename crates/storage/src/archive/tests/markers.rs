@@ -40,7 +40,8 @@ fn markers_are_found_in_few_files_and_after_a_restart_and_their_loss_fails_nothi
     let mut archive = server.open(0);
     archive.note_marker(marker(2_011));
     for event in 0..2_011 {
-        let next = (1..=4).map(|step| event + 7 * step).filter(|&it| it <= 2_011);
+        let next =
+            (1..=Marker::FOUND_MAX as u64).map(|step| event + 7 * step).filter(|&it| it <= 2_011);
         assert_eq!(after(&archive, event), Vec::from_iter(next.map(marker)));
     }
 
