@@ -27,8 +27,8 @@ pub type FoundMarkers = Arc<OnceLock<Vec<Marker>>>;
 impl Marker {
     /// One in so many of a wallet's events has a marker, on average.
     pub const SPACING: u64 = 128;
-    /// A query gives this many, in case the first are stale.
-    pub const FOUND_MAX: usize = 4;
+    /// A query gives this many, which is enough for the longest page.
+    pub const FOUND_MAX: usize = 12;
 
     pub fn new(wallet: WalletId, (number, event): (u64, &Event), balance: Amount) -> Self {
         let check = with_encoding(&(wallet, number, balance, event), xxh3_64);

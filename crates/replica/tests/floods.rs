@@ -58,6 +58,7 @@ impl CountingArchive {
             Query::Transfer(id) => self.inner.find(Mark::Decision, id),
             Query::Events { .. }
             | Query::History { .. }
+            | Query::Span(_)
             | Query::Refunds(_)
             | Query::Markers { .. } => query.first(),
         }

@@ -209,6 +209,12 @@ impl Budgets {
         Ok(Permit { caller, class, bytes, account })
     }
 
+    /// Whether a class would use at most an eighth of its budget with so many more bytes.
+    pub fn is_ample(&mut self, class: Class, bytes: usize) -> bool {
+        let held = self.account(class, Holder::Everybody).bytes.load(Relaxed);
+        held + bytes <= self.budget_bytes(class) / 8
+    }
+
     /// Whether less than an eighth of a budget is left for this caller.
     fn is_nearly_full(&mut self, caller: Caller, class: Class) -> bool {
         let account = self.account(class, Holder::Connection(caller.token, caller.session));

@@ -33,7 +33,9 @@ use crate::{
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
     reads::{Reads, Step, Task},
-    request::{check_overrides, check_read, check_wallets, follow_up_bytes, needs_to_confirm},
+    request::{
+        check_overrides, check_read, check_wallets, fit_page, follow_up_bytes, needs_to_confirm,
+    },
     roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     speculating::{self, limits},
@@ -288,6 +290,7 @@ impl Leader {
             | Request::Close(_)
             | Request::Freeze(..)
             | Request::Void(_) => {
+                let request = fit_page(&mut self.commons.budgets, request);
                 let (class, bytes) = check_read(cx.books, &request)?;
                 let permit = self.commons.budgets.admit(caller, class, bytes)?;
                 self.commons.read_index.defer(cx.now, Deferred::read(permit, request));

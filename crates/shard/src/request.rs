@@ -6,7 +6,7 @@ use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletI
 use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
 
 use crate::{
-    budgets::Class,
+    budgets::{Budgets, Class},
     reads::{BalancesRead, HistoryRead},
 };
 
@@ -15,6 +15,8 @@ pub const PATIENCE: Duration = Duration::from_secs(2);
 /// What a ticket or a resent transfer takes, with the longest keys, and what each ID in `after` adds.
 const FOLLOW_UP_BYTES: usize = 256;
 pub const NAME_BYTES: usize = 256;
+/// The most events in a page of history while many are being read.
+const SHORT_PAGE_EVENTS: u16 = 256;
 
 pub fn follow_up_bytes(transfer: &Transfer, after: &[TransferId]) -> usize {
     FOLLOW_UP_BYTES + transfer.details.heap_bytes() + NAME_BYTES * after.len()
@@ -38,6 +40,21 @@ pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
         Request::Feed { .. } => (Class::Feed, 0),
         _ => (Class::Balance, 0),
     }
+}
+
+/// Shortens a long page of history, unless it leaves nearly all of its budget to other readers.
+#[inline]
+#[expect(clippy::wildcard_enum_match_arm, reason = "the rest have no pages")]
+pub fn fit_page(budgets: &mut Budgets, mut request: Request) -> Request {
+    let limit = match &mut request {
+        Request::History { limit, .. } => limit,
+        Request::Statement(query) => &mut query.limit,
+        _ => return request,
+    };
+    if *limit > SHORT_PAGE_EVENTS && !budgets.is_ample(Class::History, HistoryRead::bytes(*limit)) {
+        *limit = SHORT_PAGE_EVENTS;
+    }
+    request
 }
 
 /// Checks a request that is served after a read index. Gives its budget, and the bytes that it takes.

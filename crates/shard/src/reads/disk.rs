@@ -6,7 +6,7 @@
 
 use tollgate_ledger::{Archive, PendingRead, Query};
 
-use super::{Step, Task};
+use super::{Step, Task, history::STEP_EVENTS};
 use crate::{
     Caller,
     budgets::Permit,
@@ -62,7 +62,9 @@ fn cost(query: &Query) -> Cost {
         Query::Events { limit, .. } => LOOKUP_COST + ITEM_COST * limit,
         // It searches each of a few files.
         Query::Markers { .. } => 8 * LOOKUP_COST,
-        Query::History { limit, .. } => LINK_COST * limit,
+        // The archive goes on beyond one step only for as long as that is quick.
+        Query::History { limit, .. } => LINK_COST * limit.min(STEP_EVENTS),
+        Query::Span(_) => LINK_COST * STEP_EVENTS,
         Query::Transfer(_) | Query::Refunds(_) => LOOKUP_COST,
     }
 }

@@ -4,13 +4,16 @@
 //! steps. It starts from the wallet's newest event after its read index, and events never change, so
 //! the answer is the one that would have been given then.
 
+use std::borrow::Cow;
+
 use tollgate_ledger::{Books, Event, Query, WalletId};
 use tollgate_wire::{Refusal, Reply};
 
 use crate::scheduler::{Cost, LINK_COST};
 
 /// The most events in a page.
-pub(super) const PAGE_EVENTS_MAX: u16 = 256;
+pub(super) const PAGE_EVENTS_MAX: u16 = 1_024;
+/// The most that a leader reads in one step on its own thread.
 pub(super) const STEP_EVENTS: usize = 32;
 /// A page ends early once it has passed so many events of other wallets, in the chain that this one
 /// shared before it was opened.
@@ -70,9 +73,9 @@ impl HistoryRead {
 
     /// The events that its next step needs, unless the page is complete.
     pub fn query(&self, books: &Books) -> Option<Query> {
-        let limit = (self.limit - self.events.len()).min(STEP_EVENTS);
-        let query = Query::History { wallet: self.wallet, from: self.next, limit };
-        (limit > 0 && self.passed < PASSED_MAX && self.next > self.floor(books)).then_some(query)
+        let (limit, after) = (self.limit - self.events.len(), self.floor(books));
+        let query = Query::History { wallet: self.wallet, from: self.next, after, limit };
+        (limit > 0 && self.passed < PASSED_MAX && self.next > after).then_some(query)
     }
 
     /// Takes the events of its [query](Self::query), and gives the page once it is complete.
@@ -88,7 +91,7 @@ impl HistoryRead {
         }
         let floor = self.floor(books);
         for event in events {
-            if self.next <= floor {
+            if self.next <= floor || self.passed == PASSED_MAX {
                 break;
             }
             let earlier = event.earlier_in_chain(self.wallet).ok_or_else(strange_cursor)?;
@@ -105,6 +108,12 @@ impl HistoryRead {
         let names = books.token_names(self.events.iter().map(|(_, event)| event.by));
         Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next, names }))
     }
+}
+
+/// As much of a query as a leader may run on its own thread at once.
+pub(super) fn one_step_of(query: &Query) -> Cow<'_, Query> {
+    let &Query::History { wallet, from, after, limit } = query else { return Cow::Borrowed(query) };
+    Cow::Owned(Query::History { wallet, from, after, limit: limit.min(STEP_EVENTS) })
 }
 
 pub(super) fn strange_cursor() -> Refusal {

@@ -125,7 +125,7 @@ impl Reads {
                 }
             };
             let Some(query) = query else { return Some(Step { permit, task, events: Vec::new() }) };
-            match cx.archive.read_from_memory(&query) {
+            match cx.archive.read_from_memory(&history::one_step_of(&query)) {
                 Some(events) => return Some(Step { permit, task, events }),
                 None => self.disk.add(permit, task, query),
             }

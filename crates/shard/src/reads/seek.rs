@@ -7,13 +7,10 @@
 use std::collections::VecDeque;
 
 use tollgate_ledger::{Amount, Archive, Event, FoundMarkers, Marker, Query, WalletId};
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, StatementLine};
 
-use super::history::STEP_EVENTS;
+use super::history::PAGE_EVENTS_MAX;
 
-/// A walk that has come this far lacks markers, and takes longer steps.
-const LONG_WALK: usize = 1_024;
-const LONG_STEP_EVENTS: usize = 128;
 /// After this many events the client is told to ask again. The next seek starts where this one stopped.
 const WALK_MAX: usize = 1 << 16;
 
@@ -31,39 +28,60 @@ pub(super) struct Seek {
     bottom: u64,
     through: u64,
     wanted: usize,
-    /// Oldest first.
-    found: Vec<Place>,
+    /// The place that was sought, and the events of the chain that follow it, oldest first.
+    found: Option<Place>,
+    lines: Vec<StatementLine>,
+    /// Those that the archive has given, above the present walk.
+    markers: VecDeque<Marker>,
     walked: usize,
     stage: Stage,
 }
 
 enum Stage {
     Asking(FoundMarkers),
-    /// The first of these is being checked against its event.
-    Checking(VecDeque<Marker>),
+    /// This is being checked against its event.
+    Checking(Marker),
     Walking {
         top: u64,
         at: Place,
-        /// The lowest places so far, oldest first.
-        passed: VecDeque<Place>,
+        /// The lowest events so far, oldest first.
+        passed: VecDeque<StatementLine>,
     },
     Done,
 }
 
 impl Seek {
-    /// Looks for the last place up to event `after`, and for up to `more` that follow it through event `through`.
-    pub fn new(wallet: WalletId, newest: Place, (after, through): (u64, u64), more: usize) -> Self {
+    /// Looks for the last place up to event `after`, and for so many `wanted` events that follow it through event `through`.
+    pub fn new(
+        wallet: WalletId,
+        newest: Place,
+        (after, through): (u64, u64),
+        wanted: usize,
+    ) -> Self {
         let (found, stage) = if newest.event <= after {
-            (vec![newest], Stage::Done)
+            (Some(newest), Stage::Done)
         } else {
-            (Vec::new(), Stage::Asking(FoundMarkers::default()))
+            (None, Stage::Asking(FoundMarkers::default()))
         };
-        Self { wallet, newest, bottom: after, through, wanted: 1 + more, found, walked: 0, stage }
+        let (lines, markers, walked) = Default::default();
+        Self {
+            wallet,
+            newest,
+            bottom: after,
+            through,
+            wanted,
+            found,
+            lines,
+            markers,
+            walked,
+            stage,
+        }
     }
 
-    /// The places, oldest first, once it has no [query](Self::query) left. There is at least one.
-    pub fn found(&self) -> &[Place] {
-        &self.found
+    /// Gives the place and those events, if it has ended.
+    pub fn take_found(&mut self) -> Option<(Place, Vec<StatementLine>)> {
+        let found = self.found.filter(|_| matches!(self.stage, Stage::Done))?;
+        Some((found, std::mem::take(&mut self.lines)))
     }
 
     /// What its next step needs, unless it has ended.
@@ -73,45 +91,38 @@ impl Seek {
             Stage::Asking(found) => {
                 return Some(Query::Markers { wallet, after, found: found.clone() });
             }
-            Stage::Checking(markers) => markers[0].event,
+            Stage::Checking(marker) => marker.event,
             Stage::Walking { at, .. } => at.event,
             Stage::Done => return None,
         };
-        let limit = if self.walked < LONG_WALK { STEP_EVENTS } else { LONG_STEP_EVENTS };
-        Some(Query::History { wallet, from, limit })
+        Some(Query::History { wallet, from, after, limit: PAGE_EVENTS_MAX.into() })
     }
 
     /// Takes the events of its [query](Self::query).
-    pub fn step(&mut self, archive: &dyn Archive, events: &[Event]) -> Result<(), Refusal> {
-        match &mut self.stage {
+    pub fn step(&mut self, archive: &dyn Archive, events: Vec<Event>) -> Result<(), Refusal> {
+        match &self.stage {
             Stage::Asking(found) => {
                 let is_between =
                     |it: &Marker| self.bottom < it.event && it.event < self.newest.event;
-                let markers =
+                self.markers =
                     found.get().into_iter().flatten().copied().filter(is_between).collect();
-                self.check(markers);
+                self.try_next_marker();
             }
-            Stage::Checking(markers) => {
-                let (marker, rest) = (markers.pop_front(), std::mem::take(markers));
-                match marker.filter(|it| events.first().is_some_and(|event| it.fits(event))) {
-                    Some(Marker { event, balance, .. }) => {
-                        self.begin_walk(Place { event, balance });
-                        self.walk(archive, events)?;
-                    }
-                    None => self.check(rest),
-                }
+            Stage::Checking(marker) if events.first().is_some_and(|it| marker.fits(it)) => {
+                self.begin_walk(Place { event: marker.event, balance: marker.balance });
+                self.walk(archive, events)?;
             }
+            Stage::Checking(_) => self.try_next_marker(),
             Stage::Walking { .. } => self.walk(archive, events)?,
             Stage::Done => {}
         }
         Ok(())
     }
 
-    fn check(&mut self, markers: VecDeque<Marker>) {
-        if markers.is_empty() {
-            self.begin_walk(self.newest)
-        } else {
-            self.stage = Stage::Checking(markers)
+    fn try_next_marker(&mut self) {
+        match self.markers.pop_front() {
+            Some(marker) => self.stage = Stage::Checking(marker),
+            None => self.begin_walk(self.newest),
         }
     }
 
@@ -119,36 +130,36 @@ impl Seek {
         self.stage = Stage::Walking { top: at.event, at, passed: VecDeque::new() };
     }
 
-    fn walk(&mut self, archive: &dyn Archive, events: &[Event]) -> Result<(), Refusal> {
+    fn walk(&mut self, archive: &dyn Archive, events: Vec<Event>) -> Result<(), Refusal> {
         let Stage::Walking { top, at, passed } = &mut self.stage else { return Ok(()) };
+        self.walked += events.len();
         for event in events {
-            if at.event < *top && archive.wants_markers(at.event) {
-                archive.note_marker(Marker::new(self.wallet, (at.event, event), at.balance));
+            let Place { event: number, balance: balance_after } = *at;
+            if number < *top && archive.wants_markers(number) {
+                archive.note_marker(Marker::new(self.wallet, (number, &event), balance_after));
             }
-            if at.event <= self.through {
-                passed.push_front(*at);
-                passed.truncate(self.wanted);
-            }
-            let earlier = event.earlier_in_chain(self.wallet);
-            let (event, balance) =
-                earlier.zip(event.balance_before(self.wallet, at.balance)).ok_or_else(unsound)?;
-            *at = Place { event, balance };
-            if event <= self.bottom {
-                break;
+            at.event = event.earlier_in_chain(self.wallet).ok_or_else(unsound)?;
+            at.balance = event.balance_before(self.wallet, balance_after).ok_or_else(unsound)?;
+            if number <= self.through {
+                passed.push_front(StatementLine { number, event, balance_after });
+                passed.truncate(self.wanted - self.lines.len());
             }
         }
-        self.walked += events.len();
         if at.event > self.bottom {
             return if self.walked < WALK_MAX { Ok(()) } else { Err(Refusal::Undecided) };
         }
-        if self.found.is_empty() {
-            self.found.push(*at);
-        }
-        self.found.extend(passed.iter().take(self.wanted - self.found.len()));
+        self.found.get_or_insert(*at);
+        self.lines.extend(passed.drain(..));
         self.bottom = *top;
-        let is_done =
-            self.found.len() == self.wanted || *top >= self.through.min(self.newest.event);
-        self.stage = if is_done { Stage::Done } else { Stage::Asking(FoundMarkers::default()) };
+        // A stale marker may name the same event.
+        self.markers.retain(|it| it.event > self.bottom);
+        if self.lines.len() == self.wanted || self.bottom >= self.through.min(self.newest.event) {
+            self.stage = Stage::Done;
+        } else if self.markers.is_empty() {
+            self.stage = Stage::Asking(FoundMarkers::default());
+        } else {
+            self.try_next_marker();
+        }
         Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Pages of a wallet's statement, and the events that a period has on this shard.
 //!
-//! A page takes three searches, each in bounded steps. The period's ends are found among the shard's events, a
-//! [seek](super::seek) finds the page's newest event and the balance there, and the chain leads back from that.
+//! A page is gathered in bounded steps. The period's ends are found among the shard's events, and a
+//! [seek](super::seek) finds the page's start and the balance there. A page that goes upward comes from the seek
+//! too. For one that goes downward, the chain leads on from that place.
 
 use tollgate_ledger::{Amount, Archive, Asset, Books, Event, Period, Query, Span, SpanSearch};
 use tollgate_wire::{Order, Refusal, Reply, Statement, StatementLine, StatementQuery};
@@ -23,18 +24,19 @@ impl SpanRead {
         }
     }
 
-    /// The event that its next step needs, unless it has ended.
+    /// The events that its next step needs, unless it has ended.
     pub fn query(&self) -> Option<Query> {
-        self.0.needs().map(|from| Query::Events { from, limit: 1 })
+        self.0.needs().map(|_| Query::Span(self.0))
     }
 
-    /// Takes that event, and gives the span once it is known.
+    /// Takes those events, and gives the span once it is known.
     pub fn step(&mut self, events: &[Event], cost: &mut Cost) -> Result<Option<Span>, Refusal> {
-        if self.0.needs().is_some() {
-            *cost += LOOKUP_COST;
-            // It may have been forgotten since the search began.
-            self.0.take(events.first().ok_or(Refusal::Undecided)?.at_ms);
+        // The next may have been forgotten since the search began.
+        if self.0.needs().is_some() && events.is_empty() {
+            return Err(Refusal::Undecided);
         }
+        *cost += LOOKUP_COST * events.len();
+        events.iter().for_each(|event| self.0.take(event.at_ms));
         self.0.needs().is_none().then(|| self.0.found().ok_or(Refusal::ForgottenTime)).transpose()
     }
 }
@@ -50,8 +52,8 @@ pub(crate) struct StatementRead {
 enum Stage {
     Dating(SpanRead),
     Seeking(Span, Seek),
-    /// With the balance after the page's newest event, and the event above that if pages go upward.
-    Reading(Span, HistoryRead, Amount, Option<u64>),
+    /// With the balance after the page's newest event.
+    Reading(Span, HistoryRead, Amount),
 }
 
 impl StatementRead {
@@ -67,7 +69,6 @@ impl StatementRead {
         };
         if read.query(books).is_none() {
             read.date(&[], &mut 0)?;
-            read.begin_page()?;
         }
         Ok(read)
     }
@@ -98,28 +99,18 @@ impl StatementRead {
             Stage::Dating(_) => self.date(&events, cost)?,
             Stage::Seeking(_, seek) => {
                 *cost += LINK_COST * events.len();
-                seek.step(archive, &events)?;
+                seek.step(archive, events)?;
             }
-            &mut Stage::Reading(span, ref mut page, closing, above) => {
-                let Some(Reply::History { events, next, names }) =
-                    page.step(books, events, cost)?
+            &mut Stage::Reading(span, ref mut page, closing) => {
+                let Some(Reply::History { events, next, .. }) = page.step(books, events, cost)?
                 else {
                     return Ok(None);
                 };
-                let (mut lines, opening) = self.lines(events, closing)?;
-                let next = match self.asked.order {
-                    Order::Newest => next,
-                    Order::Oldest => {
-                        lines.reverse();
-                        above
-                    }
-                };
-                let (asset, is_complete) = (self.asset, span.is_complete);
-                let page = Statement { lines, opening, closing, asset, next, is_complete, names };
-                return Ok(Some(Reply::Statement(Box::new(page))));
+                let (lines, opening) = self.lines(events, closing)?;
+                return Ok(Some(self.page(books, span, lines, [opening, closing], next)));
             }
         }
-        self.begin_page().map(|()| None)
+        self.end_seek(books)
     }
 
     /// Takes a step of the search for the period's ends, and begins the seek once they are known.
@@ -141,26 +132,43 @@ impl StatementRead {
         Ok(())
     }
 
-    /// Begins to read the page, if the seek has just ended.
-    fn begin_page(&mut self) -> Result<(), Refusal> {
-        let Stage::Seeking(span, seek) = &self.stage else { return Ok(()) };
-        if seek.query().is_some() {
-            return Ok(());
-        }
-        let (StatementQuery { wallet, order, from, limit, .. }, places) =
-            (self.asked, seek.found());
-        let last = usize::from(limit).min(places.len() - 1);
-        let (first, floor) = match order {
-            Order::Newest => (places.first(), span.after),
-            Order::Oldest => (places.get(1), span.after.max(places[0].event)),
+    /// If the seek has just ended, gives a page that goes upward, or begins to read one that goes downward.
+    fn end_seek(&mut self, books: &Books) -> Result<Option<Reply>, Refusal> {
+        let &mut Stage::Seeking(span, ref mut seek) = &mut self.stage else { return Ok(None) };
+        let Some((start, mut lines)) = seek.take_found() else { return Ok(None) };
+        let StatementQuery { wallet, order, from, limit, .. } = self.asked;
+        let first = match order {
+            Order::Newest => Some(start.event),
+            Order::Oldest => lines.first().map(|line| line.number),
         };
-        if from.is_some() && from != first.map(|it| it.event) {
+        if from.is_some() && from != first {
             return Err(strange_cursor());
         }
-        let page = HistoryRead::between(wallet, floor, places[last].event, limit);
-        let above = places.get(last + 1).map(|it| it.event);
-        self.stage = Stage::Reading(*span, page, places[last].balance, above);
-        Ok(())
+        if order == Order::Newest {
+            let page = HistoryRead::between(wallet, span.after, start.event, limit);
+            self.stage = Stage::Reading(span, page, start.balance);
+            return Ok(None);
+        }
+        let next = lines.get(usize::from(limit)).map(|line| line.number);
+        lines.truncate(limit.into());
+        // The chain had the events of other wallets too, before this one was opened.
+        lines.retain(|line| line.event.earlier(wallet).is_some());
+        let closing = lines.last().map_or(start.balance, |line| line.balance_after);
+        Ok(Some(self.page(books, span, lines, [start.balance, closing], next)))
+    }
+
+    fn page(
+        &self,
+        books: &Books,
+        Span { is_complete, .. }: Span,
+        lines: Vec<StatementLine>,
+        [opening, closing]: [Amount; 2],
+        next: Option<u64>,
+    ) -> Reply {
+        let (asset, names) = (self.asset, books.token_names(lines.iter().map(|it| it.event.by)));
+        Reply::Statement(
+            Statement { lines, opening, closing, asset, next, is_complete, names }.into(),
+        )
     }
 
     /// Gives each event its balance, newest first, and also gives the balance before them all.

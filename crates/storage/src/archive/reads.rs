@@ -2,12 +2,17 @@
 
 use std::{
     sync::{Arc, mpsc},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use tollgate_ledger::{Event, Fact, Mark, PendingRead, Query};
 
 use super::{events::Walk, jobs::Kind, key::IndexKey, shared::Shared};
+
+/// A query that goes from one event to the next ends early after this long, since other reads wait for it.
+const FOLLOWING_MAX: Duration = Duration::from_micros(500);
+/// It looks at the clock once in so many events.
+const LINKS_PER_LOOK: u32 = 32;
 
 impl Shared {
     pub fn read_in_background(self: &Arc<Self>, queries: Vec<Query>) -> PendingRead {
@@ -56,11 +61,18 @@ impl Shared {
             let key = |mark| IndexKey::new(mark, &payment.transfer, self.store.secret());
             payment.last_refund(|mark| self.find_on_disk(&key(mark)).is_some());
         }
-        let mut walk = Walk::new(&self.store.events);
-        query.run(|from, limit| {
-            let is_walked = matches!(query, Query::History { .. }) && stored.contains(&from);
-            let event = is_walked.then(|| walk.event(from)).flatten();
-            event.map_or_else(|| read(from, limit), |event| vec![event])
+        if let Query::Events { from, limit } = *query {
+            return read(from, limit);
+        }
+        let (mut walk, began, mut count) = (Walk::new(&self.store.events), Instant::now(), 0_u32);
+        query.follow(|number| {
+            count += 1;
+            if count.is_multiple_of(LINKS_PER_LOOK) && began.elapsed() > FOLLOWING_MAX {
+                return None;
+            }
+            // Searches for a time begin with the same events, so theirs are worth caching.
+            let is_walked = matches!(query, Query::History { .. }) && stored.contains(&number);
+            is_walked.then(|| walk.event(number)).flatten().or_else(|| read(number, 1).pop())
         })
     }
 }
