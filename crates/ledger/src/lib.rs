@@ -61,7 +61,7 @@ pub use hold::{Hold, HoldEnd, HoldState, Release};
 pub use horizon::Horizon;
 pub use journal::SnapshotId;
 pub use legs::{LEGS_MAX, Leg, LegPlace, PartId};
-pub use marker::{FoundMarkers, Marker};
+pub use marker::{FoundMarkers, Marker, Rewind};
 pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
 pub use op::{Acceptance, Batch, Commit, Op, Stretch};

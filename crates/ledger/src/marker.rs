@@ -6,9 +6,12 @@
 
 use std::sync::{Arc, OnceLock};
 
+use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Amount, Archive, Books, Change, Event, Fact, WalletId, with_encoding};
+use crate::{
+    ANTICIPATED_MAX, Amount, Archive, Books, Change, Event, Fact, WalletId, with_encoding,
+};
 
 /// A wallet's balance after one event of its chain. Markers sort by wallet, and then by event.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,6 +52,15 @@ impl Marker {
 }
 
 impl Event {
+    /// The wallets in whose histories it belongs, if it is a step of a transfer.
+    fn wallets(&self) -> impl Iterator<Item = WalletId> {
+        let wallets = match &self.fact {
+            Fact::Transfer { transfer, step, .. } => step.histories(transfer),
+            Fact::Term(..) | Fact::Freeze(..) => [None; 2],
+        };
+        wallets.into_iter().flatten()
+    }
+
     /// What it has added to a wallet's final balance.
     pub fn change_of(&self, wallet: WalletId) -> i128 {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return 0 };
@@ -79,5 +91,52 @@ impl Books {
                 archive.note_marker(Marker::new(id, (number, event), wallet.balance));
             }
         }
+    }
+}
+
+/// Takes a shard's balances back through its events, to make the markers of a history that was not applied here.
+pub struct Rewind {
+    /// Only their balances go back.
+    books: Books,
+    last_event: u64,
+    /// The wallets whose events do not add up, as after the restore of a flawed backup. They get no more markers.
+    unsound: HashSet<WalletId>,
+}
+
+impl Rewind {
+    pub fn new(books: Books) -> Self {
+        Self { last_event: books.last_event(), books, unsound: HashSet::default() }
+    }
+
+    /// The number of the event that it began with.
+    pub fn start(&self) -> u64 {
+        self.books.last_event()
+    }
+
+    /// The number of the last event that it has not undone.
+    pub fn last_event(&self) -> u64 {
+        self.last_event
+    }
+
+    /// Undoes consecutive events, which end with that one, and gives their markers to `note`.
+    pub fn undo(&mut self, events: &[Event], mut note: impl FnMut(Marker)) {
+        for group in events.rchunks(ANTICIPATED_MAX) {
+            self.books.anticipate_wallets(group.iter().flat_map(Event::wallets));
+            for event in group.iter().rev() {
+                event.wallets().filter_map(|id| self.undo_in(id, event)).for_each(&mut note);
+                self.last_event -= 1;
+            }
+        }
+    }
+
+    fn undo_in(&mut self, id: WalletId, event: &Event) -> Option<Marker> {
+        let balance = &mut self.books.wallets.get_mut(id)?.balance;
+        let marker = (Marker::is_due(self.last_event) && !self.unsound.contains(&id))
+            .then(|| Marker::new(id, (self.last_event, event), *balance));
+        match event.balance_before(id, *balance) {
+            Some(before) => *balance = before,
+            None => _ = self.unsound.insert(id),
+        }
+        marker
     }
 }

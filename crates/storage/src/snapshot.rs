@@ -173,7 +173,10 @@ impl Snapshots {
             let extent = write_pages(&*self.files, header, pages, seam, pace)?;
             self.saved = Some(Saved { position, extent, stamp: self.files.stamp(SNAPSHOT)? });
         }
-        self.archive.iter().for_each(|archive| archive.forget(&pages.horizon));
+        if let Some(archive) = &self.archive {
+            archive.forget(&pages.horizon);
+            archive.note_snapshot(pages.last_event);
+        }
         self.log.note_snapshot(self.group, position.index);
         self.log.remove_dead_segments()
     }

@@ -136,7 +136,11 @@ impl Seek {
         for event in events {
             let Place { event: number, balance: balance_after } = *at;
             if number < *top && archive.wants_markers(number) {
-                archive.note_marker(Marker::new(self.wallet, (number, &event), balance_after));
+                archive.note_missing_marker(Marker::new(
+                    self.wallet,
+                    (number, &event),
+                    balance_after,
+                ));
             }
             at.event = event.earlier_in_chain(self.wallet).ok_or_else(unsound)?;
             at.balance = event.balance_before(self.wallet, balance_after).ok_or_else(unsound)?;

@@ -17,6 +17,7 @@ pub(super) enum Kind {
     Compact,
     BuildFilter,
     SaveMarkers,
+    Sweep,
     Scrub,
     MarkDamaged,
     Close,

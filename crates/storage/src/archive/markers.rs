@@ -3,6 +3,7 @@
 //! A marker checks itself against its event, and a missing one only makes a read longer. So these files need
 //! no checksum, no place in the head and no sync, and no failure of theirs fails the archive.
 //! A new file takes in the latest ones that are not much larger, so their number grows with a logarithm.
+//! Their names say how far the history has all its markers, so that a [sweep](super::sweep) can make the rest.
 
 use std::{
     fs::{self, File},
@@ -29,6 +30,8 @@ const RECORD_BYTES: u64 = 32;
 const FRESH_DUE: usize = if cfg!(test) { 16 } else { 2_048 };
 /// Any more are lost, if they come during one long merge.
 const FRESH_MAX: usize = 1 << 16;
+/// So many events in a row may lack markers without being worth a sweep.
+const UNMARKED_MAX: u64 = 1 << 14;
 
 pub(super) struct Markers {
     dir: PathBuf,
@@ -42,12 +45,34 @@ struct State {
     fresh: Vec<Marker>,
     /// Oldest first.
     runs: Vec<Run>,
+    /// The events through this number have their markers.
+    whole: u64,
+    /// So do those from the first of these through the second, which the books have made in a row.
+    applied: (u64, u64),
+}
+
+impl State {
+    fn raise_whole(&mut self, through: u64) {
+        self.whole = self.whole.max(through);
+        if self.applied.0 <= self.whole + UNMARKED_MAX {
+            self.whole = self.whole.max(self.applied.1);
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Run {
     name: u64,
+    /// If earlier files make the history whole through the first of these events, this does through the second.
+    covers: (u64, u64),
     count: u64,
+}
+
+/// How far these files make the history whole.
+fn covered(runs: &[Run]) -> u64 {
+    let covers = runs.iter().map(|run| run.covers);
+    covers
+        .fold(0, |whole, (after, through)| if after <= whole { whole.max(through) } else { whole })
 }
 
 impl Shared {
@@ -71,18 +96,47 @@ impl Markers {
     pub fn open(archive: &Path, pacing: Pacing) -> Self {
         let dir = archive.join(FOLDER);
         let run = |file: fs::DirEntry| {
-            let name = file.file_name().to_str()?.parse().ok()?;
-            Some(Run { name, count: file.metadata().ok()?.len() / RECORD_BYTES })
+            let text = file.file_name().into_string().ok()?;
+            let mut numbers = text.splitn(3, '-').map(|it| it.parse().ok());
+            let (name, covers) = (numbers.next()??, (numbers.next()??, numbers.next()??));
+            Some(Run { name, covers, count: file.metadata().ok()?.len() / RECORD_BYTES })
         };
         let mut runs =
             Vec::from_iter(fs::read_dir(&dir).into_iter().flatten().flatten().filter_map(run));
         runs.sort_unstable();
-        Self { dir, pacing, state: Mutex::new(State { fresh: Vec::new(), runs }) }
+        let state = State { fresh: Vec::new(), whole: covered(&runs), runs, applied: (0, 0) };
+        Self { dir, pacing, state: Mutex::new(state) }
     }
 
     /// Deletes the files, whose stale markers would otherwise stand in the way of the new ones after a cut.
     pub fn clear(&self) {
-        self.lock().runs.drain(..).for_each(|run| _ = crate::disposal::remove_file(self.path(run)));
+        let mut state = self.lock();
+        state.runs.drain(..).for_each(|run| _ = crate::disposal::remove_file(self.path(run)));
+        state.whole = 0;
+    }
+
+    /// The books have given the markers of this event.
+    pub fn note_applied(&self, event: u64) {
+        let mut state = self.lock();
+        let (first, last) = state.applied;
+        let is_in_a_row = (first..=last + UNMARKED_MAX).contains(&event);
+        state.applied = (if is_in_a_row { first } else { event }, event);
+        state.raise_whole(0);
+    }
+
+    /// The events through this number need no more markers.
+    pub fn note_whole(&self, through: u64) {
+        self.lock().raise_whole(through);
+    }
+
+    pub fn whole_through(&self) -> u64 {
+        self.lock().whole
+    }
+
+    /// Whether many of the events after number `dropped` and through number `last` may lack their markers.
+    pub fn lacks_many(&self, dropped: u64, last: u64) -> bool {
+        self.note_whole(dropped);
+        self.whole_through() + UNMARKED_MAX < last
     }
 
     /// Says whether a file is now due.
@@ -137,8 +191,8 @@ impl Markers {
     }
 
     /// Merges those in memory with the latest files, less those of the events through number `dropped`.
-    fn save(&self, dropped: u64) -> io::Result<()> {
-        let State { mut fresh, mut runs } = self.lock().clone();
+    pub fn save(&self, dropped: u64) -> io::Result<()> {
+        let State { mut fresh, mut runs, whole, .. } = self.lock().clone();
         let (saved, name) = (fresh.len(), runs.last().map_or(0, |run| run.name + 1));
         let (mut total, mut merged) = (saved as u64, Vec::new());
         while let Some(run) = runs.pop_if(|run| run.count <= 2 * total) {
@@ -148,22 +202,22 @@ impl Markers {
         fresh.sort_unstable();
         let mut inputs = Vec::from_iter(merged.iter().map(|path| input(records(path))));
         inputs.push(input(fresh.into_iter()));
-        let count = self.write(name, merge(inputs).filter(|it| it.event > dropped))?;
-        runs.push(Run { name, count });
+        let run = Run { name, covers: (covered(&runs), whole), count: 0 };
+        let count = self.write(&self.path(run), merge(inputs).filter(|it| it.event > dropped))?;
+        runs.push(Run { count, ..run });
 
         let mut state = self.lock();
-        *state = State { fresh: state.fresh[saved..].to_vec(), runs };
+        *state = State { fresh: state.fresh[saved..].to_vec(), runs, ..*state };
         drop(state);
         merged.into_iter().try_for_each(crate::disposal::remove_file)
     }
 
     /// Says how many markers it has written.
-    fn write(&self, name: u64, markers: impl Iterator<Item = Marker>) -> io::Result<u64> {
+    fn write(&self, path: &Path, markers: impl Iterator<Item = Marker>) -> io::Result<u64> {
         // It must not bring back an archive's folder that has vanished.
         fs::create_dir(&self.dir).or_else(|error| self.dir.is_dir().then_some(()).ok_or(error))?;
-        let (path, mut rests) =
-            (self.dir.join(name.to_string()), self.pacing.rests(COMPACTION_LEISURE));
-        let (mut file, mut count) = (BufWriter::new(File::create(draft_of(&path))?), 0);
+        let mut rests = self.pacing.rests(COMPACTION_LEISURE);
+        let (mut file, mut count) = (BufWriter::new(File::create(draft_of(path))?), 0);
         for Marker { wallet, event, balance, check } in markers {
             file.write_all(
                 [wallet.get(), event, balance.0, check].map(u64::to_le_bytes).as_flattened(),
@@ -175,11 +229,11 @@ impl Markers {
             }
         }
         file.flush()?;
-        fs::rename(draft_of(&path), path).map(|()| count)
+        fs::rename(draft_of(path), path).map(|()| count)
     }
 
-    fn path(&self, run: Run) -> PathBuf {
-        self.dir.join(run.name.to_string())
+    fn path(&self, Run { name, covers: (after, through), .. }: Run) -> PathBuf {
+        self.dir.join(format!("{name}-{after}-{through}"))
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

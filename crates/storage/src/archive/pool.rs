@@ -43,11 +43,14 @@ pub(super) struct Pool {
     replicas: usize,
     pub cache: Arc<Cache>,
     pub tempo: Tempo,
+    pub began: Instant,
+    /// The [sweep](super::sweep) that is under way holds a clone.
+    pub sweep_turn: Arc<()>,
     /// Apart, so that a batch never waits for a thread behind a long compaction.
     writes: JobQueue,
     upkeep: JobQueue,
     reads: JobQueue,
-    /// Jobs that take seconds or minutes, which only undated keys cause. They share one thread.
+    /// Jobs that take seconds or minutes, for undated keys and for markers. They share one thread.
     long_jobs: JobQueue,
     state: Mutex<State>,
     /// Signalled when an archive has left.
@@ -84,6 +87,8 @@ impl ArchivePool {
             replicas,
             cache: Arc::new(disk::new_cache(cache_bytes(memory_bytes, replicas))),
             tempo: Tempo::new(),
+            began: Instant::now(),
+            sweep_turn: Arc::default(),
             writes: JobQueue::default(),
             upkeep: JobQueue::default(),
             reads: JobQueue::default(),
@@ -148,7 +153,7 @@ impl Pool {
             Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
-            Kind::BuildFilter | Kind::SaveMarkers => &self.long_jobs,
+            Kind::BuildFilter | Kind::SaveMarkers | Kind::Sweep => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
     }

@@ -12,6 +12,7 @@ mod marks;
 mod mutations;
 mod shared;
 mod shared_crashes;
+mod sweep;
 mod upgrades;
 
 use std::path::Path;
