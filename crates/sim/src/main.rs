@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tollgate_sim::{Batch, Layout, Mode, SeedResult, Violation};
+use tollgate_sim::{Batch, Mode, SeedResult, Violation};
 
 /// How many seeds are run between two looks at the results, and the same in a hunt. At each look
 /// the cores wait for the slowest seed.
@@ -21,39 +21,8 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// Print the plan and all that happens.
-    #[arg(long, conflicts_with = "count")]
-    trace: bool,
-    /// Garble frames too, and demand only that no replica panics.
-    #[arg(long)]
-    fuzz: bool,
-    /// Have the clients cancel some of their transfers.
-    #[arg(long)]
-    cancels: bool,
-    /// Have the clients follow the feeds of some wallets.
-    #[arg(long)]
-    streams: bool,
-    /// Have the clients read statements.
-    #[arg(long)]
-    statements: bool,
-    /// Give the wallets several assets.
-    #[arg(long)]
-    assets: bool,
-    /// Run only clusters that lose machines.
-    #[arg(long, conflicts_with = "fuzz")]
-    lost: bool,
-    /// Run only clusters whose shards are rolled back whole.
-    #[arg(long, conflicts_with_all = ["fuzz", "lost"])]
-    rollbacks: bool,
-    /// Run only clusters in which one shard pays others in two histories.
-    #[arg(long, conflicts_with_all = ["fuzz", "lost", "rollbacks"])]
-    forks: bool,
-    /// Run only clusters that are upgraded.
-    #[arg(long, conflicts_with_all = ["fuzz", "lost", "rollbacks", "forks"])]
-    upgrades: bool,
-    /// Put the replicas on machines in this way, whatever the seed draws.
-    #[arg(long, conflicts_with = "paths")]
-    layout: Option<Layout>,
+    #[command(flatten)]
+    mode: Mode,
     /// Print how often each rare path was reached, and fail if one never was.
     #[arg(long)]
     paths: bool,
@@ -67,37 +36,8 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args {
-        seed,
-        count,
-        trace,
-        fuzz,
-        cancels,
-        streams,
-        statements,
-        assets,
-        lost,
-        rollbacks,
-        forks,
-        upgrades,
-        layout,
-        paths,
-        hunt,
-        oracle_only,
-    } = Args::parse();
-    let mut batch = Batch::new(Mode {
-        trace,
-        fuzz,
-        cancels,
-        streams,
-        statements,
-        assets,
-        lost,
-        rollbacks,
-        forks,
-        upgrades,
-        layout,
-    });
+    let Args { seed, count, mode, paths, hunt, oracle_only } = Args::parse();
+    let mut batch = Batch::new(mode);
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

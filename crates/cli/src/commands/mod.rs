@@ -33,9 +33,20 @@ mod webhook;
 
 use anyhow::Result;
 use tokio::runtime;
+use tollgate_local::Remote;
 use tollgate_verify::{bench, check, echo};
 
-use crate::exit::Exit;
+use crate::{exit::Exit, output::Format};
+
+#[derive(clap::Args)]
+pub struct Group<C: clap::Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -11,7 +11,6 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_client::{Client, Effect, Error};
 use tollgate_ledger::{Grant, Scope, TokenHash, TokenId, TokenLimits};
-use tollgate_local::Remote;
 use tollgate_wire::{Reply, Request, Token};
 
 use crate::{
@@ -19,18 +18,10 @@ use crate::{
     output::{Format, RED, printable, steers_terminal},
 };
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    remote: Remote,
-}
+pub type Args = super::Group<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Make a token, and print it this once
     Create {
         /// What to call it, such as the service that will hold it

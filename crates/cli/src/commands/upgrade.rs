@@ -8,7 +8,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_ledger::{Stage, Version, Versions};
-use tollgate_local::{Remote, latest_cluster};
+use tollgate_local::latest_cluster;
 use tollgate_wire::{
     Cluster, Node, ReplicaStatus, Request,
     upgrade::{Step, Survey},
@@ -16,7 +16,7 @@ use tollgate_wire::{
 
 use crate::{
     exit::Exit,
-    output::{BOLD, Format, GREEN, YELLOW},
+    output::{BOLD, GREEN, YELLOW},
 };
 
 /// A replica that takes longer counts as silent.
@@ -30,18 +30,10 @@ const NEW_TOKEN_WAIT: Duration = Duration::from_secs(1);
 const RUN_AGAIN: &str =
     "the upgrade may be half done, which is safe; keep the new release, and run this again";
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    remote: Remote,
-}
+pub type Args = super::Group<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Show the active version, what each machine speaks, and what is left to do
     Status,
     /// Make the newest version active, once every machine speaks it. After that there is no way back

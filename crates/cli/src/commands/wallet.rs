@@ -6,7 +6,6 @@ use anyhow::{Context, Result, ensure};
 use tollgate_client::Client;
 use tollgate_gateway::api;
 use tollgate_ledger::{Asset, Period, WalletId};
-use tollgate_local::Remote;
 use tollgate_wire::{Balance, Order, Refusal, Request, StatementQuery};
 
 use crate::{
@@ -18,18 +17,10 @@ use crate::{
 const CHUNK: usize = 1_000_000;
 const HISTORY_PAGE: usize = 1_000;
 
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    command: Command,
-    #[command(flatten)]
-    format: Format,
-    #[command(flatten)]
-    remote: Remote,
-}
+pub type Args = super::Group<Command>;
 
 #[derive(clap::Subcommand)]
-enum Command {
+pub enum Command {
     /// Open wallets. Opening one twice changes nothing
     Open {
         #[command(flatten)]
@@ -57,7 +48,7 @@ enum Command {
 }
 
 #[derive(clap::Args)]
-struct Wallets {
+pub struct Wallets {
     /// Numbers such as 7, or ranges such as 100-199
     #[arg(required = true, value_name = "WALLETS")]
     spans: Vec<Span>,
