@@ -44,7 +44,7 @@ impl Shared {
             events
         };
         if let Query::Transfer(id) = query {
-            let find = |mark| self.find_on_disk(&IndexKey::new(mark, id, self.store.secret()));
+            let find = |mark| self.find(&IndexKey::new(mark, id, self.store.secret()));
             let (decision, mut marks) = (find(Mark::Decision), vec![Mark::Returned]);
             if let Some(number) = decision
                 && let Some(Fact::Transfer { transfer, .. }) =
@@ -59,7 +59,7 @@ impl Shared {
         }
         if let Query::Refunds(payment) = query {
             let key = |mark| IndexKey::new(mark, &payment.transfer, self.store.secret());
-            payment.last_refund(|mark| self.find_on_disk(&key(mark)).is_some());
+            payment.last_refund(|mark| self.find(&key(mark)).is_some());
         }
         if let Query::Events { from, limit } = *query {
             return read(from, limit);

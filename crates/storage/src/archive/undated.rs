@@ -23,6 +23,8 @@ const GROWTH: usize = 8;
 const AMPLE_BYTES: usize = 128 << 20;
 /// More than a busy leader admits before it applies the first of them.
 const MISSES_MAX: usize = 1 << 16;
+/// Several times as many as one read in the background looks up.
+const HITS: usize = 1 << 10;
 const MISS_BYTES: usize = size_of::<Miss>();
 
 /// A fingerprint, and a number through which no event has it. Zeros are true of every archive.
@@ -42,6 +44,9 @@ pub(super) struct Undated {
     /// Fingerprints that the disk lately did not have, each in the slot that it picks. A leader looks
     /// for a key when it admits a transfer and again when it applies it.
     misses: Vec<Miss>,
+    /// The same for those that it had, with their events. A leader looks for a key again once the
+    /// archive's threads have found it.
+    hits: Vec<[u64; 2]>,
     bytes_max: usize,
 }
 
@@ -56,8 +61,17 @@ struct Backlog {
 impl Undated {
     /// For a disk with at most so many undated `keys`. It will never take more than `bytes_max`.
     pub fn new(keys: usize, bytes_max: usize) -> Self {
-        let (unsealed, misses) = Default::default();
-        Self { filter: None, keys, is_used: false, unsealed, backlog: None, misses, bytes_max }
+        let (unsealed, misses, hits) = Default::default();
+        Self {
+            filter: None,
+            keys,
+            is_used: false,
+            unsealed,
+            backlog: None,
+            misses,
+            hits,
+            bytes_max,
+        }
     }
 
     pub fn add(&mut self, key: &IndexKey) {
@@ -98,6 +112,17 @@ impl Undated {
         if let Some(slot) = self.slot(key) {
             self.misses[slot] = [key.fingerprint, through];
         }
+    }
+
+    /// The event that a key with this fingerprint has lately led to.
+    pub fn hit(&self, key: &IndexKey) -> Option<u64> {
+        let &[fingerprint, number] = self.hits.get(key.fingerprint as usize % HITS)?;
+        (fingerprint == key.fingerprint).then_some(number)
+    }
+
+    pub fn note_hit(&mut self, key: &IndexKey, number: u64) {
+        self.hits.resize(HITS, [0; 2]);
+        self.hits[key.fingerprint as usize % HITS] = [key.fingerprint, number];
     }
 
     /// Prefetches the memory that speaks for a key.
