@@ -1,4 +1,6 @@
-use tollgate_ledger::{Amount, Books, Kind, Mark, MemoryArchive, Op, Reason, Transfer, TransferId};
+use tollgate_ledger::{
+    Amount, Books, Event, Kind, Mark, MemoryArchive, Op, Query, Reason, Transfer, TransferId,
+};
 
 use super::*;
 use crate::snapshot_transfers::{PIECE_BYTES, SnapshotTransfers};
