@@ -17,15 +17,26 @@ use crate::{Exit, MEMORY_BYTES_MIN, event_loop::EventLoop};
 const LOOPS_MAX: usize = 4;
 /// A loop's replicas share its packets and wake-ups, so each loop should have several.
 const REPLICAS_PER_LOOP_MIN: usize = 8;
+/// Each loop has its own connections, and so sends nearly as many packets as one alone would. What a
+/// machine's network can take grows with its cores, so it gets a loop for so many of them, unless
+/// that gives a loop more than so many replicas. See `journal/fewer-packets.md`.
+const MACHINE_CORES_PER_LOOP: usize = 4;
+const REPLICAS_PER_LOOP_MAX: usize = 32;
 
 /// How many loops a shared server has, unless it is told.
 pub fn default_count(cluster: &Cluster, memory_bytes: u64) -> u8 {
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
     let machines = cluster.machines.len();
     // The servers of a dev cluster all share this machine's cores.
-    let cores = if cluster.dev { cores / machines } else { cores };
+    let own_cores = if cluster.dev { cores / machines } else { cores };
     // A new machine has no seats yet, and will get its share while it runs.
-    count_for(cores, cluster.nodes().count() / machines, memory_bytes)
+    let replicas = cluster.nodes().count() / machines;
+    count_for(own_cores, replicas, memory_bytes).min(most_for_network(cores, replicas))
+}
+
+fn most_for_network(machine_cores: usize, replicas: usize) -> u8 {
+    let by_cores = machine_cores / MACHINE_CORES_PER_LOOP;
+    by_cores.max(replicas.div_ceil(REPLICAS_PER_LOOP_MAX)).clamp(1, LOOPS_MAX) as u8
 }
 
 /// Half the cores are left for the kernel, the archives and the gateway. Each loop's connections may
@@ -76,5 +87,14 @@ mod tests {
         let sizes = [(64, 64, 4), (4, 64, 4), (1, 64, 4), (8, 8, 4), (8, 64, 1)];
         let counts = sizes.map(|(cores, replicas, gib)| count_for(cores, replicas, gib << 30));
         assert_eq!(counts, [4, 2, 1, 1, 1]);
+    }
+
+    #[test]
+    fn a_small_machine_has_few_loops_unless_it_has_very_many_replicas() {
+        let sizes = [(4, 32), (4, 64), (8, 64), (8, 256), (16, 64)];
+        assert_eq!(
+            sizes.map(|(cores, replicas)| most_for_network(cores, replicas)),
+            [1, 2, 2, 4, 4]
+        );
     }
 }
