@@ -14,6 +14,12 @@ That machine loses no packet, has one disk and one page cache, and cannot lose p
 
 The smallest cluster that answers the first four is five servers of 8 cores, and a load machine in each region. It grows only if five miss.
 
+### The second visit
+
+6. Which saving makes a real network punctual: fewer loops, spaced writes, or spaced turns, which also save syncs? Five servers decide that, near and far.
+7. With the winner, and in turns with `b86fd7a2`: questions 1, 2, 3 and 5 again. The cluster grows only while more machines could change an answer.
+8. Does the checker accept the whole history of clients while machines and regions fail?
+
 ## The answers
 
 | question | answer |

@@ -1,0 +1,242 @@
+#!/usr/bin/env python3
+"""Measures a fresh cluster on real Linux machines, with the echo before and beside each load.
+
+Run the same command on every machine, each with its own `--me`. The first load machine founds the
+cluster and prints the results. It hands out the secrets unencrypted, so use a trusted network.
+A cell has the percentage on time, and then the median and p99 in ms.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import shlex
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from climb import REST_S_PER_MILLION_WALLETS, scored_classes
+from harness import Result, words
+
+MEETING_PORT, ECHO_PORT = 7398, 7399
+WARMUP_S, IDLE_ECHO_S, PATIENCE_S, REST_MAX_S = 3, 2, 120, 30
+
+
+class Meeting:
+    """The connections between the first load machine and all the others."""
+
+    def __init__(self, me: str, hosts: list[str]) -> None:
+        self.me, self.is_first = me, me == hosts[0]
+        if self.is_first:
+            with socket.create_server(("", MEETING_PORT)) as listener:
+                listener.settimeout(PATIENCE_S)
+                self.lines = [listener.accept()[0].makefile("rw") for _ in hosts[1:]]
+            return
+        for _ in range(PATIENCE_S * 10):
+            with contextlib.suppress(OSError):
+                self.lines = [socket.create_connection((hosts[0], MEETING_PORT)).makefile("rw")]
+                return
+            time.sleep(0.1)
+        sys.exit(f"{hosts[0]} does not answer")
+
+    def tell(self, value: Any) -> Any:
+        """Gives every machine the first one's value."""
+        if not self.is_first:
+            return json.loads(self.lines[0].readline())
+        for line in self.lines:
+            print(json.dumps(value), file=line, flush=True)
+        return value
+
+    def gather(self, value: Any) -> dict[str, Any]:
+        """Gives the first machine the values of all, by host."""
+        if not self.is_first:
+            print(json.dumps([self.me, value]), file=self.lines[0], flush=True)
+            return {}
+        return {self.me: value} | dict(json.loads(line.readline()) for line in self.lines)
+
+    def moment(self, seconds_ahead: float) -> float:
+        """Waits for all machines, and agrees on a time."""
+        self.gather(None)
+        return float(self.tell(time.time() + seconds_ahead))
+
+
+def counters(interface: str) -> dict[str, float]:
+    ticks = [
+        int(it) / os.sysconf("SC_CLK_TCK") for it in Path("/proc/stat").read_text().split()[1:9]
+    ]
+    # Where the network is a tunnel, a count of TCP segments may include the tunnel's own.
+    packets = int(Path(f"/sys/class/net/{interface}/statistics/tx_packets").read_text())
+    return {"cores": sum(ticks[:3] + ticks[5:7]), "stolen": ticks[7], "kpackets": packets / 1e3}
+
+
+def cell(it: Result) -> str:
+    return f"{100 * it['on_time']:.1f} {it['p50_ms']:.1f}/{it['p99_ms']:.0f}"
+
+
+def echo_cells(echoes: list[Result]) -> str:
+    """The mean of all load machines, and then the share on time of each server."""
+    mean = {
+        key: sum(it[key] for it in echoes) / len(echoes) for key in ("on_time", "p50_ms", "p99_ms")
+    }
+    servers = zip(*(it["servers"] for it in echoes), strict=True)
+    shares = [round(100 * sum(it["on_time"] for it in each) / len(each), 1) for each in servers]
+    return f"{cell(mean)} {shares}"
+
+
+class Machine:
+    def __init__(self, args: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        self.args, self.stack, self.is_load = args, stack, args.me in args.loads
+        self.meeting = Meeting(args.me, args.loads + args.hosts)
+        other = socket.gethostbyname((args.hosts if self.is_load else args.loads)[0])
+        route = json.loads(subprocess.check_output(["ip", "-json", "route", "get", other]))
+        self.interface = route[0]["dev"]
+
+    def start(self, *command: object, out: str) -> subprocess.Popen[bytes]:
+        with open(f"{out}.out", "w") as stdout, open(f"{out}.log", "w") as stderr:
+            process = subprocess.Popen(
+                words([self.args.tollgate, *command]), stdout=stdout, stderr=stderr
+            )
+        self.stack.callback(process.wait)
+        self.stack.callback(process.kill)
+        return process
+
+    def finish(self, process: subprocess.Popen[bytes], out: str) -> str:
+        if process.wait():
+            said = Path(f"{out}.out").read_text() + Path(f"{out}.log").read_text()
+            sys.exit(f"{said[-2000:]}\n{out} exited with {process.returncode}")
+        return Path(f"{out}.out").read_text()
+
+    def run(self, *command: object) -> str:
+        return self.finish(self.start(*command, out="command"), "command")
+
+    def bench(self) -> list[object]:
+        part = f"{self.args.loads.index(self.args.me)}/{len(self.args.loads)}"
+        wallets, network = self.args.wallets, self.args.network
+        return ["bench", "--json", "-q", "--wallets", wallets, "--part", part, "--network", network]
+
+    def echo(self, at: float, seconds: int) -> list[object]:
+        servers = [f"{host}:{ECHO_PORT}" for host in self.args.hosts]
+        times = ["--start-at", at, "--duration", seconds]
+        return ["echo", "ping", *servers, "--json", "--network", self.args.network, *times]
+
+    def measure_idle(self) -> None:
+        self.start("echo", "serve", f"0.0.0.0:{ECHO_PORT}", out="serve")
+        at = self.meeting.moment(0.5)
+        echoes = self.meeting.gather(
+            self.is_load and json.loads(self.run(*self.echo(at, IDLE_ECHO_S)))
+        )
+        if echoes:
+            print("  idle echo", echo_cells([echoes[host] for host in self.args.loads]))
+
+    def found(self) -> None:
+        if self.meeting.is_first:
+            self.run("init", *self.args.servers, *shlex.split(self.args.init))
+        paths = [
+            path for path in [Path("cluster.toml"), *Path("secrets").rglob("*")] if path.is_file()
+        ]
+        for name, text in self.meeting.tell({str(it): it.read_text() for it in paths}).items():
+            Path(name).parent.mkdir(parents=True, exist_ok=True)
+            Path(name).write_text(text)
+        token = Path("secrets/root.token").read_text().strip()
+        os.environ.update(
+            TOLLGATE_CLUSTER="cluster.toml", TOLLGATE_CA="secrets/ca.pem", TOLLGATE_TOKEN=token
+        )
+        if not self.is_load:
+            self.start("up", "--machine", self.args.me, "--dir", "data", "--found", out="up")
+        deadline = time.monotonic() + PATIENCE_S
+        while self.meeting.is_first and self.start("status", "--check", out="status").wait():
+            if time.monotonic() > deadline:
+                sys.exit(Path("status.out").read_text()[-2000:])
+            time.sleep(0.3)
+        self.meeting.moment(0)
+        if self.is_load:
+            self.run(*self.bench(), "--setup-only")
+
+    def offer(self, name: str, flags: list[str], rest_s: float) -> None:
+        at, seconds = self.meeting.moment(rest_s), self.args.seconds
+        if self.is_load:
+            echo = self.start(*self.echo(at + WARMUP_S, seconds), out="echo")
+            times = ["--start-at", at, "--warmup", WARMUP_S, "--duration", seconds]
+            history = ["--history", "history.jsonl"] if self.args.check else []
+            more = ["--skip-setup", "--out", "part", *times, *history, *flags]
+            bench = self.start(*self.bench(), *more, out="bench")
+        time.sleep(max(0, at + WARMUP_S - time.time()))
+        before = counters(self.interface)
+        time.sleep(seconds)
+        own: Result = {
+            key: (it - before[key]) / seconds for key, it in counters(self.interface).items()
+        }
+        if self.is_load:
+            self.finish(bench, "bench")
+            own |= {"echo": json.loads(self.finish(echo, "echo")), "part": Path("part").read_text()}
+            if self.args.check:
+                print(self.run("check", "history.jsonl"))
+        if results := self.meeting.gather(own):
+            self.report(name, results)
+
+    def report(self, name: str, results: dict[str, Result]) -> None:
+        for host in self.args.loads:
+            Path(f"part-{host}").write_text(results[host]["part"])
+        merged = self.run("bench", "--json", "--merge", *Path().glob("part-*"))
+        Path(f"{name}.json").write_text(merged)
+        report = json.loads(merged)
+        print(*(f"  {name} {cell(it)}" for name, it in scored_classes(report).items()), sep="")
+        stall = max(it["longest_stall_ms"] for it in report["shards"])
+        echo = echo_cells([results[host]["echo"] for host in self.args.loads])
+        print(f"  held {report['held_in_full']}, stall {stall:.0f} ms, echo {echo}")
+        for role, hosts in ("servers", self.args.hosts), ("loads", self.args.loads):
+            columns = {
+                key: [results[host][key] for host in hosts] for key in counters(self.interface)
+            }
+            uses = (
+                f"{key} {sum(it) / len(it):.1f} (max {max(it):.1f})" for key, it in columns.items()
+            )
+            print(f"  {role}:", *uses, end="")
+        print(flush=True)
+
+
+def keep_logs(folder: Path, out: Path) -> None:
+    out.mkdir(parents=True, exist_ok=True)
+    for pattern in "*.json", "*.log", "bench.out", "data/logs/*.log":
+        for path in folder.glob(pattern):
+            shutil.copy(path, out)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--me", required=True, metavar="HOST")
+    parser.add_argument("--servers", required=True, nargs="+", metavar="HOST[@ZONE]")
+    parser.add_argument("--loads", required=True, nargs="+", metavar="HOST")
+    parser.add_argument("--tollgate", type=Path, default="target/release/tollgate")
+    parser.add_argument("--dir", default="/var/tmp", help="where to make a folder for the data")
+    parser.add_argument("--out", type=Path, default="target/machines", help="for reports and logs")
+    parser.add_argument("--init", default="", help="flags for `tollgate init`")
+    parser.add_argument("--bench", action="append", required=True, help="the flags of one load")
+    parser.add_argument("--wallets", type=int, default=4_000_000)
+    parser.add_argument("--seconds", type=int, default=10)
+    parser.add_argument("--network", choices=["near", "far"], default="near")
+    parser.add_argument("--check", action="store_true", help="record and check each history")
+    args = parser.parse_args()
+    args.tollgate, args.hosts = args.tollgate.resolve(), [it.split("@")[0] for it in args.servers]
+    os.umask(0o077)
+    with contextlib.ExitStack() as stack:
+        folder = tempfile.TemporaryDirectory(dir=args.dir, ignore_cleanup_errors=True)
+        stack.callback(keep_logs, Path(stack.enter_context(folder)), args.out.resolve())
+        os.chdir(folder.name)
+        machine = Machine(args, stack)
+        machine.measure_idle()
+        machine.found()
+        # `bench` reads its wallets in that time, and at first the servers save their snapshots.
+        rest_s = min(REST_MAX_S, 2 + args.wallets / 1e6 * REST_S_PER_MILLION_WALLETS)
+        for number, flags in enumerate(args.bench):
+            machine.offer(f"load-{number}", shlex.split(flags), rest_s)
+        machine.meeting.moment(0)
+
+
+if __name__ == "__main__":
+    main()
