@@ -199,6 +199,7 @@ impl Connection {
                 ServerFrame::Response(id, response) => {
                     let Some(stream) = self.streams.get(&id) else { continue };
                     self.spacing.note_answered(&stream.writes, response.request);
+                    self.spacing.time_answer(now, &stream.writes, response.request);
                     take(stream.target.node, Incoming::Response(response));
                 }
                 ServerFrame::Closed(id) => {

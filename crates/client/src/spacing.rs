@@ -6,9 +6,15 @@
 
 use std::time::{Duration, Instant};
 
-/// How many unanswered writes are a crowd, and the least time between two writes then.
+use tollgate_wire::tcp;
+
+/// How many unanswered writes are a crowd, and the least time between two writes then. A distant server gets more.
 const CROWD: usize = 3;
 const CROWDED_GAP: Duration = Duration::from_micros(500);
+
+/// How much one slow answer can raise the estimate of the round trip, and how long one is waited for.
+const RISE_MAX: Duration = Duration::from_millis(2);
+const TIMED_MAX: Duration = Duration::from_secs(1);
 
 /// This many writes within this span make a connection busy.
 const BUSY_WRITES: u32 = 64;
@@ -25,32 +31,58 @@ pub(crate) struct Spacing {
     written_at: Option<Instant>,
     /// Since when writes have been counted, and how many there were.
     count: Option<(Instant, u32)>,
+    /// The write whose first request is being timed, and when it left.
+    timed: Option<(u64, Instant)>,
+    /// About the least time in which the server has lately answered.
+    quickest: Duration,
 }
 
 /// The last writes that one stream had a part in, oldest first, each with the stream's first request
 /// in it. A stream's request numbers rise, so this tells which write a response answers. The newest may
 /// be the write that is still being gathered.
 #[derive(Default)]
-pub(crate) struct RecentWrites([(u64, u64); CROWD + 1]);
+pub(crate) struct RecentWrites {
+    last: [(u64, u64); CROWD + 1],
+    /// The same for its last request that was timed.
+    timed: (u64, u64),
+}
 
 impl Spacing {
     pub fn new(gap_min: Duration) -> Self {
-        Self { gap_min, is_queued: false, written: 0, answered: 0, written_at: None, count: None }
+        Self {
+            gap_min,
+            is_queued: false,
+            written: 0,
+            answered: 0,
+            written_at: None,
+            count: None,
+            timed: None,
+            quickest: Duration::ZERO,
+        }
     }
 
     pub fn note_queued(&mut self, stream: &mut RecentWrites, request: u64) {
-        self.is_queued = true;
-        let (last_write, _) = stream.0[CROWD];
+        if !std::mem::replace(&mut self.is_queued, true) && self.timed.is_none() {
+            stream.timed = (self.written + 1, request);
+        }
+        let (last_write, _) = stream.last[CROWD];
         if last_write <= self.written {
-            stream.0.rotate_left(1);
-            stream.0[CROWD] = (self.written + 1, request);
+            stream.last.rotate_left(1);
+            stream.last[CROWD] = (self.written + 1, request);
         }
     }
 
     pub fn note_answered(&mut self, stream: &RecentWrites, request: u64) {
         let holds_it = |(write, first): &&(u64, u64)| *write <= self.written && *first <= request;
-        if let Some((write, _)) = stream.0.iter().rfind(holds_it) {
+        if let Some((write, _)) = stream.last.iter().rfind(holds_it) {
             self.answered = self.answered.max(*write);
+        }
+    }
+
+    /// Takes the time of an answer, if its request was being timed. The estimate falls at once, and rises slowly.
+    pub fn time_answer(&mut self, now: Instant, stream: &RecentWrites, request: u64) {
+        if let Some((_, at)) = self.timed.take_if(|(write, _)| stream.timed == (*write, request)) {
+            self.quickest = (now - at).min(self.quickest + RISE_MAX);
         }
     }
 
@@ -61,6 +93,8 @@ impl Spacing {
         }
         self.written += 1;
         self.written_at = Some(now);
+        self.timed =
+            self.timed.or(Some((self.written, now))).filter(|(_, at)| now < *at + TIMED_MAX);
         let so_far = self.count.filter(|(since, _)| now < *since + BUSY_SPAN);
         let (since, writes) = so_far.unwrap_or((now, 0));
         self.count = Some((since, writes + 1));
@@ -75,7 +109,9 @@ impl Spacing {
     /// Until when the requests that are queued are held back.
     pub fn held_until(&self, now: Instant) -> Option<Instant> {
         let is_crowded = self.written - self.answered >= CROWD as u64;
-        let gap = if is_crowded { self.gap_min.max(CROWDED_GAP) } else { self.gap_min };
+        // Every second write goes by the spare.
+        let crowded_gap = CROWDED_GAP.max(tcp::write_gap(self.quickest) / 2);
+        let gap = if is_crowded { self.gap_min.max(crowded_gap) } else { self.gap_min };
         self.written_at.map(|at| at + gap).filter(|&due| self.is_queued && now < due)
     }
 }
@@ -113,6 +149,25 @@ mod tests {
         assert_eq!(spacing.held_until(now), Some(now + CROWDED_GAP));
         spacing.note_answered(&young, 1);
         assert_eq!(spacing.held_until(now), None);
+    }
+
+    #[test]
+    fn a_distant_server_gets_a_longer_gap_and_one_slow_answer_does_not_make_it_distant() {
+        let gap_us = |answers_ms: &[u64]| {
+            let (mut now, mut spacing) = (Instant::now(), Spacing::new(Duration::ZERO));
+            let mut stream = RecentWrites::default();
+            for request in 0..answers_ms.len() + CROWD {
+                spacing.note_queued(&mut stream, request as u64);
+                spacing.note_written(now);
+                if let Some(&ms) = answers_ms.get(request) {
+                    now += Duration::from_millis(ms);
+                    spacing.time_answer(now, &stream, request as u64);
+                }
+            }
+            spacing.note_queued(&mut stream, 99);
+            (spacing.held_until(now).unwrap() - now).as_micros()
+        };
+        assert_eq!([gap_us(&[30; 20]), gap_us(&[2, 2, 900])], [1_000, 500]);
     }
 
     #[test]

@@ -19,6 +19,10 @@ const IDLE: Duration = Duration::from_secs(2);
 /// The same, for one of very many connections that are seldom used.
 const SELDOM_USED_IDLE: Duration = Duration::from_secs(300);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// TCP counts its congestion window in segments, however small they are, and a loss of 0.1% keeps it
+/// between about 20 and 40. Writes beyond that would wait for much of a round trip. See `journal/fewer-packets.md`.
+const WRITES_PER_ROUND_TRIP: u32 = 15;
+const WRITE_GAP_MAX: Duration = Duration::from_millis(2);
 
 /// Where to listen in order to be reached as `host`: on loopback if that is where others look, and
 /// otherwise on every interface, since a machine often does not hold the address by which it is known.
@@ -75,6 +79,20 @@ pub fn limit_unsent(socket: &impl AsFd, bytes: u32) {
     SockRef::from(socket).set_tcp_notsent_lowat(bytes).ok();
 }
 
+/// The shortest round trip that the kernel has seen on a connection in the last few minutes. Only Linux is asked.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn round_trip(socket: &impl AsFd) -> Option<Duration> {
+    #[cfg(target_os = "linux")]
+    return linux::round_trip(&SockRef::from(socket));
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
+/// How far apart one socket's small writes should be, on a path with this round trip.
+pub fn write_gap(round_trip: Duration) -> Duration {
+    (round_trip / WRITES_PER_ROUND_TRIP).min(WRITE_GAP_MAX)
+}
+
 /// Whether this kernel lets [`tune`] shorten the wait for a lost packet.
 pub fn has_short_timers() -> bool {
     #[cfg(target_os = "linux")]
@@ -121,6 +139,20 @@ mod linux {
         Socket::new(Domain::IPV4, Type::STREAM, None).is_ok_and(|socket| {
             SHORT_TIMERS_US.into_iter().any(|time_us| set(&socket, TCP_RTO_MIN_US, time_us))
         })
+    }
+
+    #[allow(unsafe_code, reason = "no library reads this option")]
+    pub(super) fn round_trip(socket: &Socket) -> Option<Duration> {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: all its fields are integers, and the kernel writes at most `length` bytes of it.
+        let info = unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length);
+            info
+        };
+        let is_known = (1..u32::MAX).contains(&info.tcpi_min_rtt);
+        is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
     }
 
     /// Whether the kernel took it.
