@@ -20,7 +20,7 @@ fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
         let cursor = Cursor { event, term: 0, nonce: 0, notice: (term, 0) };
         let mut reader = feeds.open(cx, caller, Some(cursor), None, 10).unwrap();
         feeds.poll(cx, [(Notice::Pending, gift.clone())]);
-        feeds.page(cx, Vec::new(), &mut reader, &mut Cost::default()).len()
+        feeds.page(cx, (Vec::new(), event), &mut reader, &mut Cost::default()).len()
     };
     assert_eq!([shown_after(1, 6), shown_after(1, 0)], [1, 1]);
     assert_eq!([shown_after(2, 7), shown_after(2, 0), shown_after(1, 7)], [0, 0, 0]);
