@@ -7,13 +7,13 @@
 //! An entry's [page](crate::Books::page) follows from a hash that is keyed by the shard's secret. So each
 //! page has an equal share of the holds, even if one wallet has them all.
 
-use std::{fmt, mem::take, ops::Bound, thread};
+use std::{fmt, hint::black_box, mem::take, ops::Bound, thread};
 
 use imbl::{OrdMap, OrdSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Amount, Hold, TransferId, WalletId,
+    Amount, Hold, Transfer, TransferId, WalletId,
     layered::{Keyed, Layered},
     table::Seed,
     wallets::BUCKETS,
@@ -122,6 +122,16 @@ impl Restraints {
     #[inline]
     pub fn is_empty(&self) -> bool {
         self.expiries.is_empty() && self.frozen.is_empty()
+    }
+
+    /// Looks up what the authorisations and captures among these will need. One lookup right after the
+    /// other waits for memory together with it.
+    #[inline(never)]
+    pub fn anticipate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer> + Clone) {
+        let of_holds = transfers.filter(|it| it.is_hold() || it.capture().is_some());
+        of_holds.clone().for_each(|it| _ = black_box(self.held(it.id.wallet)));
+        of_holds
+            .for_each(|it| _ = black_box(self.hold(it.captured_hold().as_ref().unwrap_or(&it.id))));
     }
 
     pub fn held(&self, id: WalletId) -> Amount {

@@ -9,14 +9,18 @@
 //! that the shard has lost is refused, since it would skip the events that have taken its numbers.
 //! For a cursor from an earlier term, that check first takes a few reads of the archive.
 
+mod shortcut;
+
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use tollgate_ledger::{Account, Books, Event, Fact, Query, Term, TermSearch, Transfer, WalletId};
 use tollgate_wire::{Cursor, Feed, FeedItem, Notice, Refusal, Reply};
 
+use self::shortcut::{Shortcut, Stretch};
 use crate::{
     Caller, Context,
     budgets::{NOTICES_MAX, Permit},
@@ -44,6 +48,8 @@ pub(crate) struct Reader {
     /// Whether its last event has been found in the books' history.
     is_checked: bool,
     search: Option<TermSearch>,
+    shortcut: Option<Box<Shortcut>>,
+    has_lost_shortcut: bool,
 }
 
 impl Reader {
@@ -111,6 +117,8 @@ pub(crate) struct Subscriptions {
     serve_from: Instant,
     /// Whether some reader may have something to get.
     fresh: bool,
+    /// Each shortcut holds a clone.
+    shortcuts: Arc<()>,
 }
 
 impl Subscriptions {
@@ -128,6 +136,7 @@ impl Subscriptions {
             asked_at: None,
             serve_from: now,
             fresh: false,
+            shortcuts: Arc::default(),
         }
     }
 
@@ -164,6 +173,8 @@ impl Subscriptions {
             dismissals: self.dismissals,
             is_checked: false,
             search: None,
+            shortcut: None,
+            has_lost_shortcut: false,
         })
     }
 
@@ -225,15 +236,17 @@ impl Subscriptions {
         if reader.dismissals < self.dismissals {
             return None;
         }
-        let &mut Reader { ref mut cursor, wallet, items_max, .. } = reader;
-        let end = books.last_event();
+        let (wallet, items_max, end) = (reader.wallet, reader.items_max, books.last_event());
         let newest = wallet.and_then(|id| books.wallet(id)).map(|wallet| wallet.last_event);
-        if newest.is_some_and(|newest| newest.max(self.first_event) <= cursor.event) {
-            skip_to_end(cursor, books);
+        if newest.is_some_and(|newest| newest.max(self.first_event) <= reader.cursor.event) {
+            skip_to_end(&mut reader.cursor, books);
+        }
+        if let Some(seek) = reader.seek(books, &self.shortcuts) {
+            return seek.query();
         }
         let looks = if wallet.is_some() { PAGE_EVENTS } else { PAGE_EVENTS.min(items_max) };
-        let limit = end.saturating_sub(cursor.event).min(looks as u64) as usize;
-        (limit > 0).then(|| Query::Events { from: cursor.event + 1, limit })
+        let limit = end.saturating_sub(reader.cursor.event).min(looks as u64) as usize;
+        (limit > 0).then(|| Query::Events { from: reader.cursor.event + 1, limit })
     }
 
     /// Looks at the events of a reader's [query](Self::query). Gives its answer, if it has found
@@ -259,7 +272,8 @@ impl Subscriptions {
         if reader.dismissals < self.dismissals {
             return Ok(Some(Reply::Feed(Feed::empty(reader.cursor))));
         }
-        let items = self.page(cx, events, reader, cost);
+        let Some(stretch) = reader.take(cx, events, cost) else { return Ok(None) };
+        let items = self.page(cx, stretch, reader, cost);
         let is_over = !items.is_empty() || reader.until <= cx.now;
         let names = cx.books.token_names(items.iter().filter_map(|item| match item {
             FeedItem::Event(_, event) => Some(event.by),
@@ -272,7 +286,7 @@ impl Subscriptions {
     fn page(
         &self,
         cx: &Context,
-        events: Vec<Event>,
+        (events, through): Stretch,
         reader: &mut Reader,
         cost: &mut Cost,
     ) -> Vec<FeedItem> {
@@ -283,18 +297,22 @@ impl Subscriptions {
         let gets_notices = !knows_successor && cursor.event <= end;
         let mut items = Vec::new();
         let (events_seen, first_notice) = (events.len(), cursor.notice.1);
-        for event in events {
+        for (number, event) in events {
+            cursor.event = number - 1;
             if gets_notices {
                 self.take_notices(cursor, wallet, items_max, &mut items);
             }
             if items.len() == items_max {
                 break;
             }
-            cursor.pass(cursor.event + 1, &event);
+            cursor.pass(number, &event);
             let general = matches!(event.fact, Fact::Term(..));
             if general || wallet.is_none_or(|wallet| event.earlier(wallet).is_some()) {
                 items.push(FeedItem::Event(cursor.event, event));
             }
+        }
+        if items.len() < items_max {
+            cursor.event = through;
         }
         if gets_notices {
             self.take_notices(cursor, wallet, items_max, &mut items);

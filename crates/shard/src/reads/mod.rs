@@ -16,6 +16,7 @@ use self::disk::DiskReads;
 pub(crate) use self::{
     balances::{BalancesRead, read_balance},
     history::HistoryRead,
+    seek::{Place, Seek},
     statement::{SpanRead, StatementRead},
 };
 use crate::{

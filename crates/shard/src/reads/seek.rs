@@ -16,12 +16,12 @@ const WALK_MAX: usize = 1 << 16;
 
 /// An event in a wallet's chain, or 0, and the wallet's balance after it.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(crate) struct Place {
     pub event: u64,
     pub balance: Amount,
 }
 
-pub(super) struct Seek {
+pub(crate) struct Seek {
     wallet: WalletId,
     newest: Place,
     /// The present walk goes down to this event.
@@ -119,7 +119,10 @@ impl Seek {
         Ok(())
     }
 
+    /// Picks one from which a single walk is likely to pass all the events that are still wanted.
     fn try_next_marker(&mut self) {
+        let needless = (self.wanted - self.lines.len()) / Marker::SPACING as usize;
+        self.markers.drain(..needless.min(self.markers.len().saturating_sub(1)));
         match self.markers.pop_front() {
             Some(marker) => self.stage = Stage::Checking(marker),
             None => self.begin_walk(self.newest),

@@ -318,3 +318,33 @@ fn a_wallets_feed_skips_no_event_from_before_it_was_opened() {
     let query = feeds.query(&books, &mut reader);
     assert_eq!(query.and_then(|it| it.first()), Some(2), "the rejection is event 2");
 }
+
+#[test]
+fn a_wallets_reader_gets_its_events_and_all_terms_without_passing_each_of_the_others() {
+    let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+    let [quiet, busy] = ["1", "2"].map(|it| it.parse::<WalletId>().unwrap());
+    books.apply(&Op::Open(vec![quiet, busy]), 0, &mut archive).unwrap();
+    let mut expected = Vec::new();
+    for number in 1..=150_000 {
+        let (is_term, is_quiet) = (number % 50_000 == 1, number % 7_000 < 2 || number == 100_000);
+        let id = format!("{}:{number}", if is_quiet { quiet } else { busy }).parse().unwrap();
+        let issue = Transfer::new(id, Kind::Issue, Amount(1));
+        let post = Op::Post(issue, tollgate_ledger::Acceptance::Durable);
+        let op = if is_term { Op::Begin(number, [0; 32], 1) } else { post };
+        books.apply(&op, 0, &mut archive).unwrap();
+        expected.extend((is_term || is_quiet).then_some(number));
+    }
+    let (shard, mut cursor, mut seen, mut pages) =
+        ((books, archive), Cursor::default(), Vec::new(), 0);
+    while cursor.event < shard.0.last_event() {
+        let feed = ask(&shard, cursor, Some(quiet)).unwrap();
+        for item in feed.items {
+            let FeedItem::Event(number, event) = item else { panic!("{item:?} is no event") };
+            assert_eq!(shard.1.read(number, 1), [event]);
+            seen.push(number);
+        }
+        (cursor, pages) = (feed.cursor, pages + 1);
+    }
+    assert_eq!(seen, expected);
+    assert!(pages < 20, "it took {pages} pages");
+}
