@@ -189,3 +189,20 @@ async fn a_row_of_totals_is_not_paid_though_it_names_a_wallet() {
         dev.run(&file.pay(&text, &flags)).await.says(1, "looks like the total");
     }
 }
+
+/// So many rows are looked for in the payer's history.
+#[tokio::test]
+async fn a_large_payroll_tells_paid_rows_from_changed_and_new_ones() {
+    let dev = Dev::start(2, 1).await;
+    let (file, flags) = (File::new(), format!("--from {} --key jan", dev.wallet(0, 9_000).await));
+    dev.client.open(wallets(1_001)).await.unwrap();
+    let text =
+        format!("to,amount\n{}", String::from_iter(wallets(1_000).map(|id| format!("{id},2\n"))));
+    let pay = async |text: &str| dev.run(&file.pay(text, &flags)).await;
+    pay(&text).await.says(0, "paid now: 1000 rows");
+    pay(&text.replace("900500,2", "900500,3")).await.says(3, "row 500  conflict");
+    pay(&format!("{text}901001,2\n"))
+        .await
+        .says(0, "paid now: 1 row of 2 in all; paid earlier: 1000 rows");
+    assert_eq!(finals(&dev, 1_001).await, [2; 1_001]);
+}

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tollgate_client::{Client, authorization};
-use tollgate_ledger::{Amount, Key, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{Payer, Payroll, Row, for_each, keys, patiently, survey::look_up};
@@ -66,8 +66,8 @@ impl Payer {
         let reference =
             repeats.map_or("payroll".into(), |it| format!("payroll {:.16}", &*it.to_hex()));
         let reference = reference.parse().expect("it is short");
-        let (holds, hold, was_granted, has_paid, is_halted) = Default::default();
-        Self { name, reference, holds, hold, was_granted, has_paid, is_halted }
+        let (holds, hold, granted_at_ms, has_paid, is_halted) = Default::default();
+        Self { name, reference, holds, hold, granted_at_ms, has_paid, is_halted }
     }
 
     /// What its last hold had left when it was last seen, and what had been captured of it.
@@ -82,7 +82,9 @@ impl Payer {
             let id = TransferId { wallet, key: keys::of_hold(&self.name, number) };
             let Some(hold) = look_up(client, id).await? else { break };
             let is_other = hold.transfer.reference() != Some(&self.reference);
-            self.was_granted |= hold.hold.is_some();
+            if let (Some(state), Kind::Hold { expires_in_ms }) = (&hold.hold, hold.transfer.kind) {
+                self.granted_at_ms.get_or_insert(state.expires_at_ms.saturating_sub(expires_in_ms));
+            }
             (self.holds, self.hold) = (number, Some(hold.into()));
             // Rows of another file may still be on their way, and only a void stops them.
             if is_other && self.remaining_and_captured().1.is_zero() {

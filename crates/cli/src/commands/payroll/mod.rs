@@ -7,6 +7,7 @@
 //! So at most one of them ever pays, however many runs there are, and even if they overlap.
 
 mod file;
+mod history;
 mod holds;
 mod keys;
 mod pay;
@@ -71,8 +72,8 @@ struct Payer {
     /// How many holds all runs have asked for, and the last of them.
     holds: u32,
     hold: Option<Box<Outcome>>,
-    /// Whether any of them was granted, and whether any has paid a row.
-    was_granted: bool,
+    /// When the first of them was granted, and whether any has paid a row.
+    granted_at_ms: Option<u64>,
     has_paid: bool,
     /// Set once the rest of its rows would only fail as the last one did.
     is_halted: Cell<bool>,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tollgate_client::{Client, Effect, Error, Outcome};
-use tollgate_ledger::{Reason, Tier, Transfer, TransferId};
+use tollgate_ledger::{Reason, Status, Tier, Transfer, TransferId};
 use tollgate_wire::Refusal;
 
 use super::{Payroll, Row, State, for_each, patiently};
@@ -11,8 +11,10 @@ use crate::{exit::NoVerdict, output::warn};
 impl Payroll {
     /// Says whether every row that is due can be sent.
     pub(super) async fn survey(&mut self, client: &Client, tier: Tier) -> Result<bool> {
+        self.search_histories(client).await;
         // A row of a named payroll is only ever sent under one of its holds.
-        let may_be_sent = |row: &Row| self.name.is_none() || self.payers[&row.payer()].was_granted;
+        let may_be_sent =
+            |row: &Row| self.name.is_none() || self.payers[&row.payer()].granted_at_ms.is_some();
         let rows = self.rows.iter_mut().filter(|row| row.is_due() && may_be_sent(row));
         for_each("checking", rows, async |row| row.find(client, tier).await).await?;
         self.check_payees(client).await?;
@@ -65,13 +67,18 @@ impl Row {
                 self.failed += 1;
                 continue;
             }
-            let gist = |it: &Transfer| (it.kind, it.amount, it.reference().cloned());
-            let is_same = gist(&transfer) == gist(&self.payment);
-            self.state =
-                if is_same { State::Earlier(status) } else { State::Conflict(transfer.into()) };
+            self.note_earlier(transfer, status);
             break;
         }
         Ok(())
+    }
+
+    /// Its present key has paid this transfer.
+    pub(super) fn note_earlier(&mut self, transfer: Transfer, status: Status) {
+        let gist = |it: &Transfer| (it.kind, it.amount, it.reference().cloned());
+        let is_same = gist(&transfer) == gist(&self.payment);
+        self.state =
+            if is_same { State::Earlier(status) } else { State::Conflict(transfer.into()) };
     }
 }
 
