@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ANTICIPATED_MAX, Amount, Archive, Books, Change, Event, Fact, WalletId, with_encoding,
+    ANTICIPATED_MAX, Amount, Archive, Books, Change, Event, Fact, Step, WalletId, with_encoding,
 };
 
 /// A wallet's balance after one event of its chain. Markers sort by wallet, and then by event.
@@ -82,6 +82,7 @@ impl Books {
         let [mut payer, payee] = step.histories(transfer);
         // A split takes its whole sum at once, so its payer's balance is ahead of all legs but the last.
         if transfer.leg().is_some_and(|leg| leg.index < leg.count.saturating_sub(1))
+            && matches!(step, Step::Completed | Step::Debited(_))
             && !planted::bug("marker-within-a-split")
         {
             payer = None;

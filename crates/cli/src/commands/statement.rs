@@ -3,6 +3,8 @@
 use std::{
     io::{self, BufWriter, Write},
     pin::pin,
+    sync::mpsc::{self, Receiver},
+    thread,
 };
 
 use anyhow::{Context, Result};
@@ -10,7 +12,7 @@ use futures::TryStreamExt;
 use serde_json::json;
 use tollgate_backup::Quoted;
 use tollgate_gateway::api::{Event, Positive, Sum};
-use tollgate_ledger::{Amount, WalletId};
+use tollgate_ledger::{Amount, Period, ShardId, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Order, Statement, StatementQuery};
 
@@ -21,6 +23,7 @@ use crate::{
 };
 
 const COLUMNS: &str = "time,type,change,balance,asset,counterparty,id,event,reference";
+const PAGES_AHEAD: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,40 +47,73 @@ pub async fn run(Args { wallet, period, csv, format, remote }: Args) -> Result<E
     // The end is fixed first, or the statement of a busy wallet might never reach it.
     let end = client.statement(StatementQuery { order: Order::Newest, limit: 0, ..query });
     let end = end.await.with_context(whose)?;
-    let mut printer =
-        Printer { out: BufWriter::new(anstream::stdout()), wallet, end: &end, csv, format };
-    let (mut pages, mut is_first) = (pin!(client.statement_pages(query)), true);
-    while let Some(mut page) = pages.try_next().await.with_context(whose)? {
-        if std::mem::take(&mut is_first) {
-            printer.heading()?;
+    let (last_event, closing, is_complete) = (end.next, end.closing, end.is_complete);
+    let (shard, (queue, queued)) = (client.shard_of(wallet), mpsc::sync_channel(PAGES_AHEAD));
+    // The next pages are fetched while one is printed.
+    let printing = thread::spawn(move || {
+        let out: Box<dyn Write> =
+            if csv || format.json { Box::new(io::stdout()) } else { Box::new(anstream::stdout()) };
+        let (out, time) = (BufWriter::with_capacity(1 << 16, out), Default::default());
+        Printer { out, wallet, end, csv, format, time }.print(shard, period, queued)
+    });
+    let fetching = async {
+        let mut pages = pin!(client.statement_pages(query));
+        while let Some(mut page) = pages.try_next().await? {
             // A period that has not begun lies at the end of the history, which may have moved on.
-            let opening = if end.next.is_some() { page.opening } else { end.closing };
-            printer.balance("opening", period.from_ms, opening)?;
+            if last_event.is_none() {
+                page.opening = closing;
+            }
+            page.next.take_if(|next| Some(*next) > last_event);
+            let is_last = page.next.is_none();
+            if queue.send(page).is_err() || is_last {
+                break;
+            }
         }
-        let is_last = page.next > end.next;
-        page.lines.retain(|it| Some(it.number) <= end.next && it.event.change_of(wallet) != 0);
-        Event::of_statement(client.shard_of(wallet), wallet, page)
-            .try_for_each(|it| printer.event(&it))?;
-        if is_last {
-            break;
-        }
-    }
-    printer.balance("closing", period.to_ms, end.closing)?;
-    printer.out.flush()?;
-    note_if_incomplete(period, end.is_complete);
+        anyhow::Ok(())
+    };
+    let fetched = fetching.await;
+    drop(queue);
+    printing.join().expect("printing does not panic")?;
+    fetched.with_context(whose)?;
+    note_if_incomplete(period, is_complete);
     Ok(Exit::Done)
 }
 
-struct Printer<'a, W> {
+struct Printer<W> {
     out: W,
     wallet: WalletId,
     /// An empty page at the period's end.
-    end: &'a Statement,
+    end: Statement,
     csv: bool,
     format: Format,
+    /// The last event's time, and its text. A busy wallet has many events in a millisecond.
+    time: (Option<u64>, String),
 }
 
-impl<W: Write> Printer<'_, W> {
+impl<W: Write> Printer<W> {
+    /// The closing line follows only a page that has no `next`.
+    fn print(
+        mut self,
+        shard: ShardId,
+        period: Period,
+        pages: Receiver<Statement>,
+    ) -> io::Result<()> {
+        for (number, mut page) in pages.into_iter().enumerate() {
+            if number == 0 {
+                self.heading()?;
+                self.balance("opening", period.from_ms, page.opening)?;
+            }
+            let (wallet, is_last) = (self.wallet, page.next.is_none());
+            page.lines
+                .retain(|it| Some(it.number) <= self.end.next && it.event.change_of(wallet) != 0);
+            Event::of_statement(shard, wallet, page).try_for_each(|it| self.event(&it))?;
+            if is_last {
+                self.balance("closing", period.to_ms, self.end.closing)?;
+            }
+        }
+        self.out.flush()
+    }
+
     fn heading(&mut self) -> io::Result<()> {
         if self.csv {
             writeln!(self.out, "{COLUMNS}")
@@ -111,7 +147,10 @@ impl<W: Write> Printer<'_, W> {
         let (transfer, own) = (&event.transfer, Some(self.wallet.into()));
         let change = if event.debit == own { -transfer.amount.0 } else { transfer.amount.0 };
         let other = if transfer.from == own { transfer.to } else { transfer.from };
-        let (time, name) = (event.at_ms.map_or(String::new(), rfc3339), event.r#type.name());
+        if self.time.0 != event.at_ms {
+            self.time = (event.at_ms, event.at_ms.map_or(String::new(), rfc3339));
+        }
+        let (time, name) = (&self.time.1, event.r#type.name());
         let (id, Sum(balance)) = (&transfer.id.0, event.balance_after.unwrap_or_default());
         let reference = transfer.reference.as_ref().map(|text| &text.0);
         if self.csv {
