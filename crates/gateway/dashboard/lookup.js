@@ -76,6 +76,7 @@ async function transfer(id) {
   const steps = timeline(found, events);
   const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
   const refunds = events.filter((each) => each.type === "counted" && isRefund(each)).slice(0, HISTORY_SHOWN).reverse();
+  const cameBack = (refund) => events.some((each) => each.type === "refunded" && each.id === refund.id);
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
   const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);
@@ -100,7 +101,7 @@ async function transfer(id) {
     ],
     refunds.length > 0 && [
       h("h3", "Latest refunds"),
-      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), `${whole(each.refundable)} left`])),
+      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each) ? "came back" : `${whole(each.refundable)} left`])),
     ],
     dependencies(found.depends_on),
     h("h3", "Timeline"),

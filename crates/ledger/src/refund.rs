@@ -81,7 +81,9 @@ impl Transfer {
     #[inline]
     pub(crate) fn refund_flaw(&self) -> Option<&'static str> {
         let payment = self.refund_of()?;
-        if self.kind != Kind::Payment(payment.transfer.wallet) {
+        if payment.transfer.wallet == self.id.wallet {
+            Some("a refund is from the payee of the payment that it names, and not from its payer")
+        } else if self.kind != Kind::Payment(payment.transfer.wallet) {
             Some("a refund has one payee, which is the payer of the payment that it names")
         } else if self.capture().is_some() {
             Some("a refund cannot capture a hold")

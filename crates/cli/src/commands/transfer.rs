@@ -169,7 +169,9 @@ pub fn amount(text: &str) -> Result<Amount, String> {
 }
 
 fn leg(text: &str) -> Result<Leg, String> {
-    let (to, sum) = text.split_once(':').ok_or("a leg is WALLET:AMOUNT, such as 2:90")?;
+    let (to, sum) = text.split_once(':').ok_or(
+        "a leg is WALLET:AMOUNT, such as 2:90. To refund one leg, write --refund-of ID~INDEX",
+    )?;
     Ok(Leg { to: to.parse().map_err(|bad: BadName| bad.to_string())?, amount: amount(sum)? })
 }
 
