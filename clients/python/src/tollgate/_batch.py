@@ -30,6 +30,22 @@ UNCOMMITTED = {
 }
 
 
+def _fundings(payments: Sequence[Payment]) -> dict[int, list[int]]:
+    """For each row that names any, the earlier rows that it names, and that pay its payer."""
+    fundings: dict[int, list[int]] = {}
+    if not any(payment.after or payment.refund_of for payment in payments):
+        return fundings
+    earlier: dict[tuple[str, str], int] = {}
+    for row, payment in enumerate(payments):
+        if ids := (*payment.after, payment.refund_of) if payment.refund_of else payment.after:
+            named = [(str(id).partition("~")[0], str(payment.payer)) for id in ids]
+            fundings[row] = [earlier[each] for each in named if each in earlier]
+        only = payee_of(payment.payee, payment.refund_of)
+        for payee in [to for to, _ in payment.legs] if payment.legs else [only]:
+            earlier[f"{payment.payer}:{payment.key}", str(payee)] = row
+    return fundings
+
+
 class Batch:
     """The latest result of each row. A row is known by its index."""
 
@@ -40,16 +56,7 @@ class Batch:
         self._unanswered: set[int] = set()
         # For each payer, in order, the rows that were left waiting for a funding.
         self._waiting: dict[str, list[int]] = {}
-        # For each row, the earlier rows that it names, and that pay its payer.
-        self._fundings: list[list[int]] = []
-        earlier: dict[tuple[str, str], int] = {}
-        for row, payment in enumerate(payments):
-            ids = (*payment.after, payment.refund_of) if payment.refund_of else payment.after
-            named = [(str(id).partition("~")[0], str(payment.payer)) for id in ids]
-            self._fundings.append([earlier[each] for each in named if each in earlier])
-            only = payee_of(payment.payee, payment.refund_of)
-            for payee in [to for to, _ in payment.legs] if payment.legs else [only]:
-                earlier[f"{payment.payer}:{payment.key}", str(payee)] = row
+        self._fundings = _fundings(payments)
 
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""
@@ -92,10 +99,13 @@ class Batch:
         funding that an earlier request left undecided, so that row would be rejected for good.
         Nor does it know of a payer's row that still waits, whose money a later row could take.
         """
+        if not self._fundings and not self._waiting:
+            return sorted(chunk)
         selected: set[int] = set()
         for row in chunk:
             waiting = self._waiting.get(str(self._payments[row].payer))
-            if not all(each in selected or self._is_decided(each) for each in self._fundings[row]):
+            fundings = self._fundings.get(row, ())
+            if not all(each in selected or self._is_decided(each) for each in fundings):
                 self.record(row, _FUNDING_UNDECIDED)
             elif waiting and waiting[0] < row:
                 self.record(row, _BEHIND_UNSENT_ROW)
@@ -112,10 +122,12 @@ class Batch:
     def _note_failure(self, row: int) -> None:
         result = self.results[row]
         is_pending = isinstance(result, TollgateError) and result.code == "funds_pending"
-        lacks_funding = is_pending or not all(map(self._is_decided, self._fundings[row]))
+        lacks_funding = is_pending or not all(map(self._is_decided, self._fundings.get(row, ())))
         self._set_waiting(row, lacks_funding and not self._is_decided(row))
 
     def _set_waiting(self, row: int, is_waiting: bool) -> None:
+        if not is_waiting and not self._waiting:
+            return
         rows = self._waiting.setdefault(str(self._payments[row].payer), [])
         at = bisect_left(rows, row)
         if rows[at : at + 1] == [row]:

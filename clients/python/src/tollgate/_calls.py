@@ -2,19 +2,19 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 from time import monotonic
+from typing import Any, Concatenate, ParamSpec
 from urllib.parse import quote
 
 from . import _matching as matching
 from ._batch import UNCOMMITTED, Batch
 from ._deadline import Deadline, is_sure_refusal, time_to_repeat_s
-from ._sender import Request, Sender, with_query
+from ._sender import Request, Sender, wallet_path, with_query
 from ._types import (
     MISDIRECTED,
-    Event,
     Hold,
     Json,
     Legs,
@@ -28,6 +28,8 @@ from ._types import (
     with_reference,
 )
 
+P = ParamSpec("P")
+
 _BATCH_SIZE = 1_000
 _OPEN_SIZE = 100_000
 # A gateway takes 1,000. These fit in the 8 KiB that proxies commonly allow a URL.
@@ -37,6 +39,26 @@ _LOOKUP_WAIT_S = 8.0
 # The time that is kept for a lookup's answer to arrive, after its wait has run out.
 _ANSWER_S = 0.5
 _TOO_EARLY = {"instant": (), "fast": ("tentative",), "safe": ("tentative", "debited")}
+
+
+def _cancelling(
+    to_json: Callable[P, Json],
+) -> Callable[Concatenate[Calls, P], Coroutine[Any, Any, Outcome]]:
+    """Makes `Calls.cancel`, which has the arguments of `to_json`."""
+
+    async def cancel(self: Calls, /, *args: P.args, **payment: P.kwargs) -> Outcome:
+        """Ends the doubt about a payment whose error said that it `may_have_happened`.
+
+        It takes the arguments of `transfer`, except `tier`, `downgrade` and `after`. If the payment
+        was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
+        `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
+        and is then refused by a cap.
+        """
+        body = to_json(*args, **payment)
+        with _about_an_earlier_call():
+            return await self._submit("transfers/cancel", body["from"], body)
+
+    return cancel
 
 
 class Calls:
@@ -67,16 +89,16 @@ class Calls:
 
     async def close_wallet(self, id: int) -> None:
         """Closes an empty wallet, for good."""
-        await self._sender.call(Request("DELETE", _wallet_path(id), matching.is_for_wallet, id))
+        await self._sender.call(Request("DELETE", wallet_path(id), matching.is_for_wallet, id))
 
     async def wallet(self, id: int) -> Wallet:
         """A wallet's balances."""
-        request = Request("GET", _wallet_path(id), matching.is_for_wallet, id, wallet=id)
+        request = Request("GET", wallet_path(id), matching.is_for_wallet, id, wallet=id)
         return Wallet.from_json(await self._sender.call(request))
 
     async def balance_at(self, id: int, at_ms: int) -> PastBalance:
         """A wallet's final balance at the end of a Unix millisecond."""
-        path = with_query(_wallet_path(id), at_ms=format(at_ms))
+        path = with_query(wallet_path(id), at_ms=format(at_ms))
         request = Request("GET", path, partial(matching.is_for_past_balance, at_ms), id)
         return PastBalance.from_json(await self._sender.call(request))
 
@@ -170,29 +192,7 @@ class Calls:
         with _about_an_earlier_call():
             return await self._submit("transfers/cancel", payer, body, deadline)
 
-    async def cancel(
-        self,
-        *,
-        key: str,
-        payer: int,
-        payee: int | None = None,
-        amount: int | None = None,
-        legs: Legs | None = None,
-        reference: str | None = None,
-        hold: str | None = None,
-        keep: bool = False,
-        refund_of: str | None = None,
-        leg: int | None = None,
-    ) -> Outcome:
-        """Ends the doubt about a payment whose error said that it `may_have_happened`.
-
-        If it was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
-        `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
-        and is then refused by a cap.
-        """
-        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
-        with _about_an_earlier_call():
-            return await self._submit("transfers/cancel", payer, body)
+    cancel = _cancelling(payment_json)
 
     async def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
         """Makes any number of payments, and gives each one's outcome or error, in order.
@@ -246,14 +246,9 @@ class Calls:
             assert outcome.payer
             legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
             amount = None if legs else outcome.amount
-            details = (
-                outcome.reference,
-                outcome.hold,
-                outcome.keep,
-                outcome.refund_of,
-                outcome.leg,
-            )
-            body = payment_json(outcome.key, outcome.payer, outcome.payee, amount, legs, *details)
+            named = ("key", "payer", "payee", "reference", "hold", "keep", "refund_of", "leg")
+            same = {name: getattr(outcome, name) for name in named}
+            body = payment_json(**same, amount=amount, legs=legs)
             with _about_an_earlier_call():
                 outcome = await self._submit("transfers", outcome.payer, body)
         if not outcome.terminal:
@@ -291,8 +286,19 @@ class Calls:
     async def set_frozen(self, id: int, frozen: bool) -> Wallet:
         """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope."""
         is_answered_by, body = partial(matching.is_for_freeze, id), {"frozen": frozen}
-        request = Request("PATCH", _wallet_path(id), is_answered_by, body, id)
+        request = Request("PATCH", wallet_path(id), is_answered_by, body, id)
         return Wallet.from_json(await self._sender.call(request))
+
+    async def status(self) -> Json:
+        """Every shard's state, as `GET /v1/status` gives it."""
+        return await self._sender.call(Request("GET", "status", matching.is_for_status, None))
+
+    async def audit(self) -> Json:
+        """Takes a checkpoint, and gives its sums and whether it is `balanced`.
+
+        This needs the `admin` scope. A sum above 2^53-1 is a string, so read each with `int`.
+        """
+        return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
 
     async def _submit(
         self, path: str, wallet: int, body: Json, deadline: Deadline | None = None
@@ -332,15 +338,6 @@ class Calls:
         return sent_at
 
 
-async def history_page(
-    sender: Sender, id: int, cursor: str | None, selection: Json
-) -> tuple[list[Event], str | None]:
-    """A page's events, and the cursor of the next page if there is one."""
-    path = with_query(f"{_wallet_path(id)}/history", cursor=cursor, **selection)
-    page = await sender.call(Request("GET", path, matching.is_for_history, id))
-    return [Event.from_json(event) for event in page["events"]], page["next"]
-
-
 def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) -> str:
     left_s = deadline.end - monotonic()
     wait_s = max(left_s / 2, left_s - _ANSWER_S)
@@ -355,10 +352,6 @@ def _with_asset(body: Json, asset: str | None) -> Json:
 
 def _hold_path(id: str) -> str:
     return f"holds/{quote(id, safe='')}"
-
-
-def _wallet_path(id: int) -> str:
-    return f"wallets/{quote(format(id), safe='')}"
 
 
 @contextmanager

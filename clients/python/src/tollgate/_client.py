@@ -5,20 +5,21 @@ from __future__ import annotations
 import os
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from functools import cache, wraps
-from typing import Any, Concatenate, ParamSpec
+from typing import Any, ClassVar, Concatenate, Generic, TypeVar
 
 import httpx
 
-from ._calls import Calls, history_page
+from ._calls import Calls, P
 from ._combiner import Combiner
-from ._events import Events
+from ._events import Events, events
+from ._history import History, history
 from ._loop import LoopWaiter
 from ._sender import Sender
-from ._settings import Settings
-from ._types import Event, Order
-from ._waiting import BlockingWaiter, T, finish
+from ._settings import Settings, Transport
+from ._types import Event
+from ._waiting import BlockingWaiter, T, Waiter, finish
 
-P = ParamSpec("P")
+AnyTransport = TypeVar("AnyTransport", bound=Transport)
 
 
 @cache
@@ -34,12 +35,59 @@ def _blocking(
     @wraps(call)
     def method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> T:
         run = finish if is_bulk else _combiner_of(os.getpid()).finish
-        return run(call(self._calls, *args, **kwargs))
+        return run(call(Calls(self._sender), *args, **kwargs))
 
     return method
 
 
-class Client:
+def _generator(
+    start: Callable[Concatenate[Sender, P], Events | History],
+) -> Callable[Concatenate[Client, P], Generator[Event, None, None]]:
+    @wraps(start)
+    def method(self: Client, /, *args: P.args, **kwargs: P.kwargs) -> Generator[Event, None, None]:
+        source = start(self._sender, *args, **kwargs)
+        try:
+            while event := finish(source.next()):
+                yield event
+        finally:
+            finish(source.disconnect())
+
+    return method
+
+
+def _async_generator(
+    start: Callable[Concatenate[Sender, P], Events | History],
+) -> Callable[Concatenate[AsyncClient, P], AsyncGenerator[Event, None]]:
+    @wraps(start)
+    async def method(
+        self: AsyncClient, /, *args: P.args, **kwargs: P.kwargs
+    ) -> AsyncGenerator[Event, None]:
+        source = start(self._sender, *args, **kwargs)
+        try:
+            while event := await source.next():
+                yield event
+        finally:
+            await source.disconnect()
+
+    return method
+
+
+class _Base(Generic[AnyTransport]):
+    _waiter_type: ClassVar[type[Waiter]]
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        deadline_s: float = 30.0,
+        transport: AnyTransport | None = None,
+    ):
+        self._sender = Sender(Settings(url, token, ca, deadline_s, transport), self._waiter_type)
+
+
+class Client(_Base[httpx.BaseTransport]):
     """Talks to one gateway, or to whichever of several is quickest.
 
     Threads may share it, a forked process may go on using it, and it can be pickled.
@@ -49,17 +97,7 @@ class Client:
     requests to make. With a deadline of 0 it makes a single try, of at most 15 s.
     """
 
-    def __init__(
-        self,
-        url: str | Sequence[str] | None = None,
-        *,
-        token: str | None = None,
-        ca: str | os.PathLike[str] | None = None,
-        deadline_s: float = 30.0,
-        transport: httpx.BaseTransport | None = None,
-    ):
-        self._sender = Sender(Settings(url, token, ca, deadline_s, transport), BlockingWaiter)
-        self._calls = Calls(self._sender)
+    _waiter_type = BlockingWaiter
 
     def __enter__(self) -> Client:
         return self
@@ -87,58 +125,19 @@ class Client:
     hold = _blocking(Calls.hold)
     void = _blocking(Calls.void)
     set_frozen = _blocking(Calls.set_frozen)
-
-    def history(
-        self,
-        id: int,
-        *,
-        from_ms: int | None = None,
-        to_ms: int | None = None,
-        order: Order | None = None,
-    ) -> Generator[Event, None, None]:
-        """A wallet's committed events, newest first unless `order` is "oldest".
-
-        It gives those from the Unix time `from_ms` on, and before `to_ms`.
-        """
-        cursor, selection = None, {"from_ms": from_ms, "to_ms": to_ms, "order": order}
-        while True:
-            events, cursor = finish(history_page(self._sender, id, cursor, selection))
-            yield from events
-            if cursor is None:
-                return
-
-    def events(
-        self, *, wallet: int | None = None, cursor: str | None = None
-    ) -> Generator[Event, None, None]:
-        """Events from `cursor`, from "start" or from now, reconnecting for ever and missing none
-        that is committed. The first is of type `cursor`, and says that the stream has begun.
-
-        Every `pending` is followed by its end. If the connection breaks first, that is `withdrawn`.
-        """
-        events = Events(self._sender, wallet, cursor)
-        try:
-            while True:
-                yield finish(events.next())
-        finally:
-            finish(events.disconnect())
+    status = _blocking(Calls.status)
+    audit = _blocking(Calls.audit)
+    history = _generator(history)
+    events = _generator(events)
 
 
-class AsyncClient(Calls):
+class AsyncClient(_Base[httpx.AsyncBaseTransport], Calls):
     """`Client` for asyncio, with the same arguments and calls. Any number of tasks may share it.
 
     Cancelling a call does not undo it: send it again under the same key to learn its outcome.
     """
 
-    def __init__(
-        self,
-        url: str | Sequence[str] | None = None,
-        *,
-        token: str | None = None,
-        ca: str | os.PathLike[str] | None = None,
-        deadline_s: float = 30.0,
-        transport: httpx.AsyncBaseTransport | None = None,
-    ):
-        super().__init__(Sender(Settings(url, token, ca, deadline_s, transport), LoopWaiter))
+    _waiter_type = LoopWaiter
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -150,30 +149,5 @@ class AsyncClient(Calls):
         """Closes its connections."""
         await self._sender.close()
 
-    async def history(
-        self,
-        id: int,
-        *,
-        from_ms: int | None = None,
-        to_ms: int | None = None,
-        order: Order | None = None,
-    ) -> AsyncGenerator[Event, None]:
-        """As `Client.history`."""
-        cursor, selection = None, {"from_ms": from_ms, "to_ms": to_ms, "order": order}
-        while True:
-            events, cursor = await history_page(self._sender, id, cursor, selection)
-            for event in events:
-                yield event
-            if cursor is None:
-                return
-
-    async def events(
-        self, *, wallet: int | None = None, cursor: str | None = None
-    ) -> AsyncGenerator[Event, None]:
-        """As `Client.events`."""
-        events = Events(self._sender, wallet, cursor)
-        try:
-            while True:
-                yield await events.next()
-        finally:
-            await events.disconnect()
+    history = _async_generator(history)
+    events = _async_generator(events)

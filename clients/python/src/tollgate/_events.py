@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import random
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 from typing import NamedTuple
 
 import httpx
@@ -14,6 +14,8 @@ from ._route import NETWORK_ERRORS, unreachable
 from ._sender import Network, Sender, with_query
 from ._types import Event, TollgateError
 
+_ENDS_OF_PENDING = ("credited", "completed", "withdrawn", "reverted")
+
 
 class _Connection(NamedTuple):
     network: Network
@@ -22,10 +24,44 @@ class _Connection(NamedTuple):
     report_break: Callable[[], None]
 
 
+def events(
+    sender: Sender,
+    /,
+    *,
+    wallet: int | None = None,
+    shard: int | None = None,
+    types: Collection[str] | None = None,
+    cursor: str | None = None,
+) -> Events:
+    """Events from `cursor`, from "start" or from now, reconnecting for ever and missing none
+    that is committed. The first is of type `cursor`, and says that the stream has begun.
+
+    Give a `wallet` or a `shard` to get only its events. `types` filters the events about transfers
+    and freezing, and may have "any_credit" and "any_debit".
+
+    Every `pending` is followed by its end. If the connection breaks first, that is `withdrawn`.
+    """
+    if isinstance(types, str):
+        types = types.split(",")
+    return Events(sender, wallet, shard, None if types is None else set(types), cursor)
+
+
 class Events:
-    def __init__(self, sender: Sender, wallet: int | None, cursor: str | None):
+    def __init__(
+        self,
+        sender: Sender,
+        wallet: int | None,
+        shard: int | None,
+        types: set[str] | None,
+        cursor: str | None,
+    ):
         self._sender = sender
-        self._wallet = wallet
+        self._types = types
+        if types and "withdrawn" in types:
+            # To tell what a broken connection withdraws, it must see every beginning and end.
+            types = {*types, "pending", *_ENDS_OF_PENDING}
+        names = None if types is None else ",".join(types)
+        self._query = {"wallet": wallet, "shard": shard, "types": names}
         self._cursor = cursor
         self._pending: dict[tuple[str | None, int | None, int | None], Event] = {}
         self._connection: _Connection | None = None
@@ -41,7 +77,10 @@ class Events:
                 lost = self._pending.pop(next(iter(self._pending))).json
                 return Event.from_json(lost | {"type": "withdrawn", "status": None}, self._cursor)
             try:
-                return self._note(await _read(self._connection or await self._connect()))
+                event = self._note(await _read(self._connection or await self._connect()))
+                if self._is_wanted(event):
+                    return event
+                continue
             except TollgateError as error:
                 if not error.transient:
                     raise
@@ -59,7 +98,7 @@ class Events:
         network = self._sender.network()
         if self._has_failed:
             await network.waiter.sleep(random.uniform(0.1, 1.0))
-        path = with_query("events", wallet=self._wallet, cursor=self._cursor)
+        path = with_query("events", **self._query, cursor=self._cursor)
         response, report_break = await self._sender.stream(path)
         response.encoding = "utf-8-sig"
         messages = EventSource(response).aiter_sse()
@@ -69,11 +108,16 @@ class Events:
     def _note(self, event: Event) -> Event:
         self._cursor = event.cursor or self._cursor
         payment = (event.id, event.payee, event.amount)
-        if event.type == "pending":
+        if event.type == "pending" and (self._types is None or "withdrawn" in self._types):
             self._pending[payment] = event
-        elif event.type in ("credited", "completed", "withdrawn", "reverted"):
+        elif event.type in _ENDS_OF_PENDING:
             self._pending.pop(payment, None)
         return event
+
+    def _is_wanted(self, event: Event) -> bool:
+        if self._types is None or event.id is None or event.type in self._types:
+            return True
+        return any(event.json[side] and f"any_{side}" in self._types for side in ("credit", "debit"))
 
 
 async def _read(connection: _Connection) -> Event:

@@ -27,10 +27,9 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
 
 
 def _paid(transfer: Json) -> list[tuple[int, int]]:
-    legs = transfer.get("legs") or [transfer]
-    return [
-        (int(payee_of(leg.get("to"), leg.get("refund_of"))), int(leg["amount"])) for leg in legs
-    ]
+    if legs := transfer.get("legs"):
+        return [(int(leg["to"]), int(leg["amount"])) for leg in legs]
+    return [(int(payee_of(transfer.get("to"), transfer.get("refund_of"))), int(transfer["amount"]))]
 
 
 def is_for_batch(request: Json, answer: Json) -> bool:
@@ -70,6 +69,14 @@ def is_for_wallets(ids: list[int], answer: Json) -> bool:
 
 def is_for_opening(request: Json, answer: Json) -> bool:
     return int(answer["count"]) == len(request["ids"])
+
+
+def is_for_status(_: None, answer: Json) -> bool:
+    return "healthy" in answer
+
+
+def is_for_audit(_: Json, answer: Json) -> bool:
+    return "balanced" in answer
 
 
 def is_for_history(id: int, answer: Json) -> bool:

@@ -12,7 +12,7 @@ from collections.abc import Callable, Hashable
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any, NamedTuple
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import httpx
 import orjson
@@ -210,6 +210,10 @@ class Sender:
             for url in settings.urls
         ]
         return self._networks.setdefault(waiter.owner(), Network(waiter, routes))
+
+
+def wallet_path(id: int) -> str:
+    return f"wallets/{quote(format(id), safe='')}"
 
 
 def with_query(path: str, **parameters: object) -> str:

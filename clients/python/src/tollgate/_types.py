@@ -83,14 +83,14 @@ class Payment:
 def payment_json(
     key: str,
     payer: int,
-    payee: int | None,
-    amount: int | None,
-    legs: Legs | None,
-    reference: str | None,
-    hold: str | None,
-    keep: bool,
-    refund_of: str | None,
-    leg: int | None,
+    payee: int | None = None,
+    amount: int | None = None,
+    legs: Legs | None = None,
+    reference: str | None = None,
+    hold: str | None = None,
+    keep: bool = False,
+    refund_of: str | None = None,
+    leg: int | None = None,
 ) -> Json:
     """What a resend must repeat. The gateway says what is missing, or is there twice."""
     body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
@@ -208,14 +208,19 @@ class Wallet:
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
-        return cls(
-            **{name: int(json[name]) for name in ("id", "final", "reserved", "pending")},
+        wallet = object.__new__(cls)
+        wallet.__dict__.update(
+            id=int(json["id"]),
+            final=int(json["final"]),
+            reserved=int(json["reserved"]),
+            pending=int(json["pending"]),
             depends_on=tuple(json["depends_on"]),
             closed=json["closed"],
             held=int(json["held"]),
             frozen=json["frozen"],
             asset=json.get("asset"),
         )
+        return wallet
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -289,30 +294,27 @@ class Event:
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
-        return cls(
-            **{
-                name: json.get(name)
-                for name in (
-                    "id",
-                    "reason",
-                    "caused_by",
-                    "reference",
-                    "hold",
-                    "refund_of",
-                    "part_of",
-                    "asset",
-                )
-            },
-            by=json.get("by"),
-            by_id=json.get("by_id"),
+        event, get = object.__new__(cls), json.get
+        event.__dict__.update(
             type=json["type"],
-            payer=_optional(json.get("from")),
-            payee=_optional(json.get("to")),
-            amount=_optional(json.get("amount")),
-            balance_after=_optional(json.get("balance_after")),
+            id=get("id"),
+            payer=_optional(get("from")),
+            payee=_optional(get("to")),
+            amount=_optional(get("amount")),
+            reason=get("reason"),
+            caused_by=get("caused_by"),
             cursor=cursor,
             json=json,
+            reference=get("reference"),
+            hold=get("hold"),
+            refund_of=get("refund_of"),
+            part_of=get("part_of"),
+            by=get("by"),
+            by_id=get("by_id"),
+            asset=get("asset"),
+            balance_after=_optional(get("balance_after")),
         )
+        return event
 
 
 class TollgateError(Exception):
