@@ -61,8 +61,11 @@ impl Format {
         Exit::unless(outcome.status.reason().is_none())
     }
 
-    /// Prints a step in a transfer's life.
-    pub fn event(self, event: &api::Event) -> io::Result<()> {
+    /// The line for a step in a transfer's life.
+    pub fn event(self, event: &api::Event) -> String {
+        if self.json {
+            return self.line(event, "");
+        }
         let style = match event.r#type {
             EventType::Completed | EventType::Credited => GREEN,
             EventType::Tentative | EventType::Pending | EventType::Debited | EventType::Held => {
@@ -86,11 +89,18 @@ impl Format {
             .as_ref()
             .map(|name| format!("  {DIM}by {}{DIM:#}", printable(name)))
             .unwrap_or_default();
-        self.print(
+        self.line(
             event,
             format_args!("{time}  {style}{name:9}{style:#}  {id}  {movement}{why}{by}"),
         )
     }
+}
+
+/// Prints lines in few writes, where [`Format::print`] would make one for each.
+pub fn print_lines(lines: impl IntoIterator<Item = String>) -> io::Result<()> {
+    let mut out = io::BufWriter::with_capacity(64 << 10, anstream::stdout());
+    lines.into_iter().try_for_each(|line| writeln!(out, "{line}"))?;
+    out.flush()
 }
 
 /// Whether a character moves the cursor, breaks the line, or changes the direction of the text.

@@ -3,18 +3,21 @@
 use std::{io::ErrorKind, ops::RangeInclusive, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_client::Client;
+use futures::future::join_all;
+use tollgate_client::{Client, Effect, Error};
 use tollgate_gateway::api;
 use tollgate_ledger::{Asset, Period, WalletId};
 use tollgate_wire::{Balance, Order, Refusal, Request, StatementQuery};
 
 use crate::{
     exit::Exit,
-    output::{BOLD, Format, counted, warn},
+    output::{BOLD, Format, counted, print_lines, warn},
 };
 
 /// How many wallets of a range are in memory at once.
 const CHUNK: usize = 1_000_000;
+/// How many are being frozen at once. One connection's share of a leader's budget holds that many.
+const FREEZES_MAX: usize = 256;
 const HISTORY_PAGE: usize = 1_000;
 
 pub type Args = super::Group<Command>;
@@ -69,9 +72,9 @@ impl FromStr for Span {
 }
 
 impl Wallets {
-    fn chunks(self) -> impl Iterator<Item = Vec<WalletId>> {
+    fn chunks(self, size: usize) -> impl Iterator<Item = Vec<WalletId>> {
         let mut all = self.spans.into_iter().flat_map(|span| span.0).filter_map(WalletId::new);
-        std::iter::repeat_with(move || all.by_ref().take(CHUNK).collect::<Vec<_>>())
+        std::iter::repeat_with(move || all.by_ref().take(size).collect::<Vec<_>>())
             .take_while(|chunk| !chunk.is_empty())
     }
 }
@@ -92,7 +95,7 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
 
 async fn open(client: &Client, wallets: Wallets, asset: Asset, format: Format) -> Result<Exit> {
     let (mut count, mut created, mut id, mut exit) = (0, 0, None, Exit::Done);
-    for chunk in wallets.chunks() {
+    for chunk in wallets.chunks(CHUNK) {
         let opened = client.open_as(chunk.iter().copied(), asset).await?;
         for wallet in &opened.closed {
             warn(format_args!("wallet {wallet} was closed, which is for good"));
@@ -109,18 +112,23 @@ async fn open(client: &Client, wallets: Wallets, asset: Asset, format: Format) -
 
 async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
     let mut exit = Exit::Done;
-    for chunk in wallets.chunks() {
-        for (&wallet, balance) in chunk.iter().zip(client.balances(chunk.iter().copied()).await?) {
-            let Some(balance) = balance else {
-                warn(format_args!("there is no wallet {wallet}; `tollgate wallet open` makes it"));
-                exit = Exit::No;
-                continue;
-            };
-            let json = api::Wallet::new(wallet, balance.clone());
-            match format.print(&json, describe(wallet, &balance)) {
+    for chunk in wallets.chunks(CHUNK) {
+        let balances = client.balances(chunk.iter().copied()).await?;
+        let mut wallets = chunk.into_iter().zip(balances).peekable();
+        while wallets.peek().is_some() {
+            let found = std::iter::from_fn(|| {
+                let (wallet, balance) = wallets.next_if(|(_, balance)| balance.is_some())?;
+                let text = describe(wallet, balance.as_ref()?);
+                Some(format.line(&api::Wallet::new(wallet, balance?), text))
+            });
+            match print_lines(found) {
                 // Nobody reads on, but the exit code must still say whether any wallet is missing.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
                 printed => printed?,
+            }
+            while let Some((wallet, _)) = wallets.next_if(|(_, balance)| balance.is_none()) {
+                warn(format_args!("there is no wallet {wallet}; `tollgate wallet open` makes it"));
+                exit = Exit::No;
             }
         }
     }
@@ -147,7 +155,7 @@ fn describe(wallet: WalletId, balance: &Balance) -> String {
 }
 
 async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
-    for wallet in wallets.chunks().flatten() {
+    for wallet in wallets.chunks(CHUNK).flatten() {
         // To be refused as overloaded would tell a script that no wallet at all has been closed.
         let reply = client.insist(client.shard_of(wallet), Request::Close(wallet)).await;
         reply.with_context(|| format!("cannot close wallet {wallet}"))?;
@@ -158,17 +166,31 @@ async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit
 }
 
 async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format) -> Result<Exit> {
-    let mut exit = Exit::Done;
-    for wallet in wallets.chunks().flatten() {
-        let balance = match client.set_frozen(wallet, frozen).await {
-            Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
-            result => Some(result.with_context(|| format!("cannot change wallet {wallet}"))?),
-        };
-        if let Some(balance) = balance.filter(|it| !it.closed) {
-            format.report(&api::Wallet::new(wallet, balance.clone()), describe(wallet, &balance));
-        } else {
-            warn(format_args!("wallet {wallet} is not open"));
-            exit = Exit::No;
+    let (mut exit, mut may_have_changed) = (Exit::Done, false);
+    for chunk in wallets.chunks(FREEZES_MAX) {
+        let results = join_all(chunk.iter().map(|&wallet| client.set_frozen(wallet, frozen))).await;
+        let mut failure = None;
+        for (wallet, result) in chunk.into_iter().zip(results) {
+            match result {
+                Ok(balance) if !balance.closed => {
+                    let text = describe(wallet, &balance);
+                    format.report(&api::Wallet::new(wallet, balance), text);
+                    may_have_changed = true;
+                }
+                Err(error) if error.refusal() != Some(&Refusal::NotFound) => {
+                    may_have_changed |= error.effect == Effect::Unknown;
+                    failure.get_or_insert((wallet, error));
+                }
+                Ok(_) | Err(_) => {
+                    warn(format_args!("wallet {wallet} is not open"));
+                    exit = Exit::No;
+                }
+            }
+        }
+        if let Some((wallet, error)) = failure {
+            // One wallet's refusal must not tell a script that no wallet has changed.
+            let effect = if may_have_changed { Effect::Unknown } else { error.effect };
+            return Err(Error { effect, ..error }).context(format!("cannot change wallet {wallet}"));
         }
     }
     Ok(exit)
@@ -184,7 +206,7 @@ async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format
         let page = page.with_context(|| format!("wallet {wallet}"))?;
         left = if page.next.is_some() { left.saturating_sub(page.lines.len()) } else { 0 };
         from = page.next;
-        api::Event::of_statement(shard, wallet, page).try_for_each(|event| format.event(&event))?;
+        print_lines(api::Event::of_statement(shard, wallet, page).map(|it| format.event(&it)))?;
     }
     Ok(Exit::Done)
 }

@@ -1,19 +1,19 @@
 //! `tollgate watch`: events as they happen, through failovers.
 
-use std::{io, time::Duration};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, PendingTracker};
-use tollgate_gateway::api::{self, Place};
+use tollgate_gateway::{api::{self, Place}, events::{Selection, Types}};
 use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Cursor, FeedItem, Refusal};
 
 use crate::{
     exit::Exit,
-    output::{Format, time, warn},
+    output::{Format, print_lines, time, warn},
 };
 
 /// How long it waits for a shard's leader before it begins without.
@@ -23,6 +23,13 @@ const LEADER_WAIT: Duration = Duration::from_millis(1_500);
 pub struct Args {
     /// Only what concerns this wallet
     wallet: Option<WalletId>,
+    /// Only this shard's events
+    #[arg(long, conflicts_with = "wallet")]
+    shard: Option<ShardId>,
+    /// Only these types of event, separated by commas. `any_credit` stands for every event that raises
+    /// a final balance, and `any_debit` for every one that lowers one
+    #[arg(long, value_name = "LIST")]
+    types: Option<String>,
     /// Begin with the oldest event that is kept, not with the next
     #[arg(long)]
     from_start: bool,
@@ -33,11 +40,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
+    let explain = |problem: api::Problem| anyhow!(problem.detail);
+    let types = Types::parse(args.types.as_deref()).map_err(explain)?;
     let client = args.remote.connect().await?;
-    let is_wanted = |shard: &ShardId| args.wallet.is_none_or(|w| client.shard_of(w) == *shard);
-    let shards = (0..client.shard_count()).filter(is_wanted);
+    let shards = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?.shards;
     let starts = try_join_all(shards.clone().map(|shard| start(&client, shard, &args))).await?;
-    let feeds = shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &args));
+    let feeds = shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &types, &args));
     try_join_all(feeds).await?;
     Ok(Exit::Done)
 }
@@ -55,13 +63,14 @@ async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
     }
 }
 
-async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args) -> Result<()> {
+async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, types: &Types, args: &Args) -> Result<()> {
     let mut pending = PendingTracker::default();
     loop {
         match client.feed(shard, Some(cursor), args.wallet).await {
             Ok(feed) => {
                 let items = pending.complete(feed.items, usize::MAX);
-                items.into_iter().try_for_each(|item| print(shard, item, &feed.names, args))?;
+                let to_line = |item| line(shard, item, &feed.names, types, args);
+print_lines(items.into_iter().filter_map(to_line))?;
                 cursor = feed.cursor;
             }
             Err(error) => {
@@ -83,34 +92,36 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
     }
 }
 
-fn print(
+fn line(
     shard: ShardId,
     item: FeedItem,
     names: &TokenNames,
+    types: &Types,
     &Args { wallet, format, .. }: &Args,
-) -> io::Result<()> {
+) -> Option<String> {
+    let if_wanted = |event| types.matches(&event).then(|| format.event(&event));
     let (number, event) = match item {
         FeedItem::Event(number, event) => (number, event),
         FeedItem::Notice(notice, transfer) => {
-            return format.event(&api::Event::notice(shard, notice, transfer));
+            return if_wanted(api::Event::notice(shard, notice, transfer));
         }
-        FeedItem::NoticesLost => return Ok(()),
+        FeedItem::NoticesLost => return None,
     };
     let place = Place::new(shard, number, &event, names);
     match event.fact {
         Fact::Transfer { transfer, step, .. } => {
-            format.event(&api::Event::committed(place, transfer, step, wallet))
+            if_wanted(api::Event::committed(place, transfer, step, wallet))
         }
         Fact::Freeze(wallet, frozen, _) => {
             let (time, freeze) = (time(Some(event.at_ms)), api::Freeze::new(place, wallet, frozen));
-            format
-                .print(&freeze, format_args!("{time}  {:9}  wallet {wallet}", freeze.r#type.name()))
+            let text = format_args!("{time}  {:9}  wallet {wallet}", freeze.r#type.name());
+            types.includes(freeze.r#type).then(|| format.line(&freeze, text))
         }
         Fact::Term(term, ..) => {
             let time = time(Some(event.at_ms));
             let text = "what it had not committed by now is reverted";
             let text = format!("{time}  term {term:<4}  shard {shard} has a new leader; {text}");
-            format.print(&api::NewTerm { term, place }, text)
+            Some(format.line(&api::NewTerm { term, place }, text))
         }
     }
 }
