@@ -62,6 +62,8 @@ async function play(step: { op: string; calls: Call[]; lanes: number }): Promise
 
 for await (const line of createInterface(process.stdin)) {
   const played = await play(JSON.parse(line) as Parameters<typeof play>[0]);
-  console.log(JSON.stringify(played, (_, it: unknown) => (typeof it === "bigint" ? Number(it) : it)));
+  console.log(
+    JSON.stringify(played, (_, it: unknown) => (typeof it === "bigint" ? Number(it) : it)),
+  );
 }
 await ledger.close();

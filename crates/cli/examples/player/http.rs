@@ -38,7 +38,11 @@ impl Gateway {
             "audit" => vec![post("checkpoints")],
             "void" => vec![(Method::POST, format!("holds/{id}/void"), String::new())],
             "close" => vec![(Method::DELETE, format!("wallets/{id}"), String::new())],
-            "freeze" => vec![(Method::PATCH, format!("wallets/{id}"), json!({"frozen": call["frozen"]}).to_string())],
+            "freeze" => vec![(
+                Method::PATCH,
+                format!("wallets/{id}"),
+                json!({"frozen": call["frozen"]}).to_string(),
+            )],
             "lookup" => vec![get(format!("transfers/{id}?wait=safe"))],
             "hold" => vec![get(format!("holds/{id}"))],
             "wallet" => vec![get(format!("wallets/{id}"))],
@@ -74,7 +78,9 @@ impl Gateway {
         let (mut bodies, mut next) = (Vec::new(), Some(first.clone()));
         while let Some(path) = next {
             let body = self.send(Method::GET, &path, String::new()).await?.bytes().await?;
-            next = serde_json::from_slice::<Page>(&body)?.next.map(|it| format!("{first}&cursor={it}"));
+            next = serde_json::from_slice::<Page>(&body)?
+                .next
+                .map(|it| format!("{first}&cursor={it}"));
             bodies.push(body);
         }
         Ok(objects(bodies))
@@ -97,8 +103,12 @@ impl Gateway {
 /// Each body is an object, or has a list of them.
 fn objects(bodies: Vec<impl AsRef<[u8]> + 'static>) -> Answer {
     let unpack = |mut body: Value| {
-        let list = ["results", "wallets", "events"].into_iter().find_map(|name| body.get_mut(name)?.as_array_mut().map(std::mem::take));
+        let list = ["results", "wallets", "events"]
+            .into_iter()
+            .find_map(|name| body.get_mut(name)?.as_array_mut().map(std::mem::take));
         list.unwrap_or(vec![body])
     };
-    Box::new(move || bodies.iter().flat_map(|it| unpack(serde_json::from_slice(it.as_ref()).unwrap())).collect())
+    Box::new(move || {
+        bodies.iter().flat_map(|it| unpack(serde_json::from_slice(it.as_ref()).unwrap())).collect()
+    })
 }

@@ -21,7 +21,9 @@ struct Step<Call> {
     lanes: usize,
 }
 
-async fn play<Call: DeserializeOwned>(make: impl AsyncFn(&str, Call) -> Result<Answer>) -> Result<()> {
+async fn play<Call: DeserializeOwned>(
+    make: impl AsyncFn(&str, Call) -> Result<Answer>,
+) -> Result<()> {
     for line in io::stdin().lines() {
         let Step { op, calls, lanes } = serde_json::from_str(&line?)?;
         if op == "export" {
@@ -51,7 +53,8 @@ async fn main() -> Result<()> {
         let gateway = http::Gateway::new(url, token, &ca)?;
         return play(async |op, call| gateway.make(op, call).await).await;
     }
-    let options = Options { token: Some(token.as_str().into()), ca_pem: Some(ca), ..Options::default() };
+    let options =
+        Options { token: Some(token.as_str().into()), ca_pem: Some(ca), ..Options::default() };
     let client = Client::connect(&url, options).await?;
     play(async |op, call| native::make(&client, op, call).await).await
 }

@@ -10,7 +10,8 @@ use tokio::task::unconstrained;
 use tollgate_client::{Client, authorization};
 use tollgate_gateway::api::{self, Text};
 use tollgate_ledger::{
-    Amount, Asset, Capture, Fact, Key, Kind, Leg, PartId, Period, Reference, Tier, Transfer, TransferId, WalletId,
+    Amount, Asset, Capture, Fact, Key, Kind, Leg, PartId, Period, Reference, Tier, Transfer,
+    TransferId, WalletId,
 };
 use tollgate_wire::{Cursor, FeedItem, Order, StatementQuery};
 
@@ -92,7 +93,8 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
         "issue" | "redeem" | "transfer" => each([call.submit(client).await?], api::Outcome::from),
         "batch" => {
             let rows = stream::iter(call.transfers).map(|row| row.submit(client));
-            let outcomes: Vec<_> = unconstrained(rows.buffered(IN_FLIGHT_MAX).try_collect()).await?;
+            let outcomes: Vec<_> =
+                unconstrained(rows.buffered(IN_FLIGHT_MAX).try_collect()).await?;
             each(outcomes, api::Outcome::from)
         }
         "lookup" => each([client.lookup(id()?, None, Tier::Safe).await?], api::Outcome::from),
@@ -102,18 +104,26 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
         }
         "hold" => each([client.hold(id()?).await?], api::Hold::from),
         "void" => each([client.void(id()?).await?], api::Hold::from),
-        "freeze" => each([(wallet()?, Some(client.set_frozen(wallet()?, call.frozen).await?))], balance),
-        "wallet" => each([(wallet()?, client.balance(wallet()?).await?)], balance),
-        "wallets" => each(call.ids.clone().into_iter().zip(client.balances(call.ids).await?), balance),
-        "balance_at" => {
-            each([client.balance_at(wallet()?, call.at_ms).await?], |it| json!({"final": it.closing}))
+        "freeze" => {
+            each([(wallet()?, Some(client.set_frozen(wallet()?, call.frozen).await?))], balance)
         }
+        "wallet" => each([(wallet()?, client.balance(wallet()?).await?)], balance),
+        "wallets" => {
+            each(call.ids.clone().into_iter().zip(client.balances(call.ids).await?), balance)
+        }
+        "balance_at" => each(
+            [client.balance_at(wallet()?, call.at_ms).await?],
+            |it| json!({"final": it.closing}),
+        ),
         "history" | "statement" => {
             let (wallet, period) = (wallet()?, Period { from_ms: call.from_ms, to_ms: None });
             let order = if op == "history" { Order::Newest } else { Order::Oldest };
             let pages = client.statement_pages(StatementQuery::new(wallet, period, order));
             let (pages, shard): (Vec<_>, _) = (pages.try_collect().await?, client.shard_of(wallet));
-            each(pages.into_iter().flat_map(move |it| api::Event::of_statement(shard, wallet, it)), |it| it)
+            each(
+                pages.into_iter().flat_map(move |it| api::Event::of_statement(shard, wallet, it)),
+                |it| it,
+            )
         }
         "events" => events(client, wallet()?, call.count).await?,
         "status" => each([tollgate_gateway::status(client).await.context("no status")?], |it| it),

@@ -190,7 +190,8 @@ async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format)
         if let Some((wallet, error)) = failure {
             // One wallet's refusal must not tell a script that no wallet has changed.
             let effect = if may_have_changed { Effect::Unknown } else { error.effect };
-            return Err(Error { effect, ..error }).context(format!("cannot change wallet {wallet}"));
+            return Err(Error { effect, ..error })
+                .context(format!("cannot change wallet {wallet}"));
         }
     }
     Ok(exit)

@@ -6,7 +6,10 @@ use anyhow::{Result, anyhow};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, PendingTracker};
-use tollgate_gateway::{api::{self, Place}, events::{Selection, Types}};
+use tollgate_gateway::{
+    api::{self, Place},
+    events::{Selection, Types},
+};
 use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Cursor, FeedItem, Refusal};
@@ -45,7 +48,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     let client = args.remote.connect().await?;
     let shards = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?.shards;
     let starts = try_join_all(shards.clone().map(|shard| start(&client, shard, &args))).await?;
-    let feeds = shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &types, &args));
+    let feeds =
+        shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &types, &args));
     try_join_all(feeds).await?;
     Ok(Exit::Done)
 }
@@ -63,14 +67,20 @@ async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
     }
 }
 
-async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, types: &Types, args: &Args) -> Result<()> {
+async fn follow(
+    client: &Client,
+    shard: ShardId,
+    mut cursor: Cursor,
+    types: &Types,
+    args: &Args,
+) -> Result<()> {
     let mut pending = PendingTracker::default();
     loop {
         match client.feed(shard, Some(cursor), args.wallet).await {
             Ok(feed) => {
                 let items = pending.complete(feed.items, usize::MAX);
                 let to_line = |item| line(shard, item, &feed.names, types, args);
-print_lines(items.into_iter().filter_map(to_line))?;
+                print_lines(items.into_iter().filter_map(to_line))?;
                 cursor = feed.cursor;
             }
             Err(error) => {
