@@ -2,9 +2,9 @@
 """Times every feature through every interface, small and large, and checks each answer.
 
 Each interface gets a new cluster with TLS, new keys, and payers that are drawn by Zipf's law. Its
-player reads one step on each line, such as {"op": "wallet", "calls": [{"id": 7}], "lanes": 1}, makes
-`lanes` calls at a time, and prints the seconds in all and each call's seconds and answer. A lone
-call is shown as its median in ms, and other work as thousands of items a second. First run:
+player reads one step on each line, such as {"op": "wallet", "calls": [{"id": 7}], "lanes": 1},
+makes `lanes` calls at a time, and prints the seconds in all and each call's seconds and answer. A
+lone call is shown as its median in ms, and other work as thousands of items a second. First run:
 
     cargo build --release --bin tollgate --example player
     pip install ./clients/python
@@ -28,8 +28,9 @@ from harness import HERE, Result, Tollgate, arguments, show, words
 from tollgate import new_key
 
 SHARDS, PAYERS, FUNDS, LANES, PAGE = 4, 500, 10**9, 16, 20
+DEV_WALLETS = dict.fromkeys(range(1_000_000_001, 1_000_000_005), 10_000)
 STATUSES = {"instant": ("tentative", "debited", "completed"), "fast": ("debited", "completed")}
-# A call's arguments, and some fields of each object in its answer. A tuple allows any of its values.
+# A call's arguments, and some fields of each object in its answer. A tuple gives alternatives.
 Call = tuple[Result, list[Result]]
 
 
@@ -50,7 +51,7 @@ class Books:
 
     def __init__(self, wallets: int) -> None:
         self.wallets = range(1, wallets + 1)
-        self.final: Counter[int] = Counter()
+        self.final: Counter[int] = Counter(DEV_WALLETS)
         self.weights = list(itertools.accumulate(1 / rank for rank in range(1, PAYERS + 1)))
 
     def payer(self) -> int:
@@ -65,12 +66,17 @@ class Books:
         for leg in legs:
             self.final[body.get("from", 0)] -= leg["amount"]
             self.final[leg.get("to", 0)] += leg["amount"]
-        id, amount = f"{body.get('from') or body['to']}:{body['key']}", sum(it["amount"] for it in legs)
+        id, amount = (
+            f"{body.get('from') or body['to']}:{body['key']}",
+            sum(it["amount"] for it in legs),
+        )
         status = STATUSES.get(body.get("tier", ""), "completed")
         return body, [{"id": id, "amount": amount, "status": status}]
 
     def pay(self, **fields: object) -> Call:
-        return self.move({"from": self.payer(), **({} if "legs" in fields else self.leg()), **fields})
+        return self.move(
+            {"from": self.payer(), **({} if "legs" in fields else self.leg()), **fields}
+        )
 
     def authorize(self, payer: int, amount: int) -> Call:
         body = {"key": new_key(), "from": payer, "amount": amount}
@@ -139,7 +145,9 @@ class Run:
         paid = self.repeat("pay, safe", "transfer", books.pay)
         self.repeat(f"pay, safe, {LANES} at once", "transfer", books.pay, LANES)
         ids = map(id_of, early)
-        self.play("look up", "lookup", [({"id": id}, [{"id": id, "status": "completed"}]) for id in ids])
+        self.play(
+            "look up", "lookup", [({"id": id}, [{"id": id, "status": "completed"}]) for id in ids]
+        )
         for count in (2, 16):
             splits = [books.pay(legs=[books.leg() for _ in range(count)]) for _ in paid]
             self.play(f"pay {count} legs", "transfer", splits)
@@ -160,12 +168,19 @@ class Run:
         ids = map(id_of, self.repeat("", "authorize", lambda: books.authorize(books.payer(), 99)))
         self.play("void", "void", [({"id": id}, [{"id": id, "released": 99}]) for id in ids])
         some = books.wallets[: self.args.calls * LANES]
-        for row, frozen, lanes in [("freeze", True, 1), (f"unfreeze, {LANES} at once", False, LANES)]:
+        for row, frozen, lanes in [
+            ("freeze", True, 1),
+            (f"unfreeze, {LANES} at once", False, LANES),
+        ]:
             wallets = books.balances(some[: self.args.calls * lanes], frozen=frozen, held=0)
-            self.play(row, "freeze", [({"id": it["id"], "frozen": frozen}, [it]) for it in wallets], lanes)
+            self.play(
+                row, "freeze", [({"id": it["id"], "frozen": frozen}, [it]) for it in wallets], lanes
+            )
         (hold,) = self.play("", "authorize", [books.authorize(1, 99 * self.args.accounts)])
         salary = {"from": 1, "hold": id_of(hold), "keep": True, "reference": "January salary"}
-        self.play("payroll", "batch", [batch(books.pay(to=id, **salary) for id in books.wallets[1:])])
+        self.play(
+            "payroll", "batch", [batch(books.pay(to=id, **salary) for id in books.wallets[1:])]
+        )
 
     def history(self, size: str, shop: int, count: int, calls: int) -> None:
         """A new wallet is paid 1 so many times, and as often again in a later period."""
@@ -174,7 +189,9 @@ class Run:
             sales = (self.books.pay(to=shop, amount=1) for _ in range(count))
             self.play("", "batch", [batch(sales)])
 
-        def read(row: str, op: str, query: Result, answer: list[Result], calls: int = calls) -> None:
+        def read(
+            row: str, op: str, query: Result, answer: list[Result], calls: int = calls
+        ) -> None:
             self.play(f"{row}, {size}", op, [({"id": shop, **query}, answer)] * calls)
 
         self.play("", "open", [({"ids": [shop]}, [{"created_count": 1}])])
@@ -201,7 +218,8 @@ class Run:
         self.history("short", self.args.accounts + 1, PAGE // 2, self.args.calls)
         self.history("long", self.args.accounts + 2, self.args.accounts // 2, 1)
         self.repeat("status", "status", lambda: ({}, [{"healthy": True}]))
-        self.play("audit", "audit", [({}, [{"balanced": True, "issued": PAYERS * FUNDS}])] * 5)
+        issued = PAYERS * FUNDS + sum(DEV_WALLETS.values())
+        self.play("audit", "audit", [({}, [{"balanced": True, "issued": issued}])] * 5)
         everyone = sorted({*books.wallets, *books.final} - {0})
         self.play("export, in wallets", "export", [({}, books.balances(everyone))])
 

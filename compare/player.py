@@ -1,4 +1,4 @@
-"""Plays the steps of interfaces.py through Python's `threads` or `tasks`, or a `tollgate` binary."""
+"""Plays the steps of interfaces.py with `threads`, with `tasks`, or with a `tollgate` binary."""
 
 import asyncio
 import csv
@@ -76,11 +76,15 @@ def threads(ledger: Client, op: str, calls: list[Result], lanes: int) -> tuple[f
             return list(islice((event for event in answer if event.id), count))
         return answer
 
-    return in_threads([partial(finish, prepare(ledger, op, it), it.get("count")) for it in calls], lanes)
+    return in_threads(
+        [partial(finish, prepare(ledger, op, it), it.get("count")) for it in calls], lanes
+    )
 
 
-async def tasks(ledger: AsyncClient, op: str, calls: list[Result], lanes: int) -> tuple[float, list[Timed]]:
-    async def collect(stream: AsyncGenerator[Any, None], count: int | None) -> list[Any]:
+async def tasks(
+    ledger: AsyncClient, op: str, calls: list[Result], lanes: int
+) -> tuple[float, list[Timed]]:
+    async def collect(stream: AsyncGenerator[Any, Any], count: int | None) -> list[Any]:
         events = []
         async for event in stream:
             events += [event] if event.id else []
@@ -91,7 +95,9 @@ async def tasks(ledger: AsyncClient, op: str, calls: list[Result], lanes: int) -
     async def lane() -> None:
         for index, start in left:
             began, it = perf_counter(), start()
-            answer = await (collect(it, calls[index].get("count")) if inspect.isasyncgen(it) else it)
+            answer = await (
+                collect(it, calls[index].get("count")) if inspect.isasyncgen(it) else it
+            )
             results[index] = perf_counter() - began, answer
 
     left, began = enumerate([prepare(ledger, op, it) for it in calls]), perf_counter()
@@ -127,7 +133,9 @@ def command(binary: str, op: str, call: Result) -> list[Result]:
             with tempfile.TemporaryDirectory() as dir:
                 lines("export", dir)
                 with open(f"{dir}/balances.csv") as balances:
-                    pairs = [(int(it["wallet"]), int(it["final"])) for it in csv.DictReader(balances)]
+                    pairs = [
+                        (int(it["wallet"]), int(it["final"])) for it in csv.DictReader(balances)
+                    ]
                 return [{"id": id, "final": final} for id, final in sorted(pairs)]
         case "events":
             watch = words([binary, "watch", call["id"], "--from-start", "--json"])
@@ -171,22 +179,21 @@ def main(interface: str) -> None:
     blocking, awaited, loop = Client(), AsyncClient(), asyncio.new_event_loop()
     for step in map(json.loads, sys.stdin):
         gc.collect()
-        if interface == "threads" and step["op"] not in MISSING:
-            seconds, results = threads(blocking, **step)
-        elif interface == "tasks" and step["op"] not in MISSING:
-            seconds, results = loop.run_until_complete(tasks(awaited, **step))
-        elif interface not in ("threads", "tasks"):
-            seconds, results = commands(interface, **step)
-        else:
+        if interface in ("threads", "tasks") and step["op"] == "export":
             print("null", flush=True)
             continue
+        if interface == "threads":
+            seconds, results = threads(blocking, **step)
+        elif interface == "tasks":
+            seconds, results = loop.run_until_complete(tasks(awaited, **step))
+        else:
+            seconds, results = commands(interface, **step)
         pairs = zip(step["calls"], results, strict=True)
         answers = [(took, objects(call, answer)) for call, (took, answer) in pairs]
         print(json.dumps({"seconds": seconds, "calls": answers}), flush=True)
         del results, pairs, answers
+    loop.run_until_complete(awaited.close())
 
-
-MISSING = ("export", "status", "audit")
 
 if __name__ == "__main__":
     main(sys.argv[1])

@@ -117,7 +117,9 @@ class Events:
     def _is_wanted(self, event: Event) -> bool:
         if self._types is None or event.id is None or event.type in self._types:
             return True
-        return any(event.json[side] and f"any_{side}" in self._types for side in ("credit", "debit"))
+        return any(
+            event.json[side] and f"any_{side}" in self._types for side in ("credit", "debit")
+        )
 
 
 async def _read(connection: _Connection) -> Event:
