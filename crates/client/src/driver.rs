@@ -13,7 +13,7 @@ use tollgate_ledger::{ShardId, Tier};
 use tollgate_wire::Reply;
 
 use crate::{
-    AnswerSlot, Error, ErrorKind, Handle, Listener, Options, Pipeline, Progress, Slots,
+    Collector, Error, ErrorKind, Handle, Listener, News, Options, Pipeline, Progress, Slots,
     router::{Order, Tag},
     shard::Standing,
 };
@@ -22,21 +22,23 @@ use crate::{
 pub(crate) enum Waiter {
     Handle(Handle),
     /// Wants only a transfer's first answer.
-    First(Option<AnswerSlot>),
+    First(Option<(Arc<dyn Collector>, usize)>),
     Callback(Box<dyn FnMut(Progress) + Send>),
     Reply(oneshot::Sender<Result<Reply, Error>>),
 }
 
 impl Waiter {
-    fn progress(&mut self, progress: Progress, is_last: bool) {
+    fn tell(&mut self, news: Result<News<'_>, Error>, is_last: bool) {
+        let progress =
+            |news: Result<News<'_>, _>| news.map_or_else(Progress::Failed, Progress::from);
         match self {
-            Self::Handle(handle) => handle.record(progress, is_last),
-            Self::First(slot) => {
-                if let Some(slot) = slot.take() {
-                    slot.fill(progress.into_result());
+            Self::Handle(handle) => handle.record(progress(news), is_last),
+            Self::First(place) => {
+                if let Some((collector, place)) = place.take() {
+                    collector.collect(place, news);
                 }
             }
-            Self::Callback(callback) => callback(progress),
+            Self::Callback(callback) => callback(progress(news)),
             Self::Reply(_) => {}
         }
     }
@@ -44,7 +46,7 @@ impl Waiter {
     fn fail(mut self, error: Error) {
         match self {
             Self::Reply(sender) => _ = sender.send(Err(error)),
-            _ => self.progress(Progress::Failed(error), true),
+            _ => self.tell(Err(error), true),
         }
     }
 }
@@ -55,12 +57,17 @@ struct Waiters {
 }
 
 impl Listener for Waiters {
-    fn progress(&mut self, tag: Tag, progress: Progress) {
-        if progress.is_last_at(self.follow_until) {
-            self.by_tag.remove(tag as usize).progress(progress, true);
+    fn news(&mut self, tag: Tag, news: News<'_>) {
+        if news.answer.status.satisfies(self.follow_until) {
+            self.by_tag.remove(tag as usize).tell(Ok(news), true);
         } else {
-            self.by_tag[tag as usize].progress(progress, false);
+            self.by_tag[tag as usize].tell(Ok(news), false);
         }
+    }
+
+    fn progress(&mut self, tag: Tag, progress: Progress) {
+        let Progress::Failed(error) = progress else { unreachable!("any other comes as news") };
+        self.by_tag.remove(tag as usize).fail(error);
     }
 
     fn reply(&mut self, tag: Tag, result: Result<Reply, Error>) {

@@ -62,7 +62,7 @@ mod spacing;
 mod statements;
 mod wallets;
 
-pub use acknowledgment::{Acknowledgment, AnswerSlot};
+pub use acknowledgment::{Acknowledgment, Collector};
 pub use audit::Audit;
 pub use backing::{AssetBacking, Backing};
 pub use certificates::{Shown, inspect};

@@ -105,10 +105,15 @@ pub struct News<'a> {
     pub is_first: bool,
 }
 
+impl From<News<'_>> for Outcome {
+    fn from(News { transfer, answer, tier, resent, .. }: News<'_>) -> Self {
+        Self { resent, ..Self::new(transfer.clone(), tier, answer) }
+    }
+}
+
 impl From<News<'_>> for Progress {
-    fn from(News { transfer, answer, tier, resent, is_first }: News<'_>) -> Self {
-        let outcome = Outcome { resent, ..Outcome::new(transfer.clone(), tier, answer) };
-        if is_first { Self::Acknowledged(outcome) } else { Self::Advanced(outcome) }
+    fn from(news: News<'_>) -> Self {
+        if news.is_first { Self::Acknowledged(news.into()) } else { Self::Advanced(news.into()) }
     }
 }
 

@@ -6,7 +6,7 @@
 //! cannot take its money. If it is not sent after all, neither are they. Every other row goes at once.
 //!
 //! Only fundings are awaited in the order of their answers. The others are awaited in the batch's
-//! order, and each answer is written out at once, so a row holds little while it is under way.
+//! order, and each answer is written out as it arrives, so a row holds little while it is under way.
 
 mod read;
 
@@ -16,22 +16,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures::{
-    StreamExt,
-    stream::{FuturesOrdered, FuturesUnordered},
-};
+use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::task::coop::{consume_budget, unconstrained};
-use tollgate_client::{AnswerSlot, Client};
+use tollgate_client::Client;
 use tollgate_ledger::WalletId;
 
 use crate::{
+    answers::Answers,
     api::{Code, Effect, Outcome, Problem, Text},
-    json::{self, OUTCOME_BYTES},
-    submission::{Sent, Submission},
+    submission::{Collected, Sent, Submission},
 };
 
 /// The whole batch has one deadline. A row is not sent with less than this much of it left.
 const TIME_LEFT_MIN: Duration = Duration::from_secs(1);
+/// So many rows that go at once share one reading of the clock.
+const ROWS_PER_READING: usize = 64;
 
 type Answer = Result<Outcome, Problem>;
 
@@ -47,7 +46,7 @@ struct Row {
 enum Stage {
     /// It waits for a funding, or is one that others wait for.
     Waiting,
-    Sent(Sent),
+    Sent(Collected),
     Answered(Box<Answer>),
 }
 
@@ -56,68 +55,88 @@ pub async fn answer(
     client: &Client,
     rows: Vec<Result<Submission, Problem>>,
 ) -> Result<Vec<u8>, Problem> {
-    let mut stages = send(client, rows).await.into_iter();
-    let mut results = Results::new(stages.len());
-    while let Some(stage) = stages.next() {
-        consume_budget().await;
-        let Stage::Sent(mut sent) = stage else {
-            results.push(&stage.answer(client).await);
-            continue;
-        };
-        match sent.outcome(client).await {
-            Ok(outcome) => results.push(&Ok(outcome)),
-            // Explaining an error may take a round trip, so the remaining rows share theirs.
-            Err(error) => {
-                let rest = stages.by_ref().map(|stage| unconstrained(stage.answer(client)));
-                let rest = FuturesOrdered::from_iter(rest).collect::<Vec<_>>();
-                let (problem, rest) =
-                    tokio::join!(Problem::explained(client, sent.id, error), rest);
-                for answer in [Err(problem)].into_iter().chain(rest) {
-                    consume_budget().await;
-                    results.push(&answer);
-                }
+    let (count, answers) = (rows.len(), Answers::new(rows.len()));
+    let mut stages = send(client, rows, &answers).await.into_iter().enumerate();
+    // A token that was refused for every payment is the request's problem, and not each payment's.
+    let (mut denials, mut first_denial) = (0, None);
+    let mut refuse = |index, problem: Problem| {
+        answers.put(index, &problem);
+        if problem.refuses_token() && problem.effect == Some(Effect::None) {
+            denials += 1;
+            if index == 0 {
+                first_denial = Some(Problem { id: None, ..problem });
             }
         }
+    };
+    while let Some((index, stage)) = stages.next() {
+        consume_budget().await;
+        let Stage::Sent(mut sent) = stage else {
+            if let Err(problem) = Box::pin(stage.write(client, &answers, index)).await {
+                refuse(index, problem);
+            }
+            continue;
+        };
+        let Err(error) = sent.written(client, &answers, index).await else { continue };
+        // Explaining an error may take a round trip, so the remaining rows share theirs.
+        let answers = &answers;
+        let rest = stages.by_ref().map(|(index, stage)| {
+            unconstrained(
+                async move { Some((index, stage.write(client, answers, index).await.err()?)) },
+            )
+        });
+        let rest = FuturesUnordered::from_iter(rest).collect::<Vec<_>>();
+        let (problem, rest) = tokio::join!(sent.explain(client, error), rest);
+        for (index, problem) in rest.into_iter().flatten().chain([(index, problem)]) {
+            consume_budget().await;
+            refuse(index, problem);
+        }
     }
-    results.finish()
+    first_denial.filter(|_| denials == count).map_or_else(|| Ok(answers.into_results()), Err)
 }
 
 /// Ends once each row has been sent or answered.
-async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<Stage> {
-    let deadline = Instant::now() + client.deadline();
+async fn send(
+    client: &Client,
+    rows: Vec<Result<Submission, Problem>>,
+    answers: &Answers,
+) -> Vec<Stage> {
+    let mut now = Instant::now();
+    let (deadline, mut hasty) = (now + client.deadline(), client.clone());
     let named: HashSet<_> = rows.iter().flatten().flat_map(Submission::fundings).cloned().collect();
-    let (mut stages, mut slots) = (Vec::with_capacity(rows.len()), AnswerSlot::many(rows.len()));
+    let mut stages = Vec::with_capacity(rows.len());
     let mut waiting: HashMap<WalletId, VecDeque<Row>> = HashMap::new();
     let mut unsent: HashMap<WalletId, Problem> = HashMap::new();
     // Gives a future of the answer if another row may wait for it.
-    let mut start = |row: Row, stages: &mut [Stage]| {
+    let mut start = |row: Row, stages: &mut [Stage], now: Instant| {
         let (index, transfer) = (row.index, &row.submission.transfer);
         let funded = named.contains(&transfer.id).then(|| Vec::from_iter(transfer.payees()));
         let payer = transfer.id.wallet;
-        let time_left = deadline.saturating_duration_since(Instant::now());
-        let stage = match row.refusal(stages, unsent.get(&payer), time_left) {
-            Some(problem) => {
-                unsent.entry(payer).or_insert_with(|| problem.clone());
-                Stage::Answered(Box::new(Err(problem)))
-            }
-            None => {
-                let slot = slots.next().expect("each row has one");
-                Stage::Sent(row.submission.send(&client.with_deadline(time_left), slot))
-            }
-        };
+        let time_left = deadline.saturating_duration_since(now);
+        if let Some(problem) = row.refusal(stages, unsent.get(&payer), time_left) {
+            unsent.entry(payer).or_insert_with(|| problem.clone());
+            let Some(funded) = funded else {
+                stages[index] = Stage::Answered(Box::new(Err(problem)));
+                return None;
+            };
+            return Some(await_funding(client, index, funded, Err(problem)));
+        }
+        if hasty.deadline() != time_left {
+            hasty = client.with_deadline(time_left);
+        }
         let Some(funded) = funded else {
-            stages[index] = stage;
+            stages[index] = Stage::Sent(row.submission.send_to(&hasty, answers, index));
             return None;
         };
-        // Tokio's budget would have the set poll all of its rows again after every hundred or so.
-        // The loops below yield instead.
-        Some(unconstrained(Box::pin(async move { (index, funded, stage.answer(client).await) })))
+        Some(await_funding(client, index, funded, Ok(row.submission.send(&hasty))))
     };
 
     let (mut indexes, mut awaited) = (HashMap::new(), FuturesUnordered::new());
     for (index, row) in rows.into_iter().enumerate() {
         // Single transfers share this thread, and must not wait for a whole payroll.
         consume_budget().await;
+        if index % ROWS_PER_READING == 0 {
+            now = Instant::now();
+        }
         let submission = match row {
             Ok(submission) => submission,
             Err(problem) => {
@@ -134,7 +153,7 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
         }
         let row = Row { index, submission, fundings };
         if row.fundings.is_empty() && !waiting.contains_key(&payer) {
-            awaited.extend(start(row, &mut stages));
+            awaited.extend(start(row, &mut stages, now));
         } else {
             waiting.entry(payer).or_default().push_back(row);
         }
@@ -147,7 +166,7 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
         for payee in funded {
             let Some(queue) = waiting.get_mut(&payee) else { continue };
             while let Some(row) = queue.pop_front_if(|row| row.is_ready(&stages)) {
-                awaited.extend(start(row, &mut stages));
+                awaited.extend(start(row, &mut stages, Instant::now()));
                 consume_budget().await;
             }
         }
@@ -155,12 +174,30 @@ async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Vec<St
     stages
 }
 
+/// Gives a row's index, the wallets that it pays, and its answer.
+fn await_funding(
+    client: &Client,
+    index: usize,
+    funded: Vec<WalletId>,
+    sent: Result<Sent, Problem>,
+) -> impl Future<Output = (usize, Vec<WalletId>, Answer)> {
+    // Tokio's budget would have a set poll all of its rows again after every hundred or so. The loops
+    // that use the set yield instead.
+    unconstrained(Box::pin(
+        async move { (index, funded, async { sent?.answer(client).await }.await) },
+    ))
+}
+
 impl Stage {
-    async fn answer(self, client: &Client) -> Answer {
+    /// Waits until the row's outcome has been written. A problem is left to the caller.
+    async fn write(self, client: &Client, answers: &Answers, index: usize) -> Result<(), Problem> {
         match self {
             Self::Waiting => unreachable!("a row waits only for earlier rows"),
-            Self::Sent(sent) => sent.answer(client).await,
-            Self::Answered(answer) => *answer,
+            Self::Sent(mut sent) => match sent.written(client, answers, index).await {
+                Ok(()) => Ok(()),
+                Err(error) => Err(Box::pin(sent.explain(client, error)).await),
+            },
+            Self::Answered(answer) => answer.map(|outcome| answers.put(index, &outcome)),
         }
     }
 
@@ -169,41 +206,6 @@ impl Stage {
             Self::Answered(answer) => Some(answer),
             Self::Waiting | Self::Sent(_) => None,
         }
-    }
-}
-
-/// The answer to a batch of one row or more, as it is being written.
-struct Results {
-    json: Vec<u8>,
-    /// The first row's problem, for as long as every row's token has been refused.
-    denial: Option<Problem>,
-}
-
-impl Results {
-    fn new(rows: usize) -> Self {
-        Self { json: Vec::with_capacity(rows * OUTCOME_BYTES), denial: None }
-    }
-
-    fn push(&mut self, answer: &Answer) {
-        let is_denial = |it: &&Problem| it.refuses_token() && it.effect == Some(Effect::None);
-        let denial = answer.as_ref().err().filter(is_denial);
-        if self.json.is_empty() {
-            self.json.extend(br#"{"results":["#);
-            self.denial = denial.cloned();
-        } else {
-            self.json.push(b',');
-            self.denial.take_if(|_| denial.is_none());
-        }
-        match answer {
-            Ok(outcome) => outcome.append_to(&mut self.json),
-            Err(problem) => json::append(&mut self.json, problem),
-        }
-    }
-
-    /// A token that was refused for every payment is the request's problem, and not each payment's.
-    fn finish(mut self) -> Result<Vec<u8>, Problem> {
-        self.json.extend(b"]}");
-        self.denial.map_or(Ok(self.json), |denial| Err(Problem { id: None, ..denial }))
     }
 }
 

@@ -32,7 +32,11 @@ impl Hints {
     /// An answer about one wallet, with the hint for that wallet's shard. Call it once the answer has
     /// come, so that it names the leader who gave it.
     pub fn add(&self, client: &Client, wallet: WalletId, answer: impl Serialize) -> Response {
-        let mut response = Json(answer).into_response();
+        self.add_to(client, wallet, Json(answer).into_response())
+    }
+
+    /// The same for an answer that has been written.
+    pub fn add_to(&self, client: &Client, wallet: WalletId, mut response: Response) -> Response {
         if let Some(hint) = self.hint(client, wallet) {
             response.headers_mut().insert(HEADER, hint);
         }

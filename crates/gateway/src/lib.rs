@@ -5,6 +5,7 @@
 //! at any time. A request goes from `listener` through `middleware` to one of the `routes`.
 
 mod advice;
+mod answers;
 pub mod api;
 mod batch;
 mod budget;

@@ -2,11 +2,12 @@
 
 use futures::future::select_all;
 use smallvec::SmallVec;
-use tollgate_client::{self as client, Acknowledgment, AnswerSlot, Client, ErrorKind};
+use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
 use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
 use tollgate_wire::after_flaw;
 
 use crate::{
+    answers::Answers,
     api::{Code, Outcome, Problem, Text, TransferRequest},
     idempotency::IdempotencyKey,
 };
@@ -51,35 +52,71 @@ impl Submission {
 
     /// Sends it at once. The client library follows a ticket by itself, so a revert is committed and
     /// told even if nobody asks.
-    pub fn send(self, client: &Client, slot: AnswerSlot) -> Sent {
+    pub fn send(self, client: &Client) -> Sent {
         let Self { transfer, after, tier, downgrade } = self;
         let (id, wait) = (transfer.id.clone(), Wait::of(client, &transfer, tier));
-        let answer =
-            client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after, slot);
+        let answer = client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after);
         Sent { id, wait, answer }
+    }
+
+    /// The same, but its outcome is written to one place of `answers`, which is quicker.
+    pub fn send_to(self, client: &Client, answers: &Answers, place: usize) -> Collected {
+        let Self { transfer, after, tier, downgrade } = self;
+        let (id, wait) = (transfer.id.clone(), Wait::of(client, &transfer, tier));
+        let debit = if let Wait::Escrow(_) = wait {
+            Some(client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after))
+        } else {
+            client.submit_to((answers.collector(), place), transfer, wait.tier(), downgrade, after);
+            None
+        };
+        Collected { id, wait, debit }
+    }
+}
+
+/// A transfer whose outcome goes to [`Answers`].
+pub struct Collected {
+    id: TransferId,
+    wait: Wait,
+    /// Its answer instead, if that is only about the debit, and so is not what the caller is told.
+    debit: Option<Acknowledgment>,
+}
+
+impl Collected {
+    /// Waits until its outcome has been written. It may be called only once.
+    pub async fn written(
+        &mut self,
+        client: &Client,
+        answers: &Answers,
+        place: usize,
+    ) -> Result<(), client::Error> {
+        let Some(debit) = self.debit.take() else {
+            return self.wait.while_reachable(client, answers.written(place)).await;
+        };
+        answers.put(place, &Box::pin(self.wait.outcome(client, debit)).await?);
+        Ok(())
+    }
+
+    /// What the caller is told of an error. That may take a round trip.
+    pub async fn explain(self, client: &Client, error: client::Error) -> Problem {
+        Problem::explained(client, self.id, error).await
     }
 }
 
 /// A transfer that is on its way.
 pub struct Sent {
-    pub id: TransferId,
+    id: TransferId,
     wait: Wait,
     answer: Acknowledgment,
 }
 
 impl Sent {
     /// Waits for what the caller is told.
-    pub async fn answer(mut self, client: &Client) -> Result<Outcome, Problem> {
-        let error = match self.outcome(client).await {
+    pub async fn answer(self, client: &Client) -> Result<Outcome, Problem> {
+        let error = match self.wait.outcome(client, self.answer).await {
             Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
         Err(Box::pin(Problem::explained(client, self.id, error)).await)
-    }
-
-    /// The same, but leaves an error unexplained. It may be called only once.
-    pub async fn outcome(&mut self, client: &Client) -> Result<Outcome, client::Error> {
-        self.wait.until_over(client, &mut self.answer).await.map(Outcome::from)
     }
 }
 
@@ -118,35 +155,40 @@ impl Wait {
         }
     }
 
-    async fn until_over(
+    async fn outcome(
         &self,
         client: &Client,
-        sent: &mut Acknowledgment,
-    ) -> Result<client::Outcome, client::Error> {
-        let unreachable = |shard, progress| {
-            let why = format!(
-                "the payee's shard {shard} cannot be reached, and the payment {progress}; ask \
-                 again under the same ID"
-            );
-            client::Error { kind: ErrorKind::Unreachable(why), effect: client::Effect::Unknown }
-        };
-        match *self {
-            Self::Payer(_) => sent.await,
-            Self::Credit(ref shards) => tokio::select! {
-                biased;
-                acknowledged = sent => acknowledged,
-                // Boxed, so that a transfer that need not wait does not carry the room for it.
-                shard = async { Box::pin(first_unreachable(client, shards)).await } => Err(unreachable(shard, "may be in escrow")),
-            },
-            Self::Escrow(shard) => {
-                let outcome = sent.await?;
-                if !outcome.status.satisfies(Tier::Safe) {
-                    return Err(unreachable(shard, "is in escrow"));
-                }
-                Ok(client::Outcome { tier: Tier::Safe, ..outcome })
-            }
+        sent: Acknowledgment,
+    ) -> Result<Outcome, client::Error> {
+        let outcome = self.while_reachable(client, sent).await?;
+        let Self::Escrow(shard) = *self else { return Ok(outcome.into()) };
+        if !outcome.status.satisfies(Tier::Safe) {
+            return Err(unreachable(shard, "is in escrow"));
+        }
+        Ok(client::Outcome { tier: Tier::Safe, ..outcome }.into())
+    }
+
+    async fn while_reachable<T>(
+        &self,
+        client: &Client,
+        answer: impl Future<Output = Result<T, client::Error>>,
+    ) -> Result<T, client::Error> {
+        let Self::Credit(shards) = self else { return answer.await };
+        tokio::select! {
+            biased;
+            answer = answer => answer,
+            // Boxed, so that a transfer that need not wait does not carry the room for it.
+            shard = async { Box::pin(first_unreachable(client, shards)).await } => Err(unreachable(shard, "may be in escrow")),
         }
     }
+}
+
+fn unreachable(shard: ShardId, progress: &str) -> client::Error {
+    let why = format!(
+        "the payee's shard {shard} cannot be reached, and the payment {progress}; ask again under \
+         the same ID"
+    );
+    client::Error { kind: ErrorKind::Unreachable(why), effect: client::Effect::Unknown }
 }
 
 async fn first_unreachable(client: &Client, shards: &[ShardId]) -> ShardId {

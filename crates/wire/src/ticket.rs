@@ -51,6 +51,19 @@ impl Seal {
         let tag = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Self { term, funder: funder.cloned().map(Box::new), tag }
     }
+
+    /// Appends the text of the ticket that this seal makes with `transfer`.
+    pub fn append_ticket(&self, transfer: &Transfer, text: &mut Vec<u8>) {
+        let write = |it: &mut Writer| {
+            let it = it.transfer(transfer).filter(|_| self.funder.is_none())?;
+            it.number(self.term).none().bytes(self.tag).end()
+        };
+        with_encoding(&(transfer, self), write, |bytes| {
+            let start = text.len();
+            text.resize(start + (4 * bytes.len()).div_ceil(3), 0);
+            BASE64_URL_SAFE_NO_PAD.encode_slice(bytes, &mut text[start..]).expect("there is room");
+        });
+    }
 }
 
 impl Ticket {
@@ -70,8 +83,9 @@ pub struct BadTicket;
 
 impl fmt::Display for Ticket {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
-        f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
+        let mut text = Vec::new();
+        self.seal.append_ticket(&self.transfer, &mut text);
+        f.write_str(str::from_utf8(&text).map_err(|_| fmt::Error)?)
     }
 }
 
@@ -90,6 +104,21 @@ impl FromStr for Ticket {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_ticket_comes_back_from_its_text() {
+        let keys = ["k".into(), "k".repeat(64), "01890a5d-ac96-774b-bcce-b302099a8057".into()];
+        for (key, number) in
+            keys.iter().flat_map(|key| (0..64).map(move |it| (key, u64::MAX >> it)))
+        {
+            let id: TransferId = format!("{number}:{key}").parse().unwrap();
+            let (kind, amount) =
+                (tollgate_ledger::Kind::Payment(id.wallet), tollgate_ledger::Amount(number));
+            let transfer = Transfer::new(id, kind, amount);
+            let ticket = Ticket { seal: Seal::new(&[7; 32], number, &transfer, None), transfer };
+            assert_eq!(ticket.to_string().parse(), Ok(ticket));
+        }
+    }
 
     #[test]
     fn a_released_ticket_keeps_its_text_and_its_seal() {

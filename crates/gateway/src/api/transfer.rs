@@ -3,7 +3,7 @@
 // A new kind of transfer, step or status must be given its place in the API.
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
-use std::{borrow::Cow, io::Write};
+use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
@@ -413,135 +413,6 @@ impl From<tollgate_client::Outcome> for Outcome {
             term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),
-        }
-    }
-}
-
-impl Outcome {
-    /// Writes what `Serialize` would. That spends most of its time in looking for characters to
-    /// escape, which no field's name, key or ticket has.
-    pub(crate) fn append_to(&self, json: &mut Vec<u8>) {
-        macro_rules! fields {
-            ($($name:ident),+) => {$(
-                json.extend_from_slice(concat!(",\"", stringify!($name), "\":").as_bytes());
-                crate::json::append(json, $name);
-            )+};
-        }
-        let Self {
-            transfer,
-            status,
-            tier,
-            downgraded,
-            reason,
-            caused_by,
-            ticket,
-            term,
-            depends_on,
-            legs,
-        } = self;
-        let Movement {
-            id: Text(id),
-            key: Text(key),
-            kind,
-            from,
-            to,
-            amount,
-            reference,
-            hold,
-            keep,
-            asset,
-            refund_of: None,
-            leg: None,
-            leg_count: None,
-            part_of: None,
-        } = transfer
-        else {
-            return crate::json::append(json, self);
-        };
-        json.extend_from_slice(br#"{"id":""#);
-        crate::json::append(json, &id.transfer.wallet.get());
-        json.push(b':');
-        let start = json.len();
-        _ = write!(json, "{key}");
-        json.push(b'"');
-        let key_and_quote = start..json.len();
-        json.extend_from_slice(br#","key":""#);
-        json.extend_from_within(key_and_quote);
-        fields!(kind, from, to, amount);
-        if asset.is_some() {
-            fields!(asset);
-        }
-        if reference.is_some() {
-            fields!(reference);
-        }
-        if hold.is_some() {
-            fields!(hold, keep);
-        }
-        fields!(status, tier, downgraded, reason, caused_by);
-        match ticket {
-            Some(Text(ticket)) => _ = write!(json, r#","ticket":"{ticket}""#),
-            None => json.extend_from_slice(br#","ticket":null"#),
-        }
-        fields!(term, depends_on);
-        if !legs.is_empty() {
-            fields!(legs);
-        }
-        json.push(b'}');
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tollgate_ledger::{Amount, Reason};
-    use tollgate_wire::{Cap, Seal};
-
-    use super::*;
-
-    #[test]
-    fn an_outcome_is_written_as_serde_would_write_it() {
-        let ids = ["18446744073709551615:a_B.-", "1:01890a5d-ac96-774b-bcce-b302099a8057"];
-        let ids = ids.map(|id| id.parse::<TransferId>().unwrap());
-        let kinds = [Kind::Payment(ids[0].wallet), Kind::Issue, Kind::Redemption];
-        for (id, kind) in ids.iter().flat_map(|id| kinds.map(|kind| (id.clone(), kind))) {
-            let transfer = Transfer::new(id.clone(), kind, Amount(id.wallet.get()));
-            let seal = Seal::new(&[7; 32], 3, &transfer, Some(&ids[0]));
-            let plain = tollgate_client::Outcome {
-                transfer: transfer.clone(),
-                asset: Asset::DEFAULT,
-                status: ledger::Status::Completed,
-                tier: Tier::Safe,
-                downgraded: None,
-                ticket: None,
-                depends_on: Vec::new(),
-                resent: false,
-                hold: None,
-                leg_statuses: Box::default(),
-            };
-            let cause = Some(ids[1].clone().into());
-            let full = tollgate_client::Outcome {
-                status: ledger::Status::Reverted { reason: Reason::LeaderLost, cause },
-                asset: "EUR".parse().unwrap(),
-                downgraded: Some(Cap::Amount),
-                ticket: Some(Ticket { transfer, seal }),
-                depends_on: ids.to_vec(),
-                ..plain.clone()
-            };
-            let legs = vec![Leg { to: ids[0].wallet, amount: Amount(1) }; 2];
-            let capture = Capture { hold: ids[0].key.clone(), keep: true };
-            let split = Transfer::split(ids[1].clone(), legs).with_capture(Some(capture));
-            let split = tollgate_client::Outcome {
-                transfer: split.with_reference("\"\n".parse().ok()),
-                ..plain.clone()
-            };
-            let leg = split.clone().into_part(Some(1)).unwrap();
-            for outcome in [plain, full, split, leg].map(Outcome::from) {
-                let mut json = Vec::new();
-                outcome.append_to(&mut json);
-                assert_eq!(
-                    str::from_utf8(&json).unwrap(),
-                    serde_json::to_string(&outcome).unwrap()
-                );
-            }
         }
     }
 }

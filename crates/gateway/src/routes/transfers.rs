@@ -8,13 +8,14 @@ use std::{
 use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tollgate_client::{AnswerSlot, Client};
+use tollgate_client::Client;
 use tollgate_ledger::{PartId, Tier, Transfer, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
 use utoipa::IntoParams;
 
 use crate::{
     Gateway,
+    answers::Answers,
     api::{
         Batch, BatchResults, Code, IssueRequest, Outcome, Problem, RedemptionRequest, Text,
         TierName, TransferRequest,
@@ -62,12 +63,15 @@ pub fn pay<'a>(
     let header = IdempotencyKey::parse(&head.headers)?;
     let payment = Submission::of_payment(decode_object(&json)?, header)?;
     let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
-    let sent = payment.send(&client, AnswerSlot::default());
+    let answers = Answers::new(1);
+    let mut sent = payment.send_to(&client, &answers, 0);
     Ok(async move {
-        let outcome = sent.answer(&client).await?;
+        if let Err(error) = sent.written(&client, &answers, 0).await {
+            return Err(Box::pin(sent.explain(&client, error)).await);
+        }
         drop(place);
         gateway.meters.time_transfer(asked, arrived.elapsed());
-        Ok(gateway.hints.add(&client, payer, outcome))
+        Ok(gateway.hints.add_to(&client, payer, json::response(answers.into_only())))
     })
 }
 
@@ -190,10 +194,8 @@ async fn submit_safely(
     after: Option<Vec<Text<PartId>>>,
 ) -> Result<Response, Problem> {
     let wallet = transfer.id.wallet;
-    let outcome = Submission::new(transfer, Tier::Safe, true, after)?
-        .send(client, AnswerSlot::default())
-        .answer(client)
-        .await?;
+    let outcome =
+        Submission::new(transfer, Tier::Safe, true, after)?.send(client).answer(client).await?;
     Ok(gateway.hints.add(client, wallet, outcome))
 }
 

@@ -3,7 +3,7 @@
 use std::{cell::Cell, time::Instant};
 
 use anyhow::Result;
-use tollgate_client::{AnswerSlot, Client};
+use tollgate_client::Client;
 use tollgate_ledger::{Capture, Reason, Status, Tier, Transfer};
 use tollgate_wire::Refusal;
 
@@ -22,15 +22,7 @@ impl Payroll {
             let capture = Transfer { id: row.id(), ..row.payment.clone() }
                 .with_capture(Some(Capture { hold, keep: true }));
             let send = async || {
-                client
-                    .submit_for_acknowledgment(
-                        capture.clone(),
-                        tier,
-                        false,
-                        Vec::new(),
-                        AnswerSlot::default(),
-                    )
-                    .await
+                client.submit_for_acknowledgment(capture.clone(), tier, false, Vec::new()).await
             };
             row.state = match patiently(client, send).await {
                 Ok(outcome) => {
