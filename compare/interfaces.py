@@ -111,7 +111,7 @@ class Run:
             return calls
         for (_, expected), (_, answer) in zip(calls, played["calls"], strict=True):
             check(f"{op}: {row}", expected, answer)
-        items = sum(len(expected) for _, expected in calls)
+        items = sum(len(body.get("ids", expected)) for body, expected in calls)
         if row and lanes == 1 and len(calls) > 1:
             self.figures[f"{row}, ms"] = 1e3 * statistics.median(it[0] for it in played["calls"])
         elif row:

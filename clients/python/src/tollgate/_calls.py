@@ -26,6 +26,7 @@ from ._types import (
     Wallet,
     payment_json,
     with_reference,
+    with_terms,
 )
 
 P = ParamSpec("P")
@@ -181,7 +182,7 @@ class Calls:
         lost.
         """
         body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
-        body.update(tier=tier, downgrade=downgrade, after=list(after))
+        body = with_terms(body, tier, downgrade, after)
         deadline = Deadline(self._sender.deadline_s)
         try:
             return await self._submit("transfers", payer, body, deadline)

@@ -17,7 +17,11 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
             return True
         wallet, _, key = answer["id"].partition(":")
         return key == request["key"] and int(wallet) == int(request.get("from") or request["to"])
-    if int(answer["from"] or 0) != int(request.get("from", 0)) or _paid(answer) != _paid(request):
+    if int(answer["from"] or 0) != int(request.get("from", 0)):
+        return False
+    to = answer.get("to")
+    is_as_sent = to and to == request.get("to") and answer["amount"] == request["amount"]
+    if not is_as_sent and _paid(answer) != _paid(request):
         return False
     names_asset = answer.get("kind") in ("issue", "redemption")
     if names_asset and answer.get("asset") != request.get("asset"):

@@ -8,8 +8,9 @@ import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
+T = TypeVar("T")
 Json = dict[str, Any]
 Tier = Literal["instant", "fast", "safe"]
 Order = Literal["newest", "oldest"]
@@ -29,6 +30,13 @@ def new_key() -> str:
 
 def _optional(number: int | str | None) -> int | None:
     return None if number is None else int(number)
+
+
+def _new(cls: type[T], fields: Json) -> T:
+    """A frozen class's own `__init__` takes several times as long."""
+    instance = object.__new__(cls)
+    object.__setattr__(instance, "__dict__", fields)
+    return instance
 
 
 class Leg(NamedTuple):
@@ -77,7 +85,7 @@ class Payment:
             self.refund_of,
             self.leg,
         )
-        return body | {"tier": self.tier, "downgrade": self.downgrade, "after": list(self.after)}
+        return with_terms(body, self.tier, self.downgrade, self.after)
 
 
 def payment_json(
@@ -101,6 +109,16 @@ def payment_json(
     if refund_of is not None or leg is not None:
         body.update(refund_of=refund_of, leg=leg)
     return with_reference(body, reference)
+
+
+def with_terms(body: Json, tier: Tier, downgrade: bool, after: Sequence[str]) -> Json:
+    """Adds what a resend may change."""
+    body["tier"] = tier
+    if downgrade is not True:
+        body["downgrade"] = downgrade
+    if after := list(after):
+        body["after"] = after
+    return body
 
 
 def payee_of(payee: int | str | None, refund_of: str | None) -> int | str:
@@ -162,32 +180,30 @@ class Outcome:
 
     @classmethod
     def from_json(cls, json: Json) -> Outcome:
-        # A frozen class's own `__init__` takes three times as long.
-        outcome = object.__new__(cls)
-        outcome.__dict__.update(
-            id=json["id"],
-            key=json["key"],
-            payer=_optional(json["from"]),
-            payee=_optional(json["to"]),
-            amount=int(json["amount"]),
-            status=json["status"],
-            tier=json["tier"],
-            downgraded=json["downgraded"],
-            reason=json["reason"],
-            caused_by=json["caused_by"],
-            ticket=json["ticket"],
-            depends_on=tuple(json["depends_on"]),
-            reference=json.get("reference"),
-        )
+        fields = {
+            "id": json["id"],
+            "key": json["key"],
+            "payer": _optional(json["from"]),
+            "payee": _optional(json["to"]),
+            "amount": int(json["amount"]),
+            "status": json["status"],
+            "tier": json["tier"],
+            "downgraded": json["downgraded"],
+            "reason": json["reason"],
+            "caused_by": json["caused_by"],
+            "ticket": json["ticket"],
+            "depends_on": tuple(json["depends_on"]),
+            "reference": json.get("reference"),
+        }
         if "hold" in json:
-            outcome.__dict__.update(hold=json["hold"], keep=json["keep"])
+            fields.update(hold=json["hold"], keep=json["keep"])
         if "refund_of" in json:
-            outcome.__dict__.update(refund_of=json["refund_of"], leg=json.get("leg"))
+            fields.update(refund_of=json["refund_of"], leg=json.get("leg"))
         if "asset" in json:
-            outcome.__dict__["asset"] = json["asset"]
+            fields["asset"] = json["asset"]
         if "legs" in json:
-            outcome.__dict__["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
-        return outcome
+            fields["legs"] = tuple(map(LegOutcome.from_json, json["legs"]))
+        return _new(cls, fields)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -208,19 +224,18 @@ class Wallet:
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
-        wallet = object.__new__(cls)
-        wallet.__dict__.update(
-            id=int(json["id"]),
-            final=int(json["final"]),
-            reserved=int(json["reserved"]),
-            pending=int(json["pending"]),
-            depends_on=tuple(json["depends_on"]),
-            closed=json["closed"],
-            held=int(json["held"]),
-            frozen=json["frozen"],
-            asset=json.get("asset"),
-        )
-        return wallet
+        fields = {
+            "id": int(json["id"]),
+            "final": int(json["final"]),
+            "reserved": int(json["reserved"]),
+            "pending": int(json["pending"]),
+            "depends_on": tuple(json["depends_on"]),
+            "closed": json["closed"],
+            "held": int(json["held"]),
+            "frozen": json["frozen"],
+            "asset": json.get("asset"),
+        }
+        return _new(cls, fields)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -294,27 +309,27 @@ class Event:
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
-        event, get = object.__new__(cls), json.get
-        event.__dict__.update(
-            type=json["type"],
-            id=get("id"),
-            payer=_optional(get("from")),
-            payee=_optional(get("to")),
-            amount=_optional(get("amount")),
-            reason=get("reason"),
-            caused_by=get("caused_by"),
-            cursor=cursor,
-            json=json,
-            reference=get("reference"),
-            hold=get("hold"),
-            refund_of=get("refund_of"),
-            part_of=get("part_of"),
-            by=get("by"),
-            by_id=get("by_id"),
-            asset=get("asset"),
-            balance_after=_optional(get("balance_after")),
-        )
-        return event
+        get = json.get
+        fields = {
+            "type": json["type"],
+            "id": get("id"),
+            "payer": _optional(get("from")),
+            "payee": _optional(get("to")),
+            "amount": _optional(get("amount")),
+            "reason": get("reason"),
+            "caused_by": get("caused_by"),
+            "cursor": cursor,
+            "json": json,
+            "reference": get("reference"),
+            "hold": get("hold"),
+            "refund_of": get("refund_of"),
+            "part_of": get("part_of"),
+            "by": get("by"),
+            "by_id": get("by_id"),
+            "asset": get("asset"),
+            "balance_after": _optional(get("balance_after")),
+        }
+        return _new(cls, fields)
 
 
 class TollgateError(Exception):
