@@ -6,7 +6,8 @@ import { Client, type Issue, type Payment } from "../src/index.js";
 /** Each operation uses only some of these. */
 type Call = Payment &
   Issue & {
-    id: number & string;
+    /** A wallet's number, or else the text of a transfer's ID. */
+    id: number;
     ids: number[];
     transfers: Payment[];
     frozen: boolean;
@@ -30,10 +31,10 @@ const operations: Record<string, (call: Call) => Promise<unknown>> = {
   redeem: (call) => ledger.redeem(call),
   transfer: (call) => ledger.transfer(call),
   batch: ({ transfers }) => ledger.batch(transfers),
-  lookup: ({ id }) => ledger.lookup(id, { wait: "safe" }),
+  lookup: ({ id }) => ledger.lookup(String(id), { wait: "safe" }),
   authorize: (call) => ledger.authorize(call),
-  hold: ({ id }) => ledger.hold(id),
-  void: ({ id }) => ledger.void(id),
+  hold: ({ id }) => ledger.hold(String(id)),
+  void: ({ id }) => ledger.void(String(id)),
   freeze: ({ id, frozen }) => ledger.setFrozen(id, frozen),
   wallet: ({ id }) => ledger.wallet(id),
   wallets: ({ ids }) => ledger.wallets(ids),
