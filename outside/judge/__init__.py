@@ -54,5 +54,7 @@ def describe(history):
         "outcomes": Counter(f"{t.outcome or 'never happened'} {t.reason or ''}".strip() for t in transfers),
         "terms": Counter({f"shard {shard}": len(terms) for shard, terms in history.terms.items()}),
     }
+    if loaded := [call["sent"] for call in sends if call["kind"] == "payment" and call["sent"] < history.at_rest]:
+        print(f"rate: {len(loaded) / max(1, max(loaded) - min(loaded)):.0f} payments and legs sent a second")
     for title, counter in counts.items():
         print(f"{title}: {', '.join(f'{count} {name}' for name, count in counter.most_common() if count) or 'none'}")

@@ -21,7 +21,7 @@ REFERENCES = ["Order 17", "€" * 42, '=1+1,"<b>"\r\n\nid: 7\0']
 RICH, POOR, CLOSING, UNOPENED, BUYERS, PER_ASSET = 8, 60, 40, 2, 2, 3  # wallets on each shard
 # With so many that hardly change, most snapshots are incremental.
 SLEEPERS = 5_000
-RUSH_ROWS = 200
+RUSH_ROWS, RUSH_GAP_S = 200, 4
 
 
 def dated_key():
@@ -76,8 +76,7 @@ class Load:
         }  # fmt: skip
 
     async def run(self, pace, stop):
-        weights, rushes = self.weights(), pace.bulk / RUSH_ROWS
-        weights[self.rush], rate = sum(weights.values()) * rushes / pace.stories, pace.stories + rushes
+        weights = self.weights()
         running, busy, due = set(), Counter(), self.api.record.now()
 
         async def tell(story, payer):
@@ -88,8 +87,10 @@ class Load:
                 running.discard(asyncio.current_task())
 
         async with asyncio.TaskGroup() as group:
+            for _ in range(int(pace.bulk * RUSH_GAP_S / RUSH_ROWS)):
+                group.create_task(self.keep_rushing(stop))
             while not stop.is_set():
-                due = max(due + self.rng.expovariate(rate), self.api.record.now() - 0.1)
+                due = max(due + self.rng.expovariate(pace.stories), self.api.record.now() - 0.1)
                 await asyncio.sleep(due - self.api.record.now())
                 payer = self.rng.choice(self.wallets.rich)
                 if busy[payer % self.shards] < STORIES_PER_SHARD:
@@ -252,7 +253,13 @@ class Load:
         for call in await self.api.send_batch(requests):
             self.remember(call)
 
-    async def rush(self, _):
+    async def keep_rushing(self, stop):
+        """Many of these run side by side, so that neither a slow answer nor a busy recorder lowers the rate much."""
+        await asyncio.sleep(self.rng.uniform(0, RUSH_GAP_S))
+        while not stop.is_set():
+            await asyncio.gather(self.rush(), asyncio.sleep(RUSH_GAP_S))
+
+    async def rush(self):
         """A batch at one tier, in which a few payers are far busier than the rest."""
         rich, tier = self.wallets.rich, self.rng.choice(TIERS)
         payers = [rich[int(len(rich) * self.rng.random() ** 3)] for _ in range(RUSH_ROWS)]
