@@ -71,6 +71,11 @@ def a_refund_that_fits_is_too_much(history, _):
     reject(paid_within_a_shard(history, "refund_of"), "exceeds_payment")
 
 
+@forges("answers_name_their_asset")
+def euros_are_answered_for_as_the_default(history, _):
+    del call(history, "send", lambda body: "asset" in body)["body"]["asset"]
+
+
 @forges("assets_never_mix")
 def yen_enter_a_wallet_of_euros(history, _):
     pay_after_all(some(history, lambda t: (t.kind, t.outcome, t.reason) == ("payment", "rejected", "asset_mismatch")))

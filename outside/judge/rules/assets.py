@@ -20,3 +20,12 @@ def assets_never_mix(history, check):
     for id, wallet, line in shown:
         if transfer := history.transfers.get(id):
             check(history.asset(transfer) == history.assets.get(wallet), "it was shown as pending", line, telling=False)
+
+
+@rule("D125", "answers about payments and holds in a further asset")
+def answers_name_their_asset(history, check):
+    asked = [(history.asset(t), call) for t in history.transfers.values() for call in t.answers]
+    asked += [(history.assets.get(int(call["body"]["from"])), call) for call in history.answered("hold")]
+    for asset, call in asked:
+        if call["body"]["reason"] != "unknown_payer":
+            check(call["body"].get("asset") == asset, f"it is in {asset}", call, telling=asset)
