@@ -423,3 +423,80 @@ Only when every replica has done so does each shard commit that the version is *
 | the two steps among random faults | In the simulator, where the releases differ only in the versions that they speak |
 | a program that is too new | Only in unit tests, since no binary has dropped a version |
 | on Kubernetes | Not with two releases |
+
+## Disks
+
+| the rest of the shard | its own disk | what happens |
+|---|---|---|
+| has a leader and a majority without it | any | It catches up from them |
+| is all up, with or without a leader | any, unless most are bad or the longest log is on one that was put back | It catches up with the longest log. If most have rebooted, every other shard must answer first |
+| makes a majority only with it | not doubted, and with a mark, as after a crash or an upgrade | Its disk is trusted after the *grace*, which is `rejoin_grace_ms` (2 s) |
+| makes a majority only with it | not doubted, and without a mark, as after a reboot | It waits until the absent replicas return or are declared lost |
+| makes a majority only with it | doubted | It waits |
+| makes no majority even with it | any | It waits |
+
+A volume that has been rolled back looks exactly like one that has not. So a server keeps a *mark* outside it: a small file in `/dev/shm` that names the log's last synced write.
+The mark outlives the process, but not a reboot. At a start, it proves either that the disk is current or that it is old.
+It counts for a replica only once that replica has fully recovered, so that a second restart cannot hide an earlier rollback.
+
+| cause | what to do |
+|---|---|
+| A container gets a new `/dev/shm` at each start | Give it the machine's, or one that lasts as long as the machine's boot |
+| `systemd-logind` deletes an ordinary user's files there at logout | Use a system user, as the unit does, or set `RemoveIPC=no` |
+| There is no place for the mark, or another user has taken its name. The log and `tollgate status` warn of it | Make room, or remove that user's file, and restart the server. Another user's file is never believed |
+| One user has more than 4,096 marks | Nothing. Only the oldest that are not in use are deleted |
+
+A server that cannot update its mark removes it, and stops if it cannot do that either.
+
+So a whole cluster returns from a power cut without help, provided that the replicas of each shard all reach each other, and that each two shards have a pair of replicas that reach each other both ways.
+
+A cluster's first start, and the first after a restore, need every replica of every shard. Of a shard that has already begun, its leader and a majority are enough.
+
+After a reboot of most of a shard's machines, its new leader compares its books with those of every other shard. They must agree on the payments between them, and neither may have gone on without a commit that the other has recorded.
+Until then the leader serves no client, and the status lists it as a candidate. A cluster of one shard, or one with `strict = false`, skips this step.
+
+Run `trust-disk` and `vouch` on the machine while its server runs, as root or as the owner of the data folder. No token can give these orders, because a waiting replica may not know which tokens have been revoked.
+They exit with 1 if the server has not taken the order within a minute. If one of its replicas cannot be loaded, name the others.
+
+A damaged log is moved to `aside/` in the server's folder, and a replica's damaged files to `aside/` in its own, where they replace any earlier ones.
+One replica's records in the shared log are not kept there, so for a post-mortem copy the server's whole folder before you restart it.
+
+## The conditions of the known issues
+
+**One benchmark run under heavy overload reported a wrong answer, and its details were not kept.**
+The only cause that we have found is bug 328, which declined a funded payment, and is fixed.
+That bug does affect such traffic when the paths between shards stall. But 87 more overloaded runs, half of them without the fix, were all right, so it is not shown to be the cause.
+
+A shard that is running but has no leader also counts as away in these cases:
+
+- Most of its disks are doubted, because they are empty, damaged, copied or old.
+- One of its disks is doubted or has no mark, and cannot claim its seat.
+- Most of its disks have marks, which means that their machines have not rebooted.
+- Its logs cannot be compared before they are applied, as below.
+
+**After a power cut, a shard that cannot reach a second can hold up a third.** That happens if its logs cannot be compared until it has a leader, as when a refund lies only in the part of them that has not been applied.
+
+**After a reboot of most of its replicas, a shard is slow to find another if very few paths lead there.** At 64 shards it takes 15 s if each shard has only one replica that reaches the others,
+and over a minute if all paths between two shards work in only one direction. It finds no path at all if the replica that it can ask reaches the one that can answer only through a third, although payments could be relayed that way.
+
+A server reads all its books before it serves. At the target size, which is 40 million wallets on 64 shards, that is 930 to 1,050 MiB, and elections take up to a second more.
+To serve within 10 s of a reboot, give it a disk that reads about 120 MiB a second.
+These figures were measured with snapshots of about twice their present size, so they err on the safe side. Performance has current ones for eight large shards.
+
+| disk | time |
+|---|---|
+| 125 MiB and 3,000 operations a second | 9.0 s until escrow was resolved, with shards of five replicas |
+| 100 MiB and 500 operations a second | 11.4 s, measured in the same way |
+| below 58 MiB a second | The snapshots and the elections alone take 10 s |
+| 40 operations a second | Even six small replicas have missed the 10 s |
+| syncs that take a second | The 10 s were missed by up to 4 s |
+
+- **The shard stops committing after about a million log entries**, if the copy is still not done. That is 28 minutes at 625 entries a second. On a shared server, only four shards that have stopped in this way copy at a time.
+- **If the shard also loses its leader, the successor must first copy and apply all that was committed meanwhile.** Beyond about 1 GiB that takes more than 10 s, and a restart must read that log too.
+  A successor whose log begins at a fetched snapshot copies at most 256 MiB of what came before. If a follower that it needs lacks more, the shard waits until that one has a snapshot too.
+
+This happens only if the disk lacks a later claim to its seat, as a copy from before the last start does. It must also have the shard's longest log, with a credit or a report from another shard in the part that no other disk has.
+
+One election is enough if the rebooted shard knows of the later leader only through a third shard. It also waits if it cannot show that its own record of the rolled-back shard and another shard's record are from the same history.
+
+Another shard's record does not help if only one disk has it, and an empty or old disk answers in its place. If the true disk is put back later, its shard does not serve the credit.
