@@ -48,7 +48,7 @@ def steal_s() -> float:
 
 
 def sample_cores(root: int) -> Result:
-    """The cores that the busiest thread uses, which is the leader's, and that the hypervisor takes."""
+    """The cores that the leader's thread uses, as the busiest, and that the hypervisor takes."""
     time.sleep(WARMUP_S + 0.5)
     before, stolen = thread_times_ns(root), steal_s()
     time.sleep(SAMPLE_S)

@@ -32,9 +32,10 @@ use crate::{
     log_writer::LogWriter,
     lost,
     memory::MemoryBudget,
-    net::{Incoming, Network, PeerId},
+    net::{Incoming, PeerId},
     overload::Overload,
     saved_cluster::ClusterWriter,
+    socket_thread::{self, Sockets},
 };
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
@@ -63,7 +64,7 @@ pub struct EventLoop {
     pub memory: MemoryBudget,
     /// Empty between turns.
     pub output: Output,
-    pub network: Network<PeerMessage>,
+    pub network: Sockets<PeerMessage>,
     pub gossip: GossipFilter<Option<PeerId>>,
     pub overload: Overload,
     pub log: LogWriter,
@@ -89,7 +90,7 @@ impl Clock for SystemClock {
 impl EventLoop {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
-        self.network.finish(clock::now() + FINISH_MAX)?;
+        self.network.get().finish(clock::now() + FINISH_MAX)?;
         self.cluster_writer.file.flush()?;
         Ok(exit)
     }
@@ -104,10 +105,15 @@ impl EventLoop {
                 self.host.drain();
                 stop_by = Some(now + DRAIN_MAX);
             }
-            self.network.release_frames(now);
+            if !self.network.is_lent() {
+                self.network.get().release_frames(now);
+            }
             self.take_events(stop_by.is_some())?;
-            self.receive(now);
+            if !self.network.is_lent() {
+                self.receive(now)?;
+            }
             self.host.poll(&SystemClock, &mut self.output, |_, _| {});
+            self.take_input()?;
             self.follow_cluster();
             self.follow_version(now)?;
             if !self.output.vouched_for.is_empty() {
@@ -151,13 +157,16 @@ impl EventLoop {
     }
 
     fn wait(&mut self, turn_began: Instant, wake: Instant) -> Result<()> {
-        let is_behind = wake <= turn_began || self.network.has_input();
+        if self.network.is_lent() {
+            return Ok(());
+        }
+        let is_behind = wake <= turn_began || self.network.get().has_input();
         if self.is_shared && !is_behind {
             let gap = Duration::from_micros(self.host.cluster().settings.turn_gap_us);
             thread::sleep(gap.saturating_sub(clock::now() - turn_began));
         }
         let due = wake.max(clock::now());
-        self.network.wait(wake)?;
+        self.network.get().wait(wake)?;
         self.overload.note_delay(clock::now(), due);
         Ok(())
     }
@@ -220,7 +229,7 @@ impl EventLoop {
         if !self.store.keeps_mark() {
             loaded.replica.note_no_mark();
         }
-        self.network.add_seat(loaded.replica.cluster(), node)?;
+        self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));
         Ok(())
     }
@@ -251,23 +260,31 @@ impl EventLoop {
         Ok(Answer::Reached(nodes))
     }
 
-    fn receive(&mut self, now: Instant) {
+    fn receive(&mut self, now: Instant) -> Result<()> {
+        self.take_input()?;
         let host = &mut self.host;
-        self.network.set_long_strides(host.takes_long_strides(now));
-        let received = self.network.receive(now, host.waiting_calls());
-        // The process may have been paused since `now`.
-        host.note_read(clock::now());
-        for incoming in received {
-            match incoming {
-                Incoming::Peer { from, to, message } => host.handle_peer(from, to, message),
-                Incoming::PeerLost(node) => host.handle_peer_lost(node),
-                Incoming::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
-                Incoming::Cluster(node, cluster) => host.handle_refusal(node, *cluster),
-                Incoming::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
-                Incoming::Calls(to, session, calls) => host.handle_calls(to, session, calls),
-                Incoming::ClientGone(to, session) => host.handle_session_closed(to, session),
-            }
+        self.network.get().set_long_strides(host.takes_long_strides(now));
+        let received = self.network.get().receive(now, host.waiting_calls());
+        deliver(host, received);
+        if self.is_flat_out() {
+            self.network.lend(&mut Vec::new(), Duration::ZERO);
         }
+        Ok(())
+    }
+
+    /// Whether the next poll will take so long that the sockets should be served meanwhile.
+    fn is_flat_out(&mut self) -> bool {
+        // What is read for a replica that has stopped must not reach its next start.
+        self.output.stopped.is_empty() && self.network.is_worth_lending(self.host.waiting_calls())
+    }
+
+    /// Tells the host what has been read while it was polled.
+    fn take_input(&mut self) -> Result<()> {
+        // Senders were admitted by the cluster file and the version as they were before that poll.
+        let is_outdated = self.output.cluster_changed || self.output.accepted.is_some();
+        let input = self.network.take_input()?;
+        deliver(&mut self.host, input.filter(|it| !(is_outdated && it.names_sender())));
+        Ok(())
     }
 
     /// Takes up a change to the cluster file, before anything that relies on it is sent.
@@ -279,7 +296,7 @@ impl EventLoop {
             let cluster = self.host.cluster();
             self.cluster_writer.save(cluster);
             info!(revision = cluster.revision, "the cluster file has been revised");
-            self.network.reconfigure(clock::now(), cluster.clone());
+            self.network.get().reconfigure(clock::now(), cluster.clone());
             self.lifecycle.reconfigure(clock::now(), cluster);
         }
     }
@@ -289,12 +306,12 @@ impl EventLoop {
     fn follow_version(&mut self, now: Instant) -> Result<()> {
         if let Some(version) = self.output.accepted.take() {
             self.store.accept(version).context("cannot raise the data folder's format")?;
-            self.network.require(now, version);
+            self.network.get().require(now, version);
         }
-        if self.network.has_older_callers() {
+        if self.network.get().has_older_callers() {
             for (_, response, _) in &mut self.output.clients {
                 if let Ok(Reply::Status(status)) = &mut response.result {
-                    status.versions.older_clients = self.network.older_clients();
+                    status.versions.older_clients = self.network.get().older_clients();
                 }
             }
         }
@@ -311,31 +328,26 @@ impl EventLoop {
             output.peers.retain(|envelope| !envelope.message.is_flood());
         }
         for Envelope { from, to, message } in output.peers.drain(..) {
-            if self.gossip.allows(now, &message, || self.network.server_of(to)) {
-                self.network.post(now, from, to, message);
+            if self.gossip.allows(now, &message, || self.network.get().server_of(to)) {
+                self.network.get().post(now, from, to, message);
             }
         }
-        self.network.exchange_parcels(now, |index| _ = self.loops[index].wake());
-        let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
-        for block in output.clients.chunk_by(|a, b| (a.0, a.2) == (b.0, b.2)) {
-            let ((session, _, haste), responses) = (&block[0], block.iter().map(|(_, it, _)| it));
-            let patience = match haste {
-                Haste::Now => Duration::ZERO,
-                Haste::Soon => ride_along,
-                Haste::OnceClusterIsSaved => {
-                    responses.for_each(|it| self.cluster_writer.hold(*session, it.clone()));
-                    continue;
-                }
-            };
-            self.network.respond(now, *session, responses, patience);
+        self.network.get().exchange_parcels(now, |index| _ = self.loops[index].wake());
+        let must_wait = |(.., haste): &mut (_, _, Haste)| *haste == Haste::OnceClusterIsSaved;
+        for (session, response, _) in output.clients.extract_if(.., must_wait) {
+            self.cluster_writer.hold(session, response);
         }
-        output.clients.clear();
         output
             .tokens
             .drain(..)
-            .for_each(|(session, token)| self.network.note_token(session, token));
-        self.network.note_revoked(now, output.revoked.drain(..).collect());
-        self.network.flush(now);
+            .for_each(|(session, token)| self.network.get().note_token(session, token));
+        self.network.get().note_revoked(now, output.revoked.drain(..).collect());
+        let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
+        if self.is_flat_out() {
+            self.network.lend(&mut self.output.clients, ride_along);
+        } else {
+            socket_thread::respond(self.network.get(), now, &mut self.output.clients, ride_along);
+        }
     }
 
     /// Returns whether the host has been told of a sync.
@@ -378,7 +390,7 @@ impl EventLoop {
         let (cluster, mut has_moved) = (self.host.cluster(), false);
         for (node, stop) in self.output.stopped.drain(..) {
             has_moved |= matches!(stop, Stop::Moved | Stop::Replaced(_)) && !self.is_shared;
-            self.network.remove_seat(clock::now(), node);
+            self.network.get().remove_seat(clock::now(), node);
             self.lifecycle.note_stopped(clock::now(), node, stop)?;
         }
         let machine = cluster.machine(&self.machine.name);
@@ -391,6 +403,25 @@ impl EventLoop {
             warn!("stopping without a successor; tentative transfers may be reverted");
         }
         is_drained || now >= deadline
+    }
+}
+
+fn deliver(host: &mut Host<DiskArchive>, input: impl Iterator<Item = Incoming<PeerMessage>>) {
+    let mut input = input.peekable();
+    if input.peek().is_some() {
+        // The process may have been paused since the turn began.
+        host.note_read(clock::now());
+    }
+    for incoming in input {
+        match incoming {
+            Incoming::Peer { from, to, message } => host.handle_peer(from, to, message),
+            Incoming::PeerLost(node) => host.handle_peer_lost(node),
+            Incoming::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
+            Incoming::Cluster(node, cluster) => host.handle_refusal(node, *cluster),
+            Incoming::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
+            Incoming::Calls(to, session, calls) => host.handle_calls(to, session, calls),
+            Incoming::ClientGone(to, session) => host.handle_session_closed(to, session),
+        }
     }
 }
 

@@ -30,6 +30,7 @@ mod orders;
 mod overload;
 mod pool;
 mod saved_cluster;
+mod socket_thread;
 
 use std::path::PathBuf;
 

@@ -168,14 +168,19 @@ impl<M: Message> Network<M> {
         Ok(())
     }
 
+    pub fn has_few_replicas(&self) -> bool {
+        self.listeners.len() <= REPLICAS_MAX
+    }
+
     /// Judges by what this turn has brought whether the loop is flat out.
     pub(super) fn note_load(&mut self, now: Instant) {
+        let has_few_replicas = self.has_few_replicas();
         let WriteThread { thread, busy_until, .. } = &mut self.write_thread;
         busy_until.take_if(|until| *until <= now);
         let calls =
             |it: &Incoming<M>| if let Incoming::Calls(.., all) = it { all.len() } else { 0 };
         if thread.is_some()
-            && self.listeners.len() <= REPLICAS_MAX
+            && has_few_replicas
             && self.incoming.iter().map(calls).sum::<usize>() >= BUSY_CALLS_MIN
         {
             *busy_until = Some(now + BUSY_SPELL);
