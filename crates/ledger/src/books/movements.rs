@@ -4,7 +4,7 @@
 
 use super::{Books, Breach, require};
 use crate::{
-    Acceptance, Account, Amount, Archive, Asset, Attempt, Destination, Kind, Receipt, Report,
+    Acceptance, Account, Amount, Archive, Asset, Attempt, Destination, Fact, Kind, Receipt, Report,
     Return, ShardId, Step, Term, Transfer, Wallet, WalletId,
 };
 
@@ -21,6 +21,14 @@ impl Books {
         at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
+        if let Some([payer_earlier, payee_earlier]) = self.move_plainly(transfer) {
+            self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
+            let (transfer, step, downgraded) =
+                (transfer.clone(), Step::Completed, acceptance.downgraded());
+            let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded };
+            self.emit(fact, archive);
+            return Ok(());
+        }
         let asset = self.asset_of(transfer);
         let transfer = &*transfer.labelled(asset);
         if let Kind::Hold { expires_in_ms } = transfer.kind {
@@ -60,6 +68,37 @@ impl Books {
             self.count(transfer, tally, archive);
         }
         Ok(())
+    }
+
+    /// Makes a plain payment within the shard in one visit to each wallet, and links both to the next
+    /// event. Gives their earlier links. If any rule might have a say, it changes nothing.
+    #[inline(always)]
+    fn move_plainly(&mut self, transfer: &Transfer) -> Option<[u64; 2]> {
+        let (from, amount, number) = (transfer.id.wallet, transfer.amount, self.last_event() + 1);
+        let Kind::Payment(to) = transfer.kind else { return None };
+        if !transfer.details.is_empty() || self.remote(to).is_some() {
+            return None;
+        }
+        #[inline(always)]
+        fn change(
+            wallet: Option<&mut Wallet>,
+            last_event: u64,
+            sum: impl Fn(Amount) -> Option<Amount>,
+        ) -> Option<Wallet> {
+            let wallet =
+                wallet.filter(|it| !it.closed && !it.restrained && it.asset.is_default())?;
+            Some(std::mem::replace(
+                wallet,
+                Wallet { balance: sum(wallet.balance)?, last_event, ..*wallet },
+            ))
+        }
+        let payer = change(self.wallets.get_mut(from), number, |it| it.checked_sub(amount))?;
+        let Some(payee) = change(self.wallets.get_mut(to), number, |it| it.checked_add(amount))
+        else {
+            self.wallets.put(from, payer);
+            return None;
+        };
+        Some([payer.last_event, payee.last_event])
     }
 
     /// Takes the money of one part, which has left its source, as far as this shard can.
