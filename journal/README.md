@@ -78,6 +78,7 @@ in the repository.
 | [blocks](blocks.md) | Calls travel in blocks, and what is in flight lives in rings. Prefetching gained most, and a million a second is missed |
 | [overload](overload.md) | Servers read ahead, and refuse what would wait too long; clients no longer shed |
 | [busy-leader](busy-leader.md) | A leader's instructions counted, its writes on a thread, and a queue of committed transfers that nobody had seen |
+| [socket-thread](socket-thread.md) | A leader that is flat out lends its sockets to a second thread, and a plain payment visits each wallet once |
 | [apply-cost](apply-cost.md) | What every replica pays for a transfer: wallets, encoding, the archive's writes, huge pages and snapshots |
 | [history-reads](history-reads.md) | A wallet's history is read past the cache, with one opening of each table |
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |

@@ -60,9 +60,16 @@ and 119, 109 and 102 at `4d5d1244`. Neither was punctual there.
 The code grew. Without tests, the leader and speculation went from 7,804 lines to 9,514, or from 6,003 to 7,256 without comments and blank lines.
 Private state needs methods and signatures where a field was read before.
 
+## A second pass
+
+With refunds and holds, `leader.rs` had grown to 1,246 lines, and a third of them decided things. A transfer's way from submission to answer became the part `transfers`, which owns admission, the in-flight table, refunds and the retention.
+Admin requests, holds and cuts now propose their own ops. The six parts that all of them need are lent as one struct, `Commons`. A view of borrowed fields would have cost ten stores for each call, and was not built.
+
+Two hundred seeds with `--cancels` had equal digests. A safe transfer took 5,990 instructions before and 5,992 after, in the driver of [busy-leader](busy-leader.md).
+
 ## What is still ugly
 
-- `shard/src/leader.rs` routes every event between a leader's parts, and has over 1,100 lines. `Speculation` is one struct whose methods are spread over four files.
+- `shard/src/leader.rs` routes every event between a leader's parts, and has about 870 lines. `Speculation` is one struct whose methods are spread over four files.
 - Some words still have two meanings. A *report* is a channel's in the ledger, and a rejoining peer's in consensus;
   *standing* is two types as well. A *flight* is a leader's from a slow machine, and also a request under way.
 - The ledger's statuses and steps are spelt out again in the gateway's JSON and in the checker's history. That
