@@ -18,15 +18,15 @@ from usage import family_ticks
 BRIEF = "--mix brief --onward 0"
 SAFE, INSTANT = f"{BRIEF} --tiers 0,0,1", f"{BRIEF} --tiers 1,0,0"
 READS = "--mix wallet --onward 0 --declines 0 --salaries 0 --tiers 0,0,1 --reads 20"
-# The flags of each load, and its rate. Those of one case share a cluster.
-CASES = {
-    "safe": {"safe": (SAFE, 1_000_000)},
+# The flags of each load, and its rate unless that is --overload. A case has one cluster.
+CASES: dict[str, dict[str, tuple[str, int | None]]] = {
+    "safe": {"safe": (SAFE, None)},
     "instant": {
         "instant": (INSTANT, 600_000),
         "one payer": (f"{INSTANT} --merchant 0 --hot-payer-rate 300000", 300_000),
     },
     "lone": {"lone transfer": (SAFE, 200), "lone read": (READS, 10)},
-    "random": {"random keys": (f"{SAFE} --keys random", 1_000_000)},
+    "random": {"random keys": (f"{SAFE} --keys random", None)},
 }
 LONE_ACCOUNTS = 10_000
 FILL_S = 20
@@ -78,6 +78,7 @@ def main() -> None:
     parser.add_argument("builds", nargs="*", help="to take turns with --tollgate")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), help="to run")
     parser.add_argument("--history", type=int, default=100_000_000, help="of random keys")
+    parser.add_argument("--overload", type=int, default=1_000_000, help="the safe rate to offer")
     args, table = parser.parse_args(), Table()
     for build in [*args.builds, str(args.tollgate)] * args.runs:
         *variables, binary = build.split()
@@ -86,7 +87,8 @@ def main() -> None:
             own.accounts = LONE_ACCOUNTS if case == "lone" else args.accounts
             environment = patch.dict(os.environ, (it.split("=") for it in variables))
             with environment, Tollgate(own) as cluster:
-                for name, (flags, rate) in CASES[case].items():
+                for name, (flags, own_rate) in CASES[case].items():
+                    rate = own_rate or args.overload
                     missing = args.history if case == "random" else 0
                     while missing > 0:
                         missing -= FILL_S * offer(cluster, flags, rate, 0, FILL_S)["goodput"]
