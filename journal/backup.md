@@ -82,3 +82,27 @@ That is 46 bytes an event. A backup takes 1.1 million events a second, a restore
 | 100,000, with 98% across | 2,100 billion, 99 TB | 23 days | 6.5 hours | 50 hours | 41 hours |
 
 So increments keep up with either target, but the rest is far from what disks could do. One client fetches every shard, and a restore rebuilds each index from the events.
+
+## A restore's limits
+
+A restore already filled its replicas in parallel. But first it checked that each shard's events lead to its books, and a shared server did that for one shard after another. That was over half of the time.
+These runs restored eight shards to one server. The two builds took turns on five cores of a crowded machine, with all files in memory.
+
+| events | one check at a time, s | checks in parallel, s |
+|---|---|---|
+| 2.0 million | 1.13, 1.05, 1.56 | 0.64, 0.83, 0.76 |
+| 20.0 million | 9.4, 8.5, 10.6 | 4.7, 4.3, 5.3 |
+
+Either takes about 0.95 µs of CPU for an event, and no function has over a tenth of that. Decoding each event three times is about two fifths.
+After twelve weeks of the larger target, each of forty machines has eight replicas and 262 billion events. That is 12 TB of the backup, and 13 TB in its folder.
+
+| limit | hours |
+|---|---|
+| The measured 4.2 million events a second, extended | 17, where it was 34 on these cores |
+| The CPU time, on four cores or on eight | 17 or 9 |
+| A disk of 1 GB a second that reads the backup once and writes the folder once | 7 |
+| That disk, reading each file four times as a restore does: its hash and its events, for the check and again for the filling | 17 |
+
+So the gain is a factor of two, and the disk's limit is another 2.4 away. To get there a restore would have to hash, check and fill in one pass, and so decode and write bytes whose hash it has not yet seen. That was not built.
+No design restores twelve weeks in minutes while every ID must be known before the first payment. A retention is what shortens it.
+A backup still reads itself back on one thread, which took 5.9 of its 18.8 s. In parallel it would hold many shards' books at once, on a machine that may be small.
