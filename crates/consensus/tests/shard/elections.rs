@@ -479,6 +479,22 @@ fn a_replica_that_is_replaying_does_not_count_as_caught_up() {
     shard.until("it has caught up", |shard| shard.process(0).consensus.is_caught_up(1));
 }
 
+/// It would have to apply its debt before it could lead, and its server would be late meanwhile.
+#[test]
+fn a_follower_that_gets_more_than_a_slice_between_its_turns_runs_up_no_debt() {
+    let mut shard = Shard::format(1, Config::new(0, 3));
+    shard.limits.apply_bytes = 100;
+    shard.start_all();
+    shard.commit();
+    shard.act(1, |process, _| process.apply_time = ms(10));
+    for _ in 0..5_000 {
+        shard.propose(0).unwrap();
+        shard.run(ms(1));
+    }
+    let debt = shard.applied(0) - shard.applied(1);
+    assert!(debt <= 100, "{debt} entries");
+}
+
 #[test]
 fn a_retired_replica_is_passed_over_and_refuses_but_still_votes() {
     let mut shard = Shard::found(1, Config::new(0, 3));
