@@ -11,7 +11,7 @@ use std::{
 use foldhash::HashMap;
 use tollgate_wire::{
     Buffer,
-    frame::{self, Block, StreamId},
+    frame::{self, StreamId},
 };
 
 use super::congestion::Congestion;
@@ -53,19 +53,19 @@ impl CallQueues {
         self.queues.get(&stream).is_none_or(|queue| queue.bytes * self.queues.len() < limit)
     }
 
-    /// A block of this stream has been refused. If the connection is swamped, and the stream has a backlog
-    /// from before, gives up twice as many of its oldest payments and reads, and adds them to `refused`.
-    pub fn note_refused(&mut self, stream: StreamId, block: Block, refused: &mut Vec<u64>) {
-        self.congestion.note_refused(block.bytes);
-        let Some(kept_max) = self.congestion.kept_max() else { return };
-        let share = kept_max / self.queues.len();
-        let queue = self.queues.get_mut(&stream).expect("or it would have been admitted");
-        for _ in 0..2 * block.calls {
-            if queue.bytes <= share || queue.chunks.len() < 2 {
-                return;
-            }
+    pub fn note_refused(&mut self, bytes: usize) {
+        self.congestion.note_refused(bytes);
+    }
+
+    /// If the connection is swamped, gives up the oldest payments and reads of its longest backlog.
+    /// Returns their stream and their numbers, which are at `most` so many.
+    pub fn trim(&mut self, most: usize) -> Option<(StreamId, Vec<u64>)> {
+        let kept_max = self.congestion.kept_max()?;
+        let (share, mut refused) = (kept_max.checked_div(self.queues.len())?, Vec::new());
+        let (&stream, queue) = self.queues.iter_mut().max_by_key(|(_, queue)| queue.bytes)?;
+        while refused.len() < most && queue.bytes > share && queue.chunks.len() > 1 {
             let mut rest = queue.chunks[0].bytes();
-            let Some(request) = frame::skip_plain(&mut rest) else { return };
+            let Some(request) = frame::skip_plain(&mut rest) else { break };
             let length = queue.chunks[0].len() - rest.len();
             queue.chunks[0].consume(length);
             queue.chunks.pop_front_if(|chunk| chunk.is_empty());
@@ -73,6 +73,7 @@ impl CallQueues {
             self.bytes -= length;
             refused.push(request);
         }
+        Some((stream, refused))
     }
 
     /// How long an answer to their client may wait for others.

@@ -3,6 +3,7 @@
 //! A burst is queued whole. Only a queue that stays too long is held to what passes in [`WAIT_MAX`],
 //! so that it vanishes soon after the load falls. What it had taken in by then is still served, unless
 //! the client goes on offering half as much again as passes. That is no burst, and the queue is *swamped*.
+//! Waiting then helps nobody, so it is cut to a small part of that length.
 
 use std::time::{Duration, Instant};
 
@@ -19,6 +20,11 @@ const ALWAYS_ALLOWED_BYTES: usize = 128;
 /// which it begins and that in which it ends.
 const PERIODS_TOLERATED: u32 = 3;
 
+/// A swamped queue is held to this part of what would pass in `WAIT_MAX`.
+const SWAMPED_SHARE: usize = 8;
+/// It is no longer swamped after this many calm periods, at the latest.
+const EXCESS_PERIODS_MAX: u32 = 10;
+
 /// An answer may wait to share a packet for this part of the time that its call was queued.
 const PATIENCE_SHARE: u32 = 32;
 
@@ -29,9 +35,11 @@ pub struct Congestion {
     /// How many would pass in `WAIT_MAX`, and for how many periods in a row the queue has been too long.
     passes: usize,
     periods: u32,
-    /// How many bytes were refused in this period, and for how many in a row that has been over half of what passed.
+    /// How many bytes were refused in this period.
     refused: usize,
-    swamped_periods: u32,
+    /// The periods in which that was over half of what passed, less those in which it was not.
+    excess_periods: u32,
+    is_swamped: bool,
     /// What its client may bring in a turn.
     pub turn_work: usize,
 }
@@ -44,7 +52,8 @@ impl Default for Congestion {
             passes: 0,
             periods: 0,
             refused: 0,
-            swamped_periods: 0,
+            excess_periods: 0,
+            is_swamped: false,
             turn_work: CLIENT_WORK_PER_TURN,
         }
     }
@@ -53,9 +62,14 @@ impl Default for Congestion {
 impl Congestion {
     pub fn note_taken(&mut self, bytes: usize, left: usize) {
         self.passed += bytes;
-        if left == 0 {
-            *self = Self { turn_work: self.turn_work, ..Self::default() };
+        // A swamped queue is so short that any pause of its client lets it run dry.
+        if left == 0 && !self.is_swamped {
+            self.reset();
         }
+    }
+
+    fn reset(&mut self) {
+        *self = Self { turn_work: self.turn_work, ..Self::default() };
     }
 
     pub fn note_refused(&mut self, bytes: usize) {
@@ -64,7 +78,7 @@ impl Congestion {
 
     /// How many bytes may stay queued, if the queue is swamped.
     pub fn kept_max(&self) -> Option<usize> {
-        (self.swamped_periods >= PERIODS_TOLERATED).then(|| 2 * self.allowed())
+        self.is_swamped.then(|| 2 * self.passes.max(ALWAYS_ALLOWED_BYTES * self.turn_work))
     }
 
     /// How many bytes may be queued, if the queue is overloaded.
@@ -76,26 +90,43 @@ impl Congestion {
             // Refusals keep the queue short, so only its running dry shows that an overload is over.
             let persists = self.is_overloaded() || (self.passed > 0 && queued > self.allowed());
             self.periods = if persists { self.periods.saturating_add(1) } else { 0 };
-            let is_swamped = self.passed > 0 && self.refused > self.passed / 2;
-            self.swamped_periods =
-                if is_swamped { self.swamped_periods.saturating_add(1) } else { 0 };
             self.since = Some(now);
+            self.judge_refusals(elapsed);
             (self.passed, self.refused) = (0, 0);
         }
         self.is_overloaded().then(|| self.allowed())
     }
 
+    /// A swamped queue stays so through its client's pauses. It would otherwise take in a new backlog after each.
+    fn judge_refusals(&mut self, elapsed: Duration) {
+        let periods = elapsed.div_duration_f64(PERIOD) as u32;
+        if self.passed > 0 && self.refused > self.passed / 2 && periods < EXCESS_PERIODS_MAX {
+            self.excess_periods = (self.excess_periods + 1).min(EXCESS_PERIODS_MAX);
+            self.is_swamped |= self.excess_periods >= PERIODS_TOLERATED;
+        } else if !self.is_swamped {
+            self.excess_periods = 0;
+        } else if periods < self.excess_periods {
+            self.excess_periods -= periods;
+        } else {
+            self.reset();
+        }
+    }
+
     /// How long an answer may wait for others. A write to each client after each replica's turn would
     /// cost an overloaded server more than the turn.
     pub fn patience(&self, queued: usize) -> Duration {
-        if queued == 0 || self.passes == 0 {
+        if queued == 0 || self.target() == 0 {
             return Duration::ZERO;
         }
-        (WAIT_MAX / PATIENCE_SHARE).mul_f64((queued as f64 / self.passes as f64).min(1.0))
+        (WAIT_MAX / PATIENCE_SHARE).mul_f64((queued as f64 / self.target() as f64).min(1.0))
+    }
+
+    fn target(&self) -> usize {
+        if self.is_swamped { self.passes / SWAMPED_SHARE } else { self.passes }
     }
 
     fn allowed(&self) -> usize {
-        self.passes.max(ALWAYS_ALLOWED_BYTES * self.turn_work)
+        self.target().max(ALWAYS_ALLOWED_BYTES * self.turn_work)
     }
 
     fn is_overloaded(&self) -> bool {

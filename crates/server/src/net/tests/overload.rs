@@ -160,3 +160,20 @@ fn a_lasting_overload_does_not_keep_the_backlog_of_its_first_moments() {
     load.run(500, 0, &read());
     load.assert_each_was_served_in_order_or_refused();
 }
+
+#[test]
+fn a_swamped_queue_stays_short_through_its_clients_pause_and_later_takes_a_payroll_again() {
+    let mut load = Load::new();
+    load.run(2_000, 3 * CLIENT_WORK_PER_TURN, &read());
+    let served = load.served.len();
+    load.run(300, 0, &read());
+    load.run(500, 3 * CLIENT_WORK_PER_TURN, &read());
+    load.run(1_200, 0, &read());
+    assert!(longest(&load.served[served..]) <= 60, "{} ms", longest(&load.served[served..]));
+
+    let refused = load.refused.len();
+    load.run(1, 600 * CLIENT_WORK_PER_TURN, &read());
+    load.run(1_000, 0, &read());
+    assert_eq!(load.refused.len(), refused);
+    load.assert_each_was_served_in_order_or_refused();
+}
