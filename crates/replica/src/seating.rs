@@ -32,6 +32,8 @@ const ENDURANCE: Duration = Duration::from_secs(1);
 const TURNS: u16 = 11;
 /// How long a machine must be far slower before its leaders all leave. It grows as the other does.
 const EVACUATION_AFTER: Duration = Duration::from_millis(700);
+/// How long its machine still counts as starved once the leaders that showed it have left.
+const STARVED_FOR: Duration = Duration::from_secs(3);
 /// Strain is gross at this many times the limit.
 const GROSS_FACTOR: u32 = 3;
 /// The most rebalances that count, and how long it takes for one to be forgotten.
@@ -78,6 +80,7 @@ pub(crate) struct Seating {
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
     far_slower_from: Instant,
+    starved_until: Instant,
     probation_from: Instant,
     /// How often this leader has tried to return or to leave in its present term.
     returns: u32,
@@ -93,6 +96,7 @@ impl Seating {
             jitters: vec![None; seats.into()],
             strained_from: now,
             far_slower_from: now,
+            starved_until: now,
             probation_from: now,
             returns: 0,
         }
@@ -164,8 +168,11 @@ impl Seating {
             let strained = view.strains_beside(node).filter(|&it| gross.is_some() && it > gross);
             strained.count() > view.strains_beside(node).count() / 2
         };
-        if !(is_allowed && (view.is_disk_outrun || (view.strain > gross && is_starved(self.node))))
-        {
+        if is_starved(self.node) {
+            self.starved_until = now + STARVED_FOR;
+        }
+        let is_starving = view.strain > gross && now < self.starved_until;
+        if !(is_allowed && (view.is_disk_outrun || is_starving)) {
             self.far_slower_from = now;
         }
         if now < self.far_slower_from + EVACUATION_AFTER * 4u32.pow(rebalances) {
@@ -354,6 +361,26 @@ mod tests {
             arrivals[usize::from(seat)] += 1;
         }
         assert_eq!(arrivals, [0, 3, 3, 3, 3]);
+    }
+
+    #[test]
+    fn the_last_leader_on_a_starved_machine_follows_those_that_have_left() {
+        // Shard 5 leads from our machine, and has noticed first.
+        let (mut scene, ms) = (Scene::new(0), Duration::from_millis);
+        let reviews = [(1, 1), (10, 0), (10, 0), (10, 0)].map(|(own_ms, its_seat)| {
+            let calm = (1..5).map(|shard| (Node { shard, seat: 0 }, Some(ms(1))));
+            let neighbour = (Node { shard: 5, seat: its_seat }, (its_seat == 1).then(|| ms(10)));
+            let view = View {
+                cluster: &scene.cluster,
+                strain: Some(ms(own_ms)),
+                is_disk_outrun: false,
+                others: calm.chain([neighbour]).collect(),
+                followers: vec![(1, ms(1))],
+            };
+            scene.now += REVIEW_GAP;
+            scene.seating.review(scene.now, &view)
+        });
+        assert_eq!(reviews, [None, None, None, Some(Move::Rebalance(1, 1))]);
     }
 
     #[test]
