@@ -70,11 +70,11 @@ impl Transfer {
     /// Lends each of its [parts](Self::parts) with its index. A plain transfer pays only for the call.
     #[inline(always)]
     pub fn for_each_part(&self, mut visit: impl FnMut(usize, &Self)) {
-        #[cold]
-        fn each_leg(split: &Transfer, visit: &mut dyn FnMut(usize, &Transfer)) {
+        #[inline(never)]
+        fn each_leg(split: &Transfer, mut visit: impl FnMut(usize, &Transfer)) {
             split.parts().enumerate().for_each(|(index, leg)| visit(index, &leg));
         }
-        if self.kind == Kind::Split { each_leg(self, &mut visit) } else { visit(0, self) }
+        if self.kind == Kind::Split { each_leg(self, visit) } else { visit(0, self) }
     }
 
     /// The one of its [parts](Self::parts) that has this index.

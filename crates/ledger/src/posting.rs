@@ -177,7 +177,7 @@ impl Books {
 
     /// Why the leg of `transfer` that pays this wallet of the same shard comes straight back. Only a
     /// split's can: any other transfer to such a wallet is rejected.
-    #[inline]
+    #[inline(always)]
     pub fn returns_leg(&self, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
         if transfer.kind == Kind::Split {
             self.unpayable(payee, self.asset_of(transfer))

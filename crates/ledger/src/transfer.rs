@@ -40,6 +40,18 @@ impl Transfer {
         Self { id, kind, amount, details: Details::default() }
     }
 
+    /// Does some `work` on it, which must be `#[inline(always)]`. That is then compiled twice, and the copy
+    /// for a plain payment has lost all its tests for legs, holds and refunds (`journal/price-of-features.md`).
+    #[inline(always)]
+    pub fn specialize<T>(&self, work: impl FnOnce() -> T) -> T {
+        #[inline(never)]
+        fn general<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        let is_plain = matches!(self.kind, Kind::Payment(_)) && self.details.is_empty();
+        if is_plain { work() } else { general(work) }
+    }
+
     /// The wallet that is debited. An issue has none.
     #[inline]
     pub fn payer(&self) -> Option<WalletId> {
@@ -75,8 +87,14 @@ impl Transfer {
     }
 
     /// What makes this no transfer at all, whatever the books hold.
-    #[inline]
+    #[inline(always)]
     pub fn flaw(&self) -> Option<&'static str> {
+        let pays_another = matches!(self.kind, Kind::Payment(payee) if payee != self.id.wallet);
+        let is_sound = pays_another && self.details.is_empty() && !self.amount.is_zero();
+        if is_sound { None } else { self.find_flaw() }
+    }
+
+    fn find_flaw(&self) -> Option<&'static str> {
         if let Some(flaw) = self
             .legs_flaw()
             .or_else(|| self.hold_flaw())

@@ -256,20 +256,23 @@ impl InFlightTable {
         acceptance: &Acceptance,
     ) {
         self.note_downgrade(&transfer.id, acceptance.downgraded());
-        transfer.for_each_part(|index, part| match cx.books.destination(part.carried()) {
-            Destination::Remote(peer, _) => {
-                let attempt = acceptance.attempt().map(|it| it.of_part(index));
-                let is_awaited = self.debited(cx, part, peers.get(peer));
-                peers.get_mut(peer).debited(cx, attempt, is_awaited);
-            }
-            Destination::Local(payee) => {
-                let returned = cx.books.returns_leg(transfer, payee);
-                cx.counters.refunded += u64::from(returned.is_some());
-                let status = returned.map_or(Status::Completed, Status::Refunded);
-                self.tell(cx, part, &status);
-            }
-            Destination::Supply => _ = self.tell(cx, part, &Status::Completed),
-        });
+        transfer.for_each_part(
+            #[inline(always)]
+            |index, part| match cx.books.destination(part.carried()) {
+                Destination::Remote(peer, _) => {
+                    let attempt = acceptance.attempt().map(|it| it.of_part(index));
+                    let is_awaited = self.debited(cx, part, peers.get(peer));
+                    peers.get_mut(peer).debited(cx, attempt, is_awaited);
+                }
+                Destination::Local(payee) => {
+                    let returned = cx.books.returns_leg(transfer, payee);
+                    cx.counters.refunded += u64::from(returned.is_some());
+                    let status = returned.map_or(Status::Completed, Status::Refunded);
+                    self.tell(cx, part, &status);
+                }
+                Destination::Supply => _ = self.tell(cx, part, &Status::Completed),
+            },
+        );
     }
 
     /// A receipt has been credited. It may be one of this shard's that has come back.

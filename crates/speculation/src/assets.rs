@@ -71,10 +71,15 @@ impl Speculation {
     }
 
     /// What [`Books::asset_of`] will say once everything proposed has committed.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn asset_of(&self, books: &Books, transfer: &Transfer) -> Asset {
-        if (books.has_assets() || !self.opening.is_empty())
-            && !transfer.names_asset()
+        let may_be_named = books.has_assets() || !self.opening.is_empty();
+        if may_be_named { self.find_asset(books, transfer) } else { transfer.asset() }
+    }
+
+    #[inline(never)]
+    fn find_asset(&self, books: &Books, transfer: &Transfer) -> Asset {
+        if !transfer.names_asset()
             && let Standing::Open(asset) = self.standing(books, transfer.id.wallet)
         {
             return asset;

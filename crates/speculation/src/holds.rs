@@ -137,7 +137,7 @@ impl Speculation {
     }
 
     /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn take_funds(&mut self, books: &Books, transfer: &Transfer) {
         if let Some(id) = transfer.captured_hold() {
             let rest = self.holds.remaining(books, &id) - transfer.amount;
@@ -153,7 +153,7 @@ impl Speculation {
     }
 
     /// That debit has committed.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn took_funds(&mut self, books: &Books, transfer: &Transfer) {
         if let Some(id) = transfer.captured_hold() {
             return self.hold_op_applied(&id);

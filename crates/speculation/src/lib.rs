@@ -111,9 +111,14 @@ impl Effects {
         }
     }
 
+    #[inline(always)]
     fn notice(&mut self, notice: Notice, transfer: &Transfer) {
-        if let Some(notices) = &mut self.notices {
+        #[inline(never)]
+        fn add(notices: &mut Vec<(Notice, Transfer)>, notice: Notice, transfer: &Transfer) {
             notices.extend(transfer.parts().map(|part| (notice, part.into_owned())));
+        }
+        if let Some(notices) = &mut self.notices {
+            add(notices, notice, transfer);
         }
     }
 }
@@ -379,7 +384,10 @@ impl Speculation {
     /// Takes note that `op`, the oldest proposed, has just been applied to `books`.
     pub fn applied(&mut self, books: &Books, op: &Op) {
         match op {
-            Op::Post(transfer, acceptance) => self.posted(books, transfer, acceptance.attempt()),
+            Op::Post(transfer, acceptance) => transfer.specialize(
+                #[inline(always)]
+                move || self.posted(books, transfer, acceptance.attempt()),
+            ),
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.unpayable(wallet, receipt.transfer.asset()).is_none() {
@@ -417,6 +425,7 @@ impl Speculation {
         }
     }
 
+    #[inline(always)]
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.source() {
             Account::Wallet(_) => self.took_funds(books, transfer),
@@ -446,6 +455,21 @@ impl Speculation {
     /// Proposes a transfer whose funds are final, or will be by the time that it is applied.
     /// `depth` is that of an instant one, and otherwise 0.
     fn post(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+        acceptance: Acceptance,
+        depth: u8,
+    ) {
+        transfer.specialize(
+            #[inline(always)]
+            move || self.propose(now, books, transfer, acceptance, depth),
+        )
+    }
+
+    #[inline(always)]
+    fn propose(
         &mut self,
         now: Instant,
         books: &Books,
@@ -502,6 +526,7 @@ impl Speculation {
     }
 
     /// What [`Books::returns_leg`] will say once everything proposed has committed.
+    #[inline(always)]
     fn returns_leg(&self, books: &Books, transfer: &Transfer, payee: WalletId) -> bool {
         transfer.kind == Kind::Split
             && self.standing(books, payee) != Standing::Open(self.asset_of(books, transfer))

@@ -198,7 +198,7 @@ impl WalletOverlays {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn debit(&mut self, id: WalletId, amount: Amount) {
         self.propose(id).debiting.add(amount);
     }

@@ -45,11 +45,14 @@ impl Books {
         }
         self.withdraw(transfer.source(), transfer.amount, asset)?;
         self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
-        transfer.for_each_part(|index, part| {
-            let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
-            let step = self.deliver(part, attempt, at_ms);
-            self.record(part, step, acceptance.downgraded(), archive);
-        });
+        transfer.for_each_part(
+            #[inline(always)]
+            |index, part| {
+                let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
+                let step = self.deliver(part, attempt, at_ms);
+                self.record(part, step, acceptance.downgraded(), archive);
+            },
+        );
         // These come last, because the events that decide a split must stand in a row.
         for (index, leg) in transfer.legs().iter().enumerate() {
             if self.remote(leg.to).is_none()
