@@ -51,6 +51,7 @@ pub(crate) struct Checkpoints {
     asked: u64,
     /// By seat: the last checkpoint that it told of, the entry that made it, and its digest.
     digests: [Option<((u64, Position), Digest)>; MAX_SEATS],
+    dissent: usize,
 }
 
 impl Checkpoints {
@@ -64,6 +65,7 @@ impl Checkpoints {
             frozen: VecDeque::new(),
             asked: 0,
             digests: Default::default(),
+            dissent: 0,
         }
     }
 
@@ -101,6 +103,7 @@ impl Checkpoints {
 
     pub fn handle_digest(&mut self, from: Seat, checkpoint: (u64, Position), digest: Digest) {
         self.digests[usize::from(from)] = Some((checkpoint, digest));
+        self.dissent = self.count_dissent();
     }
 
     /// The size of the largest group of peers that agree with each other and not with us.
@@ -108,6 +111,10 @@ impl Checkpoints {
     /// Only a cut by the same entry counts. One by another entry shows two histories, and then our
     /// log may be the last copy of some commits. Consensus stops such a replica and erases nothing.
     pub fn dissent(&self) -> usize {
+        self.dissent
+    }
+
+    fn count_dissent(&self) -> usize {
         let Some(ours) = self.cuts.back() else { return 0 };
         let heard = || self.digests.iter().flatten();
         heard()
@@ -141,6 +148,7 @@ impl Checkpoints {
             out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
         }
         push_bounded(&mut self.cuts, Since { after, at, of: cut });
+        self.dissent = self.count_dissent();
     }
 }
 

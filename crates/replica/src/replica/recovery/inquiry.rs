@@ -208,6 +208,10 @@ impl Inquiry {
 
     /// Asks more of its share as the answers come in.
     pub(super) fn ask_on(&mut self, own: Node, books: Option<&Books>, out: &mut Output) {
+        if self.in_flight.is_empty() && self.unasked.is_empty() {
+            // Every turn comes here, and even an empty set has a node to fetch.
+            return;
+        }
         self.in_flight.retain(|shard| self.unheard.contains(shard));
         while self.in_flight.len() < QUESTIONS_IN_FLIGHT
             && let Some(to) = self.unasked.pop()

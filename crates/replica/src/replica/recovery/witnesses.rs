@@ -38,10 +38,7 @@
 //! Two shards may also hold the same money from two histories of a third. So leaders tell what they record of third
 //! shards. A record that is not known to share a history with ours is *in doubt*, and a further round asks that shard for both.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Entry, Position, Role};
 use tollgate_ledger::{Batch, Books, Op, ShardId, Term};
@@ -73,7 +70,7 @@ pub(crate) struct Witnesses {
     committed: Position,
     /// The latest term and index of each shard that its frames or our unapplied entries have named, and
     /// the last entry that was searched. Many replicas may ask at once, so no entry is decoded twice.
-    told: BTreeMap<ShardId, (Term, u64)>,
+    told: foldhash::HashMap<ShardId, (Term, u64)>,
     searched: Position,
     lost: LostMachines,
 }
