@@ -166,7 +166,7 @@ impl Leader {
     }
 
     pub fn set_sharing(&mut self, sharing: crate::Sharing) {
-        self.commons.proposer.set_thrift(sharing.thrift);
+        self.commons.proposer.set_sharing(sharing);
         self.commons.peers.set_sharing(sharing);
     }
 

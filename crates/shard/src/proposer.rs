@@ -15,7 +15,7 @@ use tollgate_ledger::{Batch, Op};
 use tollgate_speculation::Speculation;
 use tollgate_wire::Settings;
 
-use crate::{Context, Log, strain::Strain};
+use crate::{Context, Log, Sharing, strain::Strain};
 
 /// The most ops in one round.
 const ROUND_OPS_MAX: usize = 2_048;
@@ -28,6 +28,8 @@ const BACKLOG_MAX: usize = 65_536;
 const STALL_MAX: Duration = Duration::from_millis(250);
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
+/// Where rounds share packets with those of other leaders, a waiting payer divides the gap between two by this.
+const PAYER_HASTE: u32 = 3;
 
 pub(crate) struct Proposer {
     /// In the order in which they must be logged.
@@ -50,6 +52,8 @@ pub(crate) struct Proposer {
     backlog: usize,
     last_at: Instant,
     awaited: bool,
+    is_payer_waiting: bool,
+    shares_packets: bool,
     /// Consensus takes no proposals during a handover.
     blocked: bool,
 }
@@ -72,12 +76,15 @@ impl Proposer {
             backlog: 0,
             last_at: now,
             awaited: false,
+            is_payer_waiting: false,
+            shares_packets: false,
             blocked: false,
         }
     }
 
-    pub fn set_thrift(&mut self, thrift: u32) {
-        self.thrift = thrift.min(self.thrift_max);
+    pub fn set_sharing(&mut self, sharing: Sharing) {
+        self.thrift = sharing.thrift.min(self.thrift_max);
+        self.shares_packets = sharing.frames_per_packet > 1;
     }
 
     /// Queues ops that nobody is waiting for.
@@ -132,6 +139,11 @@ impl Proposer {
         self.awaited = true;
     }
 
+    /// A debit has been queued whose payer hears nothing before it commits.
+    pub fn mark_payer_waiting(&mut self) {
+        (self.awaited, self.is_payer_waiting) = (true, true);
+    }
+
     pub fn is_full(&self, now: Instant) -> bool {
         self.backlog + self.queued.len() >= BACKLOG_MAX
             && self.in_flight.front().is_none_or(|&(_, since)| now >= since + STALL_MAX)
@@ -176,6 +188,7 @@ impl Proposer {
             cx.counters.rounds += 1;
         }
         self.awaited &= !self.queued.is_empty();
+        self.is_payer_waiting &= self.awaited;
         self.in_flight.len() > before
     }
 
@@ -192,8 +205,11 @@ impl Proposer {
         } else if self.in_flight.is_empty() {
             Some(self.last_at)
         } else {
+            let haste = if self.is_payer_waiting && self.shares_packets { PAYER_HASTE } else { 1 };
             // Rounds that leave together come back together, so they are spread over the wait.
-            Some(self.last_at + self.gap_min.max(self.latency / self.in_flight_max as u32))
+            Some(
+                self.last_at + (self.gap_min / haste).max(self.latency / self.in_flight_max as u32),
+            )
         }
     }
 }
@@ -251,12 +267,27 @@ mod tests {
         for (age_ms, pause_ms) in [(250, 40), (100, 20), (20, 10)] {
             settings.caps.age_ms = age_ms;
             let mut proposer = Proposer::new(now, &settings);
-            proposer.set_thrift(4);
+            proposer.set_sharing(Sharing { frames_per_packet: 1, thrift: 4 });
             proposer.extend([Op::Forget(1)]);
             assert_eq!(proposer.next_wake(), Some(now + Duration::from_millis(pause_ms)));
             proposer.mark_urgent();
             assert_eq!(proposer.next_wake(), Some(now));
         }
+    }
+
+    #[test]
+    fn only_a_waiting_payer_shortens_the_gap_and_only_where_rounds_share_packets() {
+        let now = tollgate_wire::clock::now();
+        let gap_us = |frames_per_packet, mark: fn(&mut Proposer)| {
+            let mut proposer = Proposer::new(now, &Settings::default());
+            proposer.set_sharing(Sharing { frames_per_packet, thrift: 1 });
+            proposer.in_flight.push_back((1, now));
+            proposer.extend([Op::Forget(1)]);
+            mark(&mut proposer);
+            (proposer.next_wake().unwrap() - now).as_micros()
+        };
+        assert_eq!([1, 4].map(|it| gap_us(it, Proposer::mark_payer_waiting)), [1_600, 533]);
+        assert_eq!(gap_us(4, Proposer::mark_urgent), 1_600);
     }
 
     #[test]

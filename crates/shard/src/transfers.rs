@@ -218,7 +218,7 @@ impl Transfers {
                 self.inflight.open_tentative(cx, &transfer, sender, depends_on, opening);
             }
             Decision::Posted => {
-                commons.proposer.mark_urgent();
+                commons.proposer.mark_payer_waiting();
                 self.inflight.open_posted(&submission.transfer, submission.sender);
             }
             Decision::Rejected => {
