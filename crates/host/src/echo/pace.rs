@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 /// The gap between two rounds with roll calls, for each host that such a round pings, and at most.
 const CALL_GAP_EACH_HOST: Duration = Duration::from_micros(75);
 const CALL_GAP_MAX: Duration = Duration::from_millis(5);
+/// While reads are frequent, it is at least so many of their gaps, within that limit. Roll calls
+/// would otherwise be a third of a busy host's messages, and a decline has time to spare.
+const BUSY_CALL_GAPS: u32 = 2;
 /// For so many gaps after two reads have overlapped, reads count as frequent.
 const FREQUENT_GAPS: u32 = 16;
 
@@ -39,13 +42,26 @@ impl Pace {
 
     /// That round has roll calls for so many hosts.
     pub fn note_calls(&mut self, hosts: usize) {
-        self.calls_due = self.last_at + (CALL_GAP_EACH_HOST * hosts as u32).min(CALL_GAP_MAX);
+        let least = (self.reads_due() - self.last_at) * BUSY_CALL_GAPS;
+        let gap = (CALL_GAP_EACH_HOST * hosts as u32).max(least);
+        self.calls_due = self.last_at + gap.min(CALL_GAP_MAX);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn roll_calls_are_rarer_while_reads_are_frequent() {
+        let now = Instant::now();
+        let mut pace = Pace::new(now, Duration::from_millis(2));
+        pace.note_calls(10);
+        assert_eq!(pace.calls_due - now, Duration::from_micros(750));
+        pace.note_overlap(now);
+        pace.note_calls(10);
+        assert_eq!(pace.calls_due - now, Duration::from_millis(4));
+    }
 
     #[test]
     fn reads_keep_the_gap_only_while_they_overlap() {
