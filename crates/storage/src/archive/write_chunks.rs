@@ -28,6 +28,8 @@ pub(super) const COMPACTION_LEISURE: u32 = 8;
 const BUSY_PERIOD: Duration = Duration::from_millis(125);
 /// A busy pool syncs only after this many write chunks.
 const BUSY_CHUNKS: usize = 16;
+/// A pool that is not busy rests so many times as long as its usual period would have it.
+const CALM_LEISURE: u32 = 2;
 /// About so many batches count toward the usual period.
 const PERIODS_AVERAGED: u32 = 8;
 
@@ -43,12 +45,15 @@ struct Beat {
     period: Duration,
     /// For each write chunk.
     rest: Duration,
+    /// That rest while the pool is not busy. It is an average, or batches that happen to fill together
+    /// would all be written flat out.
+    calm_rest: Duration,
 }
 
 impl Tempo {
     pub fn new() -> Self {
         let (period, rest) = (2 * BUSY_PERIOD, Duration::ZERO);
-        let beat = Beat { batches: 0, filled_at: Instant::now(), period, rest };
+        let beat = Beat { batches: 0, filled_at: Instant::now(), period, rest, calm_rest: rest };
         Self(Mutex::new(beat))
     }
 
@@ -59,10 +64,12 @@ impl Tempo {
     pub fn note_full(&self, capacity: usize, unwritten: usize) {
         let mut beat = self.lock();
         let time = beat.filled_at.elapsed().mul_f64(EVENTS_MAX as f64 / capacity as f64);
-        beat.rest = if unwritten > 1 { Duration::ZERO } else { rest_for(time) };
+        let average = |usual, latest| (usual * (PERIODS_AVERAGED - 1) + latest) / PERIODS_AVERAGED;
         // A long lull must not keep the next burst from being noticed.
-        beat.period =
-            (beat.period * (PERIODS_AVERAGED - 1) + time.min(4 * BUSY_PERIOD)) / PERIODS_AVERAGED;
+        beat.period = average(beat.period, time.min(4 * BUSY_PERIOD));
+        beat.calm_rest = average(beat.calm_rest, rest_for(time * CALM_LEISURE));
+        let rest = if beat.period < BUSY_PERIOD { rest_for(time) } else { beat.calm_rest };
+        beat.rest = if unwritten > 1 { Duration::ZERO } else { rest };
         (beat.batches, beat.filled_at) = (beat.batches.wrapping_add(1), Instant::now());
     }
 
@@ -155,6 +162,19 @@ impl Rests {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batches_that_fill_together_keep_their_rests_unless_an_archive_is_behind() {
+        let tempo = Tempo::new();
+        let rest_after = |time, unwritten| {
+            tempo.lock().filled_at -= time;
+            tempo.note_full(EVENTS_MAX, unwritten);
+            tempo.lock().rest
+        };
+        let usual = (0..4 * PERIODS_AVERAGED).map(|_| rest_after(3 * BUSY_PERIOD, 1)).max();
+        assert!(rest_after(Duration::ZERO, 1) > usual.unwrap() / 2);
+        assert_eq!(rest_after(Duration::ZERO, 2), Duration::ZERO);
+    }
 
     #[test]
     fn a_pool_is_busy_by_its_rate_of_events_and_not_of_batches() {
