@@ -28,8 +28,10 @@ const BACKLOG_MAX: usize = 65_536;
 const STALL_MAX: Duration = Duration::from_millis(250);
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
-/// Where rounds share packets with those of other leaders, a waiting payer divides the gap between two by this.
-const PAYER_HASTE: u32 = 3;
+/// Where rounds share packets with those of other leaders, they keep so many thirds of the gap between
+/// two, and so many if a payer is waiting. See `journal/shorter-waits.md`.
+const SHARED_GAP_THIRDS: u32 = 2;
+const PAYER_GAP_THIRDS: u32 = 1;
 
 pub(crate) struct Proposer {
     /// In the order in which they must be logged.
@@ -205,11 +207,13 @@ impl Proposer {
         } else if self.in_flight.is_empty() {
             Some(self.last_at)
         } else {
-            let haste = if self.is_payer_waiting && self.shares_packets { PAYER_HASTE } else { 1 };
+            let gap = match (self.shares_packets, self.is_payer_waiting) {
+                (false, _) => self.gap_min,
+                (true, false) => self.gap_min * SHARED_GAP_THIRDS / 3,
+                (true, true) => self.gap_min * PAYER_GAP_THIRDS / 3,
+            };
             // Rounds that leave together come back together, so they are spread over the wait.
-            Some(
-                self.last_at + (self.gap_min / haste).max(self.latency / self.in_flight_max as u32),
-            )
+            Some(self.last_at + gap.max(self.latency / self.in_flight_max as u32))
         }
     }
 }
@@ -276,7 +280,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_waiting_payer_shortens_the_gap_and_only_where_rounds_share_packets() {
+    fn rounds_that_share_packets_are_closer_together_and_closest_for_a_payer() {
         let now = tollgate_wire::clock::now();
         let gap_us = |frames_per_packet, mark: fn(&mut Proposer)| {
             let mut proposer = Proposer::new(now, &Settings::default());
@@ -287,7 +291,7 @@ mod tests {
             (proposer.next_wake().unwrap() - now).as_micros()
         };
         assert_eq!([1, 4].map(|it| gap_us(it, Proposer::mark_payer_waiting)), [1_600, 533]);
-        assert_eq!(gap_us(4, Proposer::mark_urgent), 1_600);
+        assert_eq!([1, 4].map(|it| gap_us(it, Proposer::mark_urgent)), [1_600, 1_066]);
     }
 
     #[test]
