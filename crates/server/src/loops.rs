@@ -47,12 +47,11 @@ fn count_for(cores: usize, replicas: usize, memory_bytes: u64) -> u8 {
 }
 
 /// Keeps a server's background work off the cores of its `loops`, if it has several and the machine has enough.
-pub fn divide_cores(cluster: &Cluster, loops: u8) {
+/// Says whether it has.
+pub fn divide_cores(cluster: &Cluster, loops: u8) -> bool {
     let servers = if cluster.dev { cluster.machines.len() } else { 1 };
-    if loops > 1 {
-        // A log's thread runs for under half of the time.
-        tollgate_storage::divide_cores(servers * usize::from(loops) + servers.div_ceil(2));
-    }
+    // A log's thread runs for under half of the time.
+    loops > 1 && tollgate_storage::divide_cores(servers * usize::from(loops) + servers.div_ceil(2))
 }
 
 /// Whether a core is likely to be idle beside a lone loop, its log and its archives.

@@ -37,8 +37,12 @@ impl Cores {
 }
 
 /// Divides the cores that the calling thread may use, if that leaves one for each of so many `busy` threads.
-pub fn divide_cores(busy: usize) {
-    cores::undisturbed().and_then(|all| Cores::new(all, busy)).map(|cores| CORES.set(cores));
+/// Says whether it has.
+pub fn divide_cores(busy: usize) -> bool {
+    cores::undisturbed()
+        .and_then(|all| Cores::new(all, busy))
+        .map(|cores| CORES.set(cores))
+        .is_some()
 }
 
 /// Keeps the calling thread to the cores of its duty, if they have been divided.

@@ -1,0 +1,52 @@
+//! Whether a loop that has run out of work keeps looking for more, before it sleeps.
+//!
+//! A virtual core takes tens of microseconds to wake, and a safe payment wakes a dozen loops. Only a
+//! loop that is nearly always at work spins, so that costs little CPU (`journal/shorter-waits.md`).
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+const SPIN_MAX: Duration = Duration::from_micros(100);
+/// It spins while it works at least so many times as long as it waits.
+const WORK_PER_WAIT: u32 = 4;
+/// How much work is remembered. It spins while half of that is left.
+const CREDIT_MAX: Duration = Duration::from_millis(8);
+
+#[derive(Default)]
+pub struct Spin {
+    credit: Duration,
+    woke_at: Option<Instant>,
+}
+
+impl Spin {
+    pub fn note_wait(&mut self, Range { start, end }: Range<Instant>) {
+        let (worked, waited) = (start - self.woke_at.replace(end).unwrap_or(start), end - start);
+        self.credit = (self.credit + worked).min(CREDIT_MAX).saturating_sub(waited * WORK_PER_WAIT);
+    }
+
+    pub fn time(&self) -> Duration {
+        if self.credit >= CREDIT_MAX / 2 { SPIN_MAX } else { Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loop_spins_only_while_it_is_nearly_always_at_work() {
+        let (mut spin, us) = (Spin::default(), Duration::from_micros);
+        let mut now = tollgate_wire::clock::now();
+        let spins_after = |(turns, waited_us)| {
+            for _ in 0..turns {
+                now += us(200 + waited_us);
+                spin.note_wait(now - us(waited_us)..now);
+            }
+            !spin.time().is_zero()
+        };
+        let spells = [(1_000, 100), (100, 20), (1, 100), (1, 2_000)];
+        assert_eq!(spells.map(spins_after), [false, true, true, false]);
+    }
+}
