@@ -122,6 +122,8 @@ def expect_true_dates(it, wrong):
     """Those servers' clocks are a year ahead from their start."""
     cluster, payer, payee = it.cluster, it.wallet(0, 100), it.wallet(1)
     cluster.stop()
+    # The usual certificates last a year, so those servers would take them for expired.
+    assert it.run("cert", "rotate", "--unchecked", "--valid-for=730d", f"--secrets={cluster.folder}/secrets") == 0
     hardware.prepare(cluster)
     for server in wrong:
         Path(server.environment["CLOCK_SHIFT"]).symlink_to(str(hardware.YEAR_S))
