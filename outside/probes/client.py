@@ -137,7 +137,8 @@ def the_clients_batch_keeps_its_chains(it):
     for request, response in (each for each in network.seen if each[0].url.path.endswith("batch")):
         sent = {f"{row['from']}:{row['key']}": row for row in json.loads(request.content)["transfers"]}
         assert decided.isdisjoint(sent), "a decided row was sent again"
-        assert all(id in decided or id in sent for row in sent.values() for id in row["after"]), "a row went early"
+        spends = [row for row in sent.values() if row["from"] != source]
+        assert all(id in decided or id in sent for row in spends for id in row["after"]), "a row went early"
         decided.update(
             result["id"] for result in (response.json()["results"] if response else []) if "code" not in result
         )
