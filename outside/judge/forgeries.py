@@ -249,6 +249,12 @@ def a_new_term_withdraws_nothing(history, lines):
     lines.insert(lines.index(term), {**term, "line": "notice", "event": {**pending, "shard": term["event"]["shard"]}})
 
 
+@forges("late_streams_skip_nothing")
+def a_wallets_stream_skips_a_term(history, lines):
+    late = (line for line in history.lines["event"] if line["reader"].startswith("late "))
+    lines.remove(next(line for line in late if line["event"]["type"] == "term"))
+
+
 @forges("history_matches_stream")
 def a_payee_on_the_same_shard_is_not_told_of_a_revert(history, _):
     lost = some(history, lambda t: t.outcome == "reverted" and len(history.touches(t)) == 1)

@@ -142,6 +142,9 @@ async def read_back(api, load, cursor, readers, accountants, patience_s):
         await step("settling", settle(api))
     await step("asking", each(list(load.tickets), lambda id: conclude(api, id, load.tickets[id])))
     await step("probing", probe(api, load))
+    if not load.forgets:
+        followed = [load.wallets.rich[-1], load.wallets.poor[0], load.wallets.buyers[1]]
+        await step("catching up", each(followed, partial(catch_up, api, load, cursor)))
     await step("replaying", replay(api, load, cursor, readers))
     await step("reading", each([*load.wallets.opened, *load.woken], lambda wallet: read_wallet(api, wallet)))
     await step("stating", each(accountants, Accountant.read_again))
@@ -167,6 +170,12 @@ async def probe(api, load):
     if api.token:
         await probes.bad_token(api, load, "", "unauthenticated")
         await probes.bad_token(api, load, api.token[:-8] + "0" * 8, "unauthenticated")
+
+
+async def catch_up(api, load, cursor, wallet):
+    """Follows one wallet from far behind, up to an issue that marks its end."""
+    mark, reader = (await load.fund(wallet, 1))["body"]["id"], Reader(api, f"late {wallet}", cursor, wallet)
+    await reader.run(stay_s=0.5, until=lambda: mark in reader.seen)
 
 
 async def replay(api, load, cursor, readers):

@@ -49,6 +49,18 @@ def streams_resume_exactly(history, check):
         check(True, "the comparisons above span it")
 
 
+@rule("F9", "streams of one wallet that began far behind")
+def late_streams_skip_nothing(history, check):
+    """Such a stream has its wallet's events and every term of its shard."""
+    places = by_wallet(history)
+    for name in (name for name in history.readers if name.startswith("late ")):
+        wallet, heard = int(name.split()[1]), [line["event"]["number"] for line in history.readers[name]]
+        numbers = [number for number, _ in places[wallet]]
+        terms = [term["number"] for term in history.terms[history.shard(wallet)] if term["number"] < numbers[-1]]
+        difference = first_difference(heard, sorted(numbers + terms))
+        check(not difference, f"wallet {wallet}: {difference}")
+
+
 @rule("F9", "wallets that have a history", needs_memory=True)
 def history_matches_stream(history, check):
     places = by_wallet(history)
