@@ -25,7 +25,6 @@ mod format;
 mod hold;
 mod horizon;
 mod journal;
-mod layered;
 mod legs;
 mod marker;
 mod money;

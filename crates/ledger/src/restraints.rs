@@ -1,29 +1,33 @@
 //! The table of what keeps wallets from spending: their holds, and whether they are frozen.
 //!
 //! Few wallets have either, so this stands beside the wallets, each of which only [says whether it has
-//! an entry](crate::Wallet::restrained). Its maps are [layered](crate::layered) tables and persistent
-//! trees, so a snapshot or a checkpoint freezes them by copying pointers.
+//! an entry](crate::Wallet::restrained). The maps are persistent trees. So a snapshot or a checkpoint freezes
+//! them by copying pointers, and a later write copies only the few nodes above its entry.
 //!
 //! An entry's [page](crate::Books::page) follows from a hash that is keyed by the shard's secret. So each
 //! page has an equal share of the holds, even if one wallet has them all.
 
-use std::{fmt, hint::black_box, mem::take, ops::Bound, thread};
+use std::{
+    borrow::Borrow,
+    hash::{Hash, Hasher},
+    mem::take,
+    ops::Bound,
+    sync::Arc,
+    thread,
+};
 
-use imbl::{OrdMap, OrdSet};
+use foldhash::{HashMap, quality::RandomState};
+use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{
-    Amount, Hold, Transfer, TransferId, WalletId,
-    layered::{Keyed, Layered},
-    table::Seed,
-    wallets::BUCKETS,
-    with_encoding,
-};
+use crate::{Amount, Hold, TransferId, WalletId, wallets::BUCKETS, with_encoding};
 
 /// The high bits of a hash are its bucket.
 const BUCKET_SHIFT: u32 = u64::BITS - BUCKETS.ilog2();
 /// A table with more holds than this is freed on another thread.
 const FREED_IN_PLACE_MAX: usize = 4_096;
+
+type Trie<K, V> = GenericHashMap<K, V, RandomState, DefaultSharedPtr>;
 
 /// What keeps one wallet from spending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -42,57 +46,41 @@ impl Hold {
     }
 }
 
-impl Keyed for Hold {
-    type Key = TransferId;
+/// A hold that a map finds by its ID.
+#[derive(Clone, Debug)]
+struct ById(Arc<Hold>);
 
-    fn key(&self) -> &TransferId {
-        &self.authorization.id
-    }
-
-    fn hash(id: &TransferId, seed: u64) -> u64 {
-        hash(id, seed)
+impl Borrow<TransferId> for ById {
+    fn borrow(&self) -> &TransferId {
+        &self.0.authorization.id
     }
 }
 
-/// What a wallet's holds have left.
-type Held = (WalletId, Amount);
-
-impl Keyed for Held {
-    type Key = WalletId;
-
-    fn key(&self) -> &WalletId {
-        &self.0
-    }
-
-    fn hash(&id: &WalletId, seed: u64) -> u64 {
-        Seed(seed).hash(id).hash
+impl Hash for ById {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.authorization.id.hash(hasher);
     }
 }
 
-#[derive(Clone, Default)]
+impl PartialEq for ById {
+    fn eq(&self, other: &Self) -> bool {
+        self.0.authorization.id == other.0.authorization.id
+    }
+}
+
+impl Eq for ById {}
+
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Restraints {
     seed: u64,
-    holds: Layered<Hold>,
+    /// By the bucket of wallets that they share a page with. None is empty.
+    holds: HashMap<usize, Trie<ById, ()>>,
     /// The same holds.
-    expiries: OrdMap<Expiry, TransferId>,
-    /// Only of the wallets that have any.
-    held: Layered<Held>,
+    expiries: OrdMap<Expiry, Arc<Hold>>,
+    /// What each wallet's holds have left, if it has any.
+    held: Trie<WalletId, Amount>,
     /// The number of each frozen wallet, behind its hash.
     frozen: OrdSet<(u64, u64)>,
-}
-
-impl PartialEq for Restraints {
-    fn eq(&self, other: &Self) -> bool {
-        (self.seed, &self.frozen) == (other.seed, &other.frozen)
-            && self.holds_by_expiry(None).eq(other.holds_by_expiry(None))
-            && self.all_held().all(|(id, held)| other.held(id) == held)
-    }
-}
-
-impl fmt::Debug for Restraints {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_list().entries(self.holds_by_expiry(None)).entries(self.frozen()).finish()
-    }
 }
 
 /// A frozen copy is the last owner of every node that has been written since. Freeing those one by one
@@ -112,8 +100,6 @@ impl Restraints {
     pub fn keyed_by(&self, secret: &[u8; 32]) -> Self {
         let mut keyed = Self::default();
         keyed.seed = xxh3_64(secret);
-        keyed.holds = Layered::new(keyed.seed);
-        keyed.held = Layered::new(keyed.seed);
         self.holds_by_expiry(None).for_each(|hold| keyed.insert(hold.clone()));
         self.frozen().for_each(|id| keyed.set_frozen(id, true));
         keyed
@@ -124,27 +110,17 @@ impl Restraints {
         self.expiries.is_empty() && self.frozen.is_empty()
     }
 
-    /// Looks up what the authorisations and captures among these will need. One lookup right after the
-    /// other waits for memory together with it.
-    #[inline(never)]
-    pub fn anticipate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer> + Clone) {
-        let of_holds = transfers.filter(|it| it.is_hold() || it.capture().is_some());
-        of_holds.clone().for_each(|it| _ = black_box(self.held(it.id.wallet)));
-        of_holds
-            .for_each(|it| _ = black_box(self.hold(it.captured_hold().as_ref().unwrap_or(&it.id))));
-    }
-
     pub fn held(&self, id: WalletId) -> Amount {
-        self.held.get(&id).map_or(Amount::ZERO, |&(_, held)| held)
+        self.held.get(&id).copied().unwrap_or_default()
     }
 
     /// Each wallet that has holds, with what they have left.
     pub fn all_held(&self) -> impl Iterator<Item = (WalletId, Amount)> {
-        self.held.iter().copied()
+        self.held.iter().map(|(&id, &held)| (id, held))
     }
 
     pub fn hold(&self, id: &TransferId) -> Option<&Hold> {
-        self.holds.get(id)
+        self.holds.get(&self.bucket_of(id))?.get_key_value(id).map(|(it, ())| &*it.0)
     }
 
     pub fn hold_count(&self) -> usize {
@@ -153,35 +129,52 @@ impl Restraints {
 
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.expiries.range(range).map(|(_, id)| self.hold(id).expect("it is active"))
+        self.expiries.range(range).map(|(_, hold)| &**hold)
     }
 
     /// The holds that share a page with this bucket of wallets, in the order of their hashes.
     pub fn holds_beside(&self, bucket: usize) -> Vec<&Hold> {
-        let mut holds = Vec::from_iter(self.holds.bucket(bucket));
-        holds.sort_by_cached_key(|hold| (hash(&hold.authorization.id, self.seed), hold.event));
+        let mut holds = Vec::from_iter(
+            self.holds.get(&bucket).into_iter().flat_map(Trie::keys).map(|it| &*it.0),
+        );
+        holds.sort_by_cached_key(|hold| (self.hash(&hold.authorization.id), hold.event));
         holds
     }
 
     /// Adds a hold whose ID has none.
     pub fn insert(&mut self, hold: Hold) {
-        let id = hold.authorization.id.clone();
-        let held = self.held(id.wallet).saturating_add(hold.remaining);
-        self.held.set(&id.wallet, Some((id.wallet, held)));
-        self.expiries.insert(hold.expiry(), id.clone());
-        self.holds.set(&id, Some(hold));
+        let held = self.held.entry(hold.authorization.id.wallet).or_default();
+        *held = held.saturating_add(hold.remaining);
+        self.put(hold);
     }
 
     /// Takes `amount` out of a hold, and removes it if that is all. Says whether its wallet still has any.
     pub fn reduce(&mut self, hold: &Hold, amount: Amount) -> bool {
-        let (id, remaining) = (&hold.authorization.id, hold.remaining - amount);
-        if remaining.is_zero() {
-            self.expiries.remove(&hold.expiry());
+        let id = &hold.authorization.id;
+        let bucket = self.bucket_of(id);
+        let beside = self.holds.get_mut(&bucket).expect("the hold is active");
+        beside.remove(id);
+        if beside.is_empty() {
+            self.holds.remove(&bucket);
         }
-        self.holds.set(id, (!remaining.is_zero()).then(|| Hold { remaining, ..hold.clone() }));
-        let held = self.held(id.wallet) - amount;
-        self.held.set(&id.wallet, (!held.is_zero()).then_some((id.wallet, held)));
-        !held.is_zero()
+        if amount == hold.remaining {
+            self.expiries.remove(&hold.expiry());
+        } else {
+            self.put(Hold { remaining: hold.remaining - amount, ..hold.clone() });
+        }
+        let held = self.held.get_mut(&id.wallet).expect("the hold is active");
+        *held -= amount;
+        let has_holds = !held.is_zero();
+        if !has_holds {
+            self.held.remove(&id.wallet);
+        }
+        has_holds
+    }
+
+    fn put(&mut self, hold: Hold) {
+        let (bucket, hold) = (self.bucket_of(&hold.authorization.id), Arc::new(hold));
+        self.holds.entry(bucket).or_default().insert(ById(hold.clone()), ());
+        self.expiries.insert(hold.expiry(), hold);
     }
 
     #[inline]
@@ -191,11 +184,11 @@ impl Restraints {
 
     #[inline]
     pub fn is_frozen(&self, id: WalletId) -> bool {
-        self.has_frozen() && self.frozen.contains(&(hash(&id, self.seed), id.get()))
+        self.has_frozen() && self.frozen.contains(&(self.hash(&id), id.get()))
     }
 
     pub fn set_frozen(&mut self, id: WalletId, frozen: bool) {
-        let entry = (hash(&id, self.seed), id.get());
+        let entry = (self.hash(&id), id.get());
         if frozen {
             self.frozen.insert(entry)
         } else {
@@ -213,8 +206,12 @@ impl Restraints {
         let last = first | ((1 << BUCKET_SHIFT) - 1);
         self.frozen.range((first, 0)..=(last, u64::MAX)).filter_map(|&(_, id)| WalletId::new(id))
     }
-}
 
-fn hash(name: &impl serde::Serialize, seed: u64) -> u64 {
-    with_encoding(name, |bytes| xxh3_64_with_seed(bytes, seed))
+    fn bucket_of(&self, id: &TransferId) -> usize {
+        (self.hash(id) >> BUCKET_SHIFT) as usize
+    }
+
+    fn hash(&self, name: &impl serde::Serialize) -> u64 {
+        with_encoding(name, |bytes| xxh3_64_with_seed(bytes, self.seed))
+    }
 }
