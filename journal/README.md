@@ -66,6 +66,8 @@ in the repository.
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
 | [late-payments](late-payments.md) | Where a late payment's time goes; syncs follow each other at once, siblings carry messages, and stalls matter most |
 | [waiting-for-a-core](waiting-for-a-core.md) | The disk's stalls were waits for a core; dividing the cores, and comparing switches second by second |
+| [the-disks-core](the-disks-core.md) | Late episodes of 200 ms were one thread on the core that takes the disk's interrupts; loops are no longer pinned |
+| [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |

@@ -117,7 +117,7 @@ The shuffled runs confined them for only a second or a few at a time, which may 
 
 ## What is left
 
-- **First, run whole ladders with and without `settle(Duty::EventLoop)`, and without `divide_cores`**, and remove whichever loses.
+- Pinning the loops lost, and [has been removed](the-disks-core.md).
 - **A burst, and 256 shards, are short of CPU in the quarter of each second that has the salaries.** On 256 shards nearly every salary is a round of its own. By our reading, its frame and its entry also name the commits of most other shards.
   Sending those once between two servers is the next thing to try.
 - We found no regression on 256 shards, but did not run `bbfdc7d4` again. With much the same code, one host had 93% to 99% of safe payments on time, and another 30% to 56%.
