@@ -359,7 +359,7 @@ fn a_damaged_or_missing_file_is_found_and_never_gives_a_wrong_answer() {
 }
 
 #[test]
-fn a_walk_gives_the_events_of_full_tables_and_none_that_is_damaged() {
+fn a_walk_gives_the_events_of_all_tables_and_none_that_is_damaged() {
     let dir = folder_in_memory();
     let mut history = History::open(dir.path(), rising).unwrap();
     history.write(3_500);
@@ -368,12 +368,12 @@ fn a_walk_gives_the_events_of_full_tables_and_none_that_is_damaged() {
         let events = (1..=3_500).rev().filter_map(|number| Some((number, walk.event(number)?)));
         events.inspect(|(number, event)| assert_eq!(*event, dated_event(*number, rising))).count()
     };
-    assert_eq!(walked(), 3 * 1_024);
+    assert_eq!(walked(), 3_500);
     let table = dir.path().join("events/tables/1");
     File::options().write(true).open(&table).unwrap().write_all_at(b"damage", 40).unwrap();
-    assert_eq!(walked(), 3 * 1_024 - 64);
+    assert_eq!(walked(), 3_500 - 64);
     fs::remove_file(table).unwrap();
-    assert_eq!(walked(), 2 * 1_024);
+    assert_eq!(walked(), 3_500 - 1_024);
 }
 
 thread_local!(static CRASHES: RefCell<Option<Crashes>> = const { RefCell::new(None) });
