@@ -110,3 +110,18 @@ Two runs in which only an unrelated process was killed had 98.4 and 99.8%. The s
 Nothing was changed for it, since reverts already go in small steps. In four runs at 50,000 a second with `--no-kill`, it unwound in 86, 226, 141 and 95 ms.
 Unrelated traffic was 99.8, 99.6, 99.4 and 99.7% on time in the whole seconds that the unwinding touched. That traffic is funded payments without TLS, and its tiers are counted together.
 The first run was also sorted by 50 ms. Under 1% of instant payments were late in each slice with reverts, and 2 to 3% in the two slices before, in which the drill reads 6,000 balances and every status.
+
+## What remained after a kill was not the kill
+
+We had suspected the start of the new terms. Two more recorded runs at `b86fd7a2` had 99.5% and 99.6% on time, and no gap at the elections.
+Most of the late payments, 74 of 135 and 230 of about 300, were led by one surviving server, and as many were late before the kill as after it. That server had a loop [on the disk's core](waiting-for-a-core.md).
+
+These runs came after that was mended, on 32 idle cores at 50,000 a second. Each was scored for 4 s with the fault after 2, and the host took under 0.2 s of CPU time.
+
+| fault | longest stall, ms | the other shards' worst tier, % on time | seconds under 99% |
+|---|---|---|---|
+| killed | 288, 277, 285 | 99.9, 99.8, 99.6 | 1, 1, 1 |
+| paused | 339, 331, 333 | 100, 100, 99.5 | 1, 1, 2 |
+| syncs 50 ms slower | 100, 94, 89 | 99.9, 100, 99.8 | 1, 1, 1 |
+
+The full cascade unwound in 82, 77 and 121 ms, and unrelated traffic was 100.0% on time meanwhile. A loss of power was again not staged apart from the pause.

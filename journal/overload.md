@@ -152,3 +152,36 @@ Two tests show both. **That change has not been measured on 32 cores,** and nor 
 With it, 220,000/s of the `wallet` mix on four cores had a server paused for a second in one run, and killed in another. Both histories were right.
 
 Three times the new best rates were not offered. Requests still carry no deadline, and the bounds of 12 MiB and 200,000 transfers are unchanged.
+
+## What recovery waited for
+
+We sorted runs of `b86fd7a2` by tenths of a second. The last queued transfers completed about 0.5 s after the burst, but fast payments stayed late for a second more, and the loops stayed busy.
+So the payroll, which we had blamed, was not the main cause. A log of each loop's queues, on a small cluster, showed two others.
+
+- **Followers ran up a debt.** A follower applied 16 KiB in a turn, and more only once it was 1 MiB behind. A long stride brings more than that, so each of a loop's seventeen followers could owe 1 MiB.
+  Their books went on growing for a second after the load had fallen. A follower that has left anything over now applies twice what has arrived.
+- **A queue of 200 ms gains nothing in a lasting overload,** and must drain afterwards. A swamped connection's queue is now held to 25 ms, and its longest backlog is cut even if nothing more arrives for that shard.
+
+The first short queue made recovery worse. Any pause of the client ended the overload, and the next calls were queued whole, as a new burst: 2.9 MiB where there had been 0.1. A connection now stays swamped for up to a second.
+A second draft cut queues at 50 ms, and so refused late what it had just admitted. An existing test caught that.
+
+These runs had a load of 25,000/s with a burst of 3 s, on 32 idle cores, with the merchant at 1% and fifteen threads of `bench`. The rows of the `wallet` mix are switches of one build, and the first and fourth took turns. None had a violation, a timeout or anything shed by the client.
+
+| burst | changes | completed, thousands a second | a refusal's median wait, ms | the first tenth on time, s | on time for a whole second from, s |
+|---|---|---|---|---|---|
+| `wallet`, 2,900,000/s | neither | 521\*, 935, 958 | 126, 33, 30 | 1.5, 1.0, 1.2 | 1.5, 1.9, 1.1 |
+| | only the short queue | 935 | 49 | 1.5 | 2.4 |
+| | only followers that keep up | 900 | 25 | 0.7 | 0.5 |
+| | **both** | 791\*, 898, 908 | 59, 29, 43 | 0.5, 0.8, 0.8 | **2.1**, 0.7, 0.7 |
+| `wallet`, 1,250,000/s from eight threads | both | 993 | 18 | 0.5 | 0.5 |
+| `brief`, 4,500,000/s | both | 1,128, 1,436, 1,328 | 46, 27, 29 | 2.1, 1.1, 1.0 | **2.5**, **1.1**, 0.8 |
+
+\* The host took 5 to 6 s of CPU time in these two runs, and under 1 s in the others.
+
+The followers' change is the gain. It costs about 4% of a short burst's rate, which had been borrowed. The short queue shows no gain in recovery by itself. With it, instant payments are about 80% on time after 0.2 s, against under 10% without.
+
+**The `brief` mix still misses.** Its best was 1,435,000 to 1,564,000/s, on other hosts. In the second after its burst the archives' threads take five to six cores, to write the batches that waited in memory, and fast payments are late while instant ones are not.
+We infer that the log's syncs wait for those writes. Leaders could refuse as soon as batches wait, but every stall of the disk would then refuse payments. That was not tried.
+
+**The generator matters.** With its default of 32 threads, `bench` took 14 cores at 2,700,000/s, and itself sent 155 ms late. `b86fd7a2` then completed 362,000/s, and links between leaders timed out. With twelve threads and 2,250,000/s it completed 977,000.
+Those are single runs, and the first was not repeated with these changes. A hundredth of the `wallet` mix's refusals still come after 2 to 3 s. We think that they are the first payroll, which is queued whole before anybody can know that the overload will last.

@@ -89,3 +89,19 @@ These runs of 6 s took turns, with one build. The first row also lacks the [grow
 Leaders leave in under half the time, but **the seconds under 99% are hardly fewer**. In one run of each row, one of the 13 leaders stayed.
 By reading, a leader that is last on its machine has no neighbours whose strain could show that the machine is starved, and must wait for an ordinary rebalance.
 No long run on a crowded host has shown whether surges cause needless handovers.
+
+## Leaders that left one by one
+
+In two runs at `b86fd7a2`, the thirteen leaders of the starved server left between 1.0 and 3.5 s after the fault, and 6 and 3 seconds fell under 99%. Reading gave two causes.
+Those that leave first take with them the evidence that their machine is starved. And a stopped process begins no rounds, so we guessed that few of its rounds are slow, and that their 90th percentile flickers.
+
+We had a machine count as starved for 3 s more, and [weighed each round by its time](patches/strain-by-time.patch). One build ran with both changes and with neither, in turns, for 6 s at 50,000 a second on 32 idle cores.
+
+| | seconds under 99% | the other shards' worst tier, % on time |
+|---|---|---|
+| neither | 2, 2, 2 | 100, 100, 100 |
+| both | 2, 2, 2 | 100, 99.7, 99.7 |
+
+**So they gained nothing that this shows.** The improvement came from elsewhere. Our guess is that [keeping the loops off the disk's core](waiting-for-a-core.md) lowered the typical strain, and with it the threshold. The host was another one too.
+The weighing was removed, since it can only make needless handovers likelier. The 3 s stay, because a test shows that the last leader is otherwise left behind.
+Two late seconds are the least that these rules allow: a surge takes half a second to notice, and must then last for 0.7 s.

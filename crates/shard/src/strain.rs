@@ -46,7 +46,7 @@ impl Strain {
     /// Says whether other leaders should be told, because a span has ended or a surge has begun or ended.
     pub fn poll(&mut self, now: Instant) -> bool {
         let was_surging = self.surge().is_some();
-        let interval = spread_by_time(&mut self.rounds[self.interval_start..]);
+        let interval = spread(&mut self.rounds[self.interval_start..], INTERVAL_ROUNDS_MIN);
         self.intervals = [self.intervals[1], interval];
         let has_ended = now >= self.since + SPAN;
         if has_ended {
@@ -82,18 +82,6 @@ fn spread(rounds: &mut [Duration], least: usize) -> Option<Duration> {
     (count >= least).then(|| tenth(9) - tenth(1))
 }
 
-/// The same with the slow round taken at a tenth of all rounds' time. A process that is kept from
-/// running begins no rounds meanwhile, so few of its rounds are slow although most of its clients wait.
-fn spread_by_time(rounds: &mut [Duration]) -> Option<Duration> {
-    rounds.sort_unstable();
-    let mut left = rounds.iter().sum::<Duration>() / 10;
-    let slow = rounds.iter().rfind(|&&round| {
-        left = left.saturating_sub(round);
-        left.is_zero()
-    })?;
-    (rounds.len() >= INTERVAL_ROUNDS_MIN).then(|| *slow - rounds[rounds.len() / 10])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -116,19 +104,6 @@ mod tests {
         assert_eq!(strain_ms(&[[2, 6]; 2]), None);
         assert_eq!(strain_ms(&[[30, 30]; 3]), Some(0));
         assert_eq!(strain_ms(&[[2, 2], [2, 500], [2, 2]]), Some(0));
-    }
-
-    #[test]
-    fn stops_that_few_rounds_meet_are_a_surge() {
-        let mut now = Instant::now();
-        let mut strain = Strain::new(now);
-        for slow_ms in [3; 12].into_iter().chain([13; 2]) {
-            let rounds = [3; 38].into_iter().chain([slow_ms; 2]);
-            rounds.for_each(|ms| strain.note_round(Duration::from_millis(ms)));
-            now += SPAN / 4;
-            strain.poll(now);
-        }
-        assert_eq!(strain.get(), Some(Duration::from_millis(10)));
     }
 
     #[test]
