@@ -5,7 +5,7 @@
 
 use std::{
     future::poll_fn,
-    pin::pin,
+    pin::Pin,
     sync::{
         Arc,
         atomic::{
@@ -29,16 +29,18 @@ impl Wake for Flag {
 }
 
 /// Polls `future` only when it has itself been woken. It must stay with the task that first polls it.
-pub async fn when_woken<F: Future>(future: F) -> F::Output {
-    let task = poll_fn(|cx| Poll::Ready(cx.waker().clone())).await;
-    let flag = Arc::new(Flag { is_woken: true.into(), task });
-    let (waker, mut future) = (Waker::from(flag.clone()), pin!(future));
-    poll_fn(|_| {
+///
+/// It is pinned elsewhere, so that the result is two words, and shares a cache line with its neighbours.
+pub fn when_woken<F: Future>(mut future: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    let mut flag = None;
+    poll_fn(move |cx| {
+        let flag = flag.get_or_insert_with(|| {
+            Arc::new(Flag { is_woken: true.into(), task: cx.waker().clone() })
+        });
         if flag.is_woken.load(Relaxed) && flag.is_woken.swap(false, Acquire) {
-            future.as_mut().poll(&mut Context::from_waker(&waker))
+            future.as_mut().poll(&mut Context::from_waker(&flag.clone().into()))
         } else {
             Poll::Pending
         }
     })
-    .await
 }
