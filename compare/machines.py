@@ -25,6 +25,7 @@ from harness import Result, words
 
 MEETING_PORT, ECHO_PORT = 7398, 7399
 WARMUP_S, IDLE_ECHO_S, PATIENCE_S, REST_MAX_S = 3, 2, 120, 30
+READ_S_PER_MILLION_WALLETS = 0.25
 
 
 class Meeting:
@@ -126,7 +127,9 @@ class Machine:
 
     def measure_idle(self) -> None:
         self.start("echo", "serve", f"0.0.0.0:{ECHO_PORT}", out="serve")
-        at = self.meeting.moment(0.5)
+        # Freeing an earlier run's data can hold up a virtual machine.
+        os.sync()
+        at = self.meeting.moment(2)
         echoes = self.meeting.gather(
             self.is_load and json.loads(self.run(*self.echo(at, IDLE_ECHO_S)))
         )
@@ -232,8 +235,9 @@ def main() -> None:
         machine.measure_idle()
         machine.found()
         # `bench` reads its wallets in that time, and at first the servers save their snapshots.
-        rest_s = min(REST_MAX_S, 2 + args.wallets / 1e6 * REST_S_PER_MILLION_WALLETS)
         for number, flags in enumerate(args.bench):
+            each = READ_S_PER_MILLION_WALLETS if number else REST_S_PER_MILLION_WALLETS
+            rest_s = min(REST_MAX_S, 3 + args.wallets / 1e6 * each)
             machine.offer(f"load-{number}", shlex.split(flags), rest_s)
         machine.meeting.moment(0)
 
