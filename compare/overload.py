@@ -2,8 +2,8 @@
 """Interrupts a light load with bursts of rising rates, and prints how the cluster bore each.
 
 For each burst it gives the transfers completed a second, what became of the others, and how long
-after the end every class was on time again. `before` and `after` are the percentages of transfers on
-time in the second before the burst, and in the one that begins a second after its end. If
+after the end every class was on time again. `before` and `after` are the percentages of transfers
+on time in the second before the burst, and in the one that begins a second after its end. If
 `sent_late_ms` is large, the generator could not offer that rate. Flags after `--` go to
 `tollgate bench`.
 """
