@@ -45,6 +45,37 @@ These are from [the driver](patches/archive-pump.patch), on a very busy machine.
 
 The first row says the rules for a plain payment a second time, so a test holds it to the general way. [A patch](patches/more-prefetching.patch) has the next three.
 
+## All together
+
+Five replicas and the load shared an otherwise idle machine with 32 cores and one disk, with TLS and real syncs, and the two builds took turns. Rates had a million wallets and scored 3 s, and the lone waits and 50,000/s had 10,000 wallets and scored 2 s.
+The three runs with random keys were on one cluster, which had completed 751, 717, 621, 588, 549 and 465 thousand a second in the six half-minutes that filled it.
+The later build also has all other work since the release.
+
+| | `d3b4137` | `2a4ef85` |
+|---|---|---|
+| thousands of safe transfers completed a second, of 400 and 1,000 offered | 275, 396, 317 | 608, 781, 644 |
+| p99 in those runs, ms | 303, 101, 373 | 205, 375, 655 |
+| thousands of instant ones, of 600 offered | 241, 259, 262 | 558, 547, 546 |
+| thousands of instant ones from one payer, of 300 offered | 289, 294, 230 | 300, 300, 300, with none refused |
+| p99 in those runs, ms | 242, 187, 235 | 4.5, 3.7, 4.4 |
+| median wait of a lone safe transfer, at 300/s, ms | 0.99, 1.14, 1.17, 1.40, 1.33, 1.21 | 1.45, 1.26, 1.42, 1.19, 1.27, 1.20 |
+| median wait of a lone balance read, at 200/s, ms | 0.57, 0.82, 0.75 | 0.60, 0.58, 0.52 |
+| p99 of safe transfers at 50,000/s, ms | 3.6, 3.5, 3.2 | 3.0, 2.8, 2.8 |
+| thousands with random keys after 110 million, of 850 offered | not run | 449, 455, 468 |
+
+**The aims for the safe rate and for the instant tier are missed.** We did not trace the long tails under overload. Prefetching the ends of the queues had turns too, and completed 450, 600 and 476 thousand instant transfers a second.
+
+## The lone transfer
+
+It still waits about 0.1 ms longer than at `d3b4137` on average, although the runs overlap, and **we have not found why**. Both builds make the same kinds of system call for it. We had two guesses, and both were wrong.
+
+| median wait, ms | on one machine | on another |
+|---|---|---|
+| `d3b4137` | 1.02, 1.01, 0.86 | 0.99, 1.14, 1.17, 1.40, 1.33, 1.21 |
+| Now | 1.05, 1.10, 1.10 | 1.45, 1.26, 1.42, 1.19, 1.27, 1.20 |
+| The log's thread has no short time slice, and so cannot take the loop's core at once | 0.91, 1.11, 0.98 | 1.35, 1.48, 1.35, 1.34, 1.18, 1.22 |
+| The leader writes to its followers before it wakes that thread | 1.09, 1.16, 1.22 | |
+
 ## What is left
 
 A leader's thread still does about three times a follower's work. A sixth of it is the wallet overlays, and a sixth is waiting for wallets and their page tables.
