@@ -1,5 +1,6 @@
 """Just enough of the replicas' own protocol to be a hostile caller, who has no certificate and no `ca.pem`."""
 
+import re
 import socket
 import ssl
 import struct
@@ -90,11 +91,11 @@ class Connection:
 
 
 def version_of(address):
-    """A server names its version when it turns another away."""
+    """A server names its versions when it turns another away. This gives the newest."""
     connection = Connection(address)
     with connection.socket:
         connection.write(greeting(0))
-        return int(connection.read().split(b"speaks version ")[1].split()[0])
+        return int(re.search(rb"speaks version(?:s \d+ to)? (\d+)", connection.read())[1])
 
 
 def answers_without_tls(address, version):

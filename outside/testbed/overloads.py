@@ -59,9 +59,10 @@ async def overload_leader(bed, leader, _):
     """Its server is throttled and flooded, and bursts of payments come on top. It is then killed."""
     seat, tally, is_over = bed.cluster.shards[bed.shard].index(leader), Counter(), threading.Event()
     address, wallet = bed.cluster.address(bed.shard, seat), bed.load.on_shard(bed.load.wallets.rich, bed.shard)[0]
+    version = native.version_of(address)
 
     def flood():
-        connection = native.Connection(address).open(native.version_of(address), bed.shard, seat, bed.cluster.token)
+        connection = native.Connection(address).open(version, bed.shard, seat, bed.cluster.token)
         flood_with_reads(connection, wallet, tally, is_over)
 
     threads = [threading.Thread(target=flood) for _ in range(CONNECTIONS)]
