@@ -26,6 +26,7 @@ in the repository.
 | [holds](holds.md) | An authorisation is a transfer, holds stand in persistent trees beside the wallets, and the log settles every race |
 | [assets](assets.md) | A wallet's asset is in its padding, and the payer's shard labels offers, receipts and events with it |
 | [statements](statements.md) | A period goes by the order of events, and sampled markers that check themselves lead into a wallet's chain |
+| [price-of-features](price-of-features.md) | A build without legs, holds, assets and refunds shows what a plain payment pays for them, and the compiler makes a copy of its path |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |

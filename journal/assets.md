@@ -10,7 +10,7 @@ The alternatives were argued, and not built.
 |---|---|---|
 | Where is a wallet's asset? | Its code, in base 37, takes the wallet's last six bytes of padding | A registry, which every shard would have to agree on |
 | How does it travel? | The payer's shard labels the transfer in offers, receipts and events. The label is one more detail, and so is under the channel's hash | A field in each of those three, which would have needed two new stored forms. The price is an allocation for each labelled copy, and `as_sent` wherever one is compared with a request |
-| Does a payment name it? | No. So an answer to a payment has none, and its events do | Clients would have to know each payer's asset |
+| Does a payment name it? | No. Its events and its answers do. Answers at first did not, and a caller had to read the wallet | Clients would have to know each payer's asset |
 | How is it stored? | In a section beside the wallets, so that books without assets keep their digest | A field of the stored wallet |
 | What bounds the number of assets? | Each leader issues at most `assets_max` | A bound on opening, which would let a token with only the `transfer` scope use up the places for good |
 | How is a second asset refused? | As a refusal, before the shard opens any of that batch | A list in the answer, which callers of the released `open` would have ignored |

@@ -69,3 +69,24 @@ The leader's share, and a payment from a wallet that has holds, were not measure
 
 The black-box checker records no hold's end, so it excuses a decline by every hold that its wallet had begun. The oracle's model is exact.
 Only the simulator may be built with planted bugs, so the probe from outside doctors its own record instead.
+
+## Flat tables, which lost
+
+We took an authorisation's cost for the tries' misses of the cache, and built [flat tables](patches/holds-in-flat-tables.patch) that keep their changes beside a frozen copy, as the wallets do. They were the product's for half an hour.
+The table has the books alone, with a million holds, in µs of CPU for an op. There were four runs in turns on a busy machine, where a payment took 0.08 to 0.2 µs.
+
+| design | an authorisation | a capture | an expiry | MiB for the holds, straight after the last |
+|---|---|---|---|---|
+| **tries** | 2.8, 3.0, 2.7, 1.7 | 4.7, 4.2, 3.8, 2.6 | 4.2, 3.6, 3.3, 2.3 | 238 to 246 |
+| flat tables | 3.4, 3.1, 3.0, 3.0 | 2.7, 2.8, 2.3, 2.5 | 2.9, 3.7, 2.3, 3.3 | 343 to 367, and later 300 |
+| flat tables, with a block's lookups made ahead | 3.2, 2.5, 2.9, 1.6 | 2.2, 2.4, 2.2, 1.4 | 2.8, 3.6, 3.3, 1.9 | 335 to 368, and later 300 |
+
+On a server, a million authorisations took 5.5, 5.6 and 6.2 s of CPU with tries, and 5.8, 6.2 and 6.5 s with flat tables. Half a million captures took 4.4, 5.2 and 4.5 s against 3.0, 5.2 and 5.2 s.
+So the tries stay, being smaller and less code. **An authorisation still costs a server two to three payments while a shard fills up to a million holds.**
+
+The standard table cannot be prefetched, and its lookups led the profile as the tries' had. A table of our own with linear probing could be, and was not built.
+
+## A million holds on three replicas
+
+One run of the same example had three replicas, each a process, on two busy cores with their client. Each grew by 240 to 280 MiB for the holds.
+With all of them open, the leader was killed and started again, and a payment completed 0.05 s after the kill. All then expired in 32 s, and the audit balanced. The slowest payment beside any phase took 57 ms.

@@ -38,3 +38,18 @@ A later first run took 27 s, and its second 73 s while the servers were profiled
 A second run is the worst gap. It looks up every row, and an ID that has left memory costs its shard about 35 µs: the archive's threads read it, and the leader then reads it again from the caches.
 Reading the payer's history instead should be several times cheaper, but its cost would follow the payer's other traffic. A first run skips these lookups, since no hold was ever granted.
 The command's own 8 µs for a row are far from the roofline too. Its profile has no single peak, and nothing was tuned.
+
+## A quicker second run
+
+We first made lookups cheaper: the filter now rules out a return, and the leader no longer repeats the archive's search. That took the server from about 22 to 16 µs for a row, and a second run still took twice as long as a first.
+
+So a run now reads the payer's history from its first hold on, and looks up only the rows that it has not found completed there. It gives up after eight events for each row, which bounds the cost of a payer's other traffic.
+These are 400,000 rows on one shard of one replica, in three runs in turns on two very busy cores, in seconds.
+
+| | time | the server's CPU | the command's CPU |
+|---|---|---|---|
+| a first run | 6.1, 5.1, 4.3 | 2.2, 2.3, 2.0 | 2.5, 2.4, 2.4 |
+| a second run at `b86fd7a2` | 24.2, 26.1, 23.2 | 8.4, 9.1, 9.0 | 3.2, 3.4, 3.5 |
+| a second run now | 6.3, 4.5, 5.9 | 1.2, 1.1, 1.2 | 1.9, 1.9, 1.8 |
+
+A row to another shard has two events, and that case was not timed.

@@ -36,3 +36,13 @@ The last change gained nothing, and was dropped. So about 120 instructions remai
 On `e5ba0a79` the oracle caught `refunds-see-only-books` and `anybody-refunds` at seed 2, and `escrow-is-refundable` at seed 582. The black-box checker has no rule for refunds.
 
 A fourth bug let a retention forget a tally before it barred the payment. 600 seeds missed it, so a test in `ledger/src/books/refunds.rs` has taken its place.
+
+## A second look at two choices
+
+**Should the books enforce the limit too?** They could check a tally against the last one, but never the first, since only the payment's shard knows what was paid. And every follower would then wait for its disk on its loop, once for each refund. So this stays with the leader.
+
+We tried to break it instead. `tests/test_refunds_under_faults.py` races refunds at all tiers while leaders are killed, paused and cut off, and followers are wiped, under a retention of 7 s.
+A run of two minutes had 49 faults and 278,000 refunds of 7,139 payments. About 61,000 were rejected as too much and 162,000 as too late. No buyer got back more than it had paid.
+
+**Should a refund that comes back restore the remainder?** No answer could show it, since every later refund is rejected as `payee_closed` before the tally is looked at.
+Only the last `counted` event keeps the lower `refundable`. The dashboard showed that figure, and now says that the refund came back.

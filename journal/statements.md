@@ -24,7 +24,7 @@ Only the last of these was built.
 | **Markers at one event in 128, picked by its number, in sorted files beside the archive** | |
 
 No wallet needs a counter. A marker bears a hash of its event, so its files need no checksums and no place in the archive's head.
-A walk notes the markers that it misses, which is all that old, restored and fetched history gets. A sweep that indexes such history ahead of its first reader was not built.
+A walk notes the markers that it misses, which at first was all that old, restored and fetched history got. [A sweep](#a-sweep-for-history-without-markers) came later.
 
 A split takes its sum at once, so its payer's balance is wrong at all legs but the last. That became the planted bug `marker-within-a-split`, which the oracle caught at seed 0. It caught `periods-trust-the-clock` at seed 12.
 
@@ -52,8 +52,8 @@ We take that for the small archive's fitting in memory, and did not confirm it. 
 
 With the markers deleted, the slowest first read took 6.2 s for the merchant and 0.2 s for the second wallet. The medians were then as before. Markers took 0.9% of the archive.
 
-A whole statement runs at only 53,000 rows a second. Pages that go upward read each event more than twice, and the walk reads a block anew for each event in it.
-[A patch](patches/walk-keeps-its-block.patch) keeps that block. It has been neither tested nor timed.
+A whole statement ran at only 53,000 rows a second. Pages that went upward read each event more than twice, and the walk read a block anew for each event in it.
+[Both are mended](#long-statements).
 
 ## The plain payment
 
@@ -63,3 +63,41 @@ These are instructions, counted as [for assets](assets.md#the-plain-payment). Th
 |---|---|---|
 | before `9081f29c` | 15,725, 15,727, 15,744 | 5,149, 5,151, 5,155 |
 | `9081f29c` | 15,703, 15,707, 15,721 | 4,992, 5,162, 5,191 |
+
+## A sweep for history without markers
+
+Leaving old, restored and copied history to its first reader was wrong: that read's cost followed the history. On a restored shard of 5 million events it did not end within a gateway's 5 s.
+
+| option | why not |
+|---|---|
+| Replay forward from the first event | Under a retention the first balances are not known |
+| Put markers into backups and snapshot transfers | Two more formats, and nothing for a folder of `d3b4137` |
+| Freeze each replica's books at its start | All of a server's shards would hold a second copy until their turn came |
+| **Load the snapshot when its turn comes, and undo events back from there** | |
+
+The names of the markers' files say how far the history is marked, so lost files are made again too. A restore sweeps before it ends. A server sweeps one archive at a time, half the time, from 10 s after its start.
+A restart begins an unfinished sweep anew. Until it ends, a read still walks, and leaves markers as before.
+
+| 5 million events, three runs in turns on two busy cores | `b86fd7a2` | with the sweep |
+|---|---|---|
+| the first past balance after a restore | a 503 after 5 s, each time | 4, 18 and 14 ms |
+| then a statement of the first 438,000 rows | 38 s, 39 s, and an error | 0.9, 2.1 and 1.3 s |
+| the restore | 4.7, 3.9 and 3.6 s | 4.6, 5.1 and 4.8 s |
+
+With its markers deleted, a server had them all again 13 s after its start, for 1.2 s of CPU.
+
+## Long statements
+
+The two histories above were timed before these changes. Most of a statement's time went into waking threads, since a walk took 32 events at a time and a search for a time took one.
+
+| the merchant's 2.5 million rows as CSV, under a load average of 50 to 100 | seconds | the server's CPU, s | the command's, s |
+|---|---|---|---|
+| before, on another day | 47 | | |
+| Each event is read once, a block is kept, the archive's thread follows a chain for up to 0.5 ms, and a page has 1,024 events | 16.2 | 6.0 | 4.2 |
+| Also one walk for a page, from a marker that is far enough ahead, and printing on a second thread | 8.5, 8.9, 12.4 | 2.1, 2.3, 2.3 | 2.4, 2.4, 2.4 |
+
+The changes within a row were not timed apart. With a core each, the CPU time would allow about a million rows a second, which was not measured. Decoding and encoding an event take about 0.2 µs, so the server is at four times its roofline.
+A wallet with one event in fifty costs the server 2.5 to 3.8 µs for each, newest first, where `b86fd7a2` took 8.4 to 11.6. Such a walk must read and verify a block of 3 KB for nearly every event.
+A long page is given only while the budget for histories is nearly free, so as many readers fit as before.
+
+A wallet's event stream that is over 8,192 events behind now uses the same seek, where it used to look at every event of the shard. A test bounds its pages, and it was not timed.
