@@ -517,7 +517,8 @@ fn answer_superseded(cx: &mut Context, caller: Caller, transfer: Transfer) -> Ne
         return Need::Supersede(transfer);
     }
     let status = Status::Reverted { reason: Reason::Superseded, cause: None };
-    let answer = Answer { transfer: Some(Box::new(transfer)), ..status.into() };
+    let asset = cx.books.asset_of(&transfer);
+    let answer = Answer { transfer: Some(Box::new(transfer)), asset, ..status.into() };
     cx.answer(caller, Ok(Reply::Answer(answer)));
     Need::Nothing
 }

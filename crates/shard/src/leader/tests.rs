@@ -615,6 +615,32 @@ fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_sho
     });
 }
 
+#[test]
+fn the_answer_to_a_superseded_ticket_names_its_asset() {
+    let (id, payee) = ("2:k".parse().unwrap(), "1".parse().unwrap());
+    let (transfer, euros) =
+        (Transfer::new(id, Kind::Payment(payee), Amount(80)), "EUR".parse().unwrap());
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    for op in [
+        Op::Begin(1, [0; 32], 0),
+        Op::OpenAs(vec![transfer.id.wallet], euros),
+        Op::Reject(transfer.clone(), Reason::InsufficientFunds, None),
+        Op::Supersede(transfer.clone()),
+    ] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+
+    let (id, seal) = (transfer.id.clone(), Seal::new(books.secret().unwrap(), 0, &transfer, None));
+    let permit = leader.commons.budgets.admit(caller(0), Class::FollowUp, 0).unwrap();
+    let ticket = Some(Ticket { transfer, seal }.into());
+    _ = leader.transfers.inflight().lookup(cx, permit, id, ticket, Tier::Safe).unwrap();
+    let Ok(Reply::Answer(answer)) = cx.responses.pop().unwrap().1.result else { panic!() };
+    assert_eq!((answer.status.reason(), answer.asset), (Some(Reason::Superseded), euros));
+}
+
 /// The caps are bounded so that no sum of pending units can overflow, and a weight must not undo that.
 #[test]
 fn the_lightest_assets_under_the_widest_caps_overflow_no_sum() {
