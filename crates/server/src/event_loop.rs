@@ -434,13 +434,28 @@ fn note_if_slow(work: Duration, disk: Duration) {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
+    use std::{fs, path::Path};
 
     use tollgate_consensus::{Entry, Position, Read, Record, Write};
-    use tollgate_wire::ServerId;
+    use tollgate_wire::{Cluster, ServerId};
 
     use super::*;
     use crate::{MEMORY_BYTES_MIN, Options, boot::boot, net};
+
+    fn boot_one(cluster: &Cluster, server: ServerId, dir: &Path) -> EventLoop {
+        let options = Options {
+            cluster: cluster.clone(),
+            watch: None,
+            server,
+            machine: None,
+            dir: dir.into(),
+            secrets: None,
+            insecure: true,
+            memory_bytes: MEMORY_BYTES_MIN,
+            loops: None,
+        };
+        boot(&options).unwrap().unwrap().remove(0)
+    }
 
     /// A leader that waits to apply those entries writes nothing, so no later append would end it.
     #[test]
@@ -461,18 +476,7 @@ mod tests {
             let records = vec![Record::Entry(Entry { position: first, data: [][..].into() })];
             log.append(&[(node, Write { number: 1, records })]).unwrap();
         }
-        let options = Options {
-            cluster: cluster.clone(),
-            watch: None,
-            server: id,
-            machine: None,
-            dir: dir.path().into(),
-            secrets: None,
-            insecure: true,
-            memory_bytes: MEMORY_BYTES_MIN,
-            loops: None,
-        };
-        let mut server = boot(&options).unwrap().unwrap().remove(0);
+        let mut server = boot_one(&cluster, id, dir.path());
         let _opened = server.store.open_replica(&cluster, node).unwrap();
         fs::remove_file(mark).ok();
         for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
