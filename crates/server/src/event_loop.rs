@@ -434,13 +434,13 @@ fn note_if_slow(work: Duration, disk: Duration) {
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, path::Path};
+    use std::{fs, net::TcpListener, path::Path};
 
     use tollgate_consensus::{Entry, Position, Read, Record, Write};
     use tollgate_wire::{Cluster, ServerId};
 
     use super::*;
-    use crate::{MEMORY_BYTES_MIN, Options, boot::boot, net};
+    use crate::{MEMORY_BYTES_MIN, Options, boot::boot, net, pool::Pool};
 
     fn boot_one(cluster: &Cluster, server: ServerId, dir: &Path) -> EventLoop {
         let options = Options {
@@ -491,5 +491,48 @@ mod tests {
             server.take_events(false).err()
         });
         assert_eq!(failure.expect("it goes on").to_string(), READ_FAILED);
+    }
+
+    /// Its sender may have been removed meanwhile.
+    #[test]
+    fn a_message_that_ends_a_pause_begins_a_file_check_although_it_was_read_during_a_loan() {
+        let (dir, mut cluster) = (tempfile::tempdir().unwrap(), net::tests::cluster());
+        cluster.id = format!("paused-{}", std::process::id());
+        let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        for (listener, seat) in free.into_iter().zip(&mut cluster.shards[0].seats) {
+            seat.port = listener.local_addr().unwrap().port();
+        }
+        let [own, sender] = [0, 1].map(|seat| Node { shard: 0, seat });
+        let [id, its_id] = [own, sender].map(ServerId::Replica);
+        let mut peer =
+            net::Network::new(cluster.clone().into(), its_id, LoopId::ONLY, "m1", None).unwrap();
+        peer.add_seat(&cluster, sender).unwrap();
+        tollgate_storage::found(dir.path(), &cluster, &id).unwrap();
+        let mut server = boot_one(&cluster, id.clone(), dir.path());
+        server.network.set_thread(Pool::new("sockets", 1, || {}, &server.loops[0]).unwrap());
+        let deadline = clock::now() + Duration::from_secs(30);
+        let wait = |why: &str| {
+            assert!(clock::now() < deadline, "{why}");
+            thread::sleep(Duration::from_millis(1));
+        };
+        while server.host.replicas().next().is_none() {
+            wait("the replica has not started");
+            server.lifecycle.poll(clock::now(), server.host.cluster(), |_| true);
+            server.take_events(false).unwrap();
+        }
+        fs::remove_file(tollgate_storage::mark_path(&cluster, &id).unwrap()).ok();
+
+        // Longer than the silence that calls for a check.
+        thread::sleep(Duration::from_millis(cluster.settings.election_timeout_ms + 2_000));
+        peer.post(clock::now(), sender, own, PeerMessage::file_check(1, cluster.digest()));
+        while !server.output.peers.drain(..).any(|it| it.message.is_file_check()) {
+            wait("no check has begun");
+            peer.wait(clock::now()).unwrap();
+            peer.receive(clock::now(), 0);
+            peer.flush(clock::now());
+            server.network.lend(&mut Vec::new(), Duration::ZERO);
+            server.host.poll(&SystemClock, &mut server.output, |_, _| {});
+            server.take_input().unwrap();
+        }
     }
 }
