@@ -7,7 +7,7 @@ use tollgate_ledger::{Acceptance, Mark, MemoryArchive};
 use uuid::Builder;
 
 use super::{folder::open, *};
-use crate::{DiskArchive, found};
+use crate::{DiskArchive, Error, found, found_from};
 
 /// A millisecond passes with each event.
 const KEPT: u64 = 3_000;
@@ -83,5 +83,20 @@ fn an_archive_skips_what_its_donor_has_forgotten() {
         let archive = open(root.path()).archive;
         assert_holds_what_is_kept(&books, &archive);
         assert!(archive.read(first - 1, 1).is_empty());
+    }
+}
+
+/// A restore fails if it cannot make its markers, and the first kept event may be anywhere in its block.
+#[test]
+fn a_long_history_whose_start_is_forgotten_can_be_restored() {
+    for forgotten in [1, 64, 1_001, 1_024, 2_500] {
+        let (mut books, mut events) = (Books::new(0, 1), MemoryArchive::default());
+        [forgotten, 17_000].into_iter().for_each(|count| grow(&mut books, &mut events, count));
+        assert_eq!(books.horizon().forgotten(), forgotten);
+        let (root, kept) = (TempDir::new().unwrap(), events.read(forgotten + 1, usize::MAX));
+        let source = |_| Ok((books.clone(), kept.iter().cloned().map(Ok::<_, Error>)));
+        found_from(root.path(), &cluster(3), &SERVER, position(1), source).unwrap();
+        assert!(root.path().join("archive/markers").is_dir());
+        assert_holds_what_is_kept(&books, &open(root.path()).archive);
     }
 }
