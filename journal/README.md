@@ -99,6 +99,7 @@ in the repository.
 | [one-start-command](one-start-command.md) | When an empty disk may be founded without an operator; a pod's readiness and its mark |
 | [python-client](python-client.md) | One logic serves both Python clients, on their own sockets; what threads and tasks can reach |
 | [typescript-client](typescript-client.md) | The TypeScript client's libraries, how it avoids the Python client's bugs, and what it costs |
+| [interfaces](interfaces.md) | One script times and checks every feature through every interface; the gaps that it found, and those that are left |
 | [webhooks](webhooks.md) | Why webhooks are a command without a queue, what a message's ID must cover, and what they cost |
 | [legs](legs.md) | One op decides a split, and from then on each leg is an ordinary payment; and what that costs the plain transfer |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |

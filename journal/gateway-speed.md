@@ -2,7 +2,7 @@
 
 **The problem.** One core served about 17,000 transfers a second over HTTP/1.1, 23,000 over HTTP/2 and 160,000 in batches, and a second thread made each request dearer.
 The aims were 35,000, 60,000 and 500,000, nearly four times the single requests on four cores, and at most 1 ms added to the p99.
-[performance.md](../docs/performance.md#the-gateway) has the outcome. HTTP/2 met its aim, HTTP/1.1 is on the line, and batches and four cores fell short.
+[performance.md](../docs/performance.md#the-gateway) has the present figures, and the last section here has the latest changes.
 
 ## The roofline
 
@@ -60,3 +60,39 @@ That has two costs. Batches on four threads use only about 2.1 cores, since they
 - Huge pages were not tried. `MIMALLOC_ALLOW_THP` changed nothing, because the allocator is built without them.
 - A row of a batch is still copied through the inbox, the router's job, an action and an outcome, and an instant one gets two answers. Reaching 2 µs probably needs blocks in the client's protocol.
 - Over HTTP/1.1 the gateway adds 7 µs or more to `hyper`. A connection's task is 9 KB, and each request reads through four layers of socket, which are the next things to shrink. Reads of one wallet still go through the router, and were not timed.
+
+## Answers that are written as they arrive
+
+A later profile of batches had 8% in copies and 7% in filling an answer's slot. A row passed through about 1.4 KB of memory, so 8,000 rows in flight fitted no cache.
+These are again the falls in CPU time, with both builds at once on one core.
+
+| change | HTTP/1.1 | HTTP/2 | batches of 1,000 |
+|---|---|---|---|
+| The client lends each first answer to a `Collector`, which writes its JSON at once. Later statuses are not built, a ticket's text is not allocated, and 64 rows share a reading of the clock. These were timed together | 0-6% | 6-7% | 14-21% |
+| The usual row is read without serde | | | 4-10% |
+| Both of those | | | 27-28% |
+| A connection's two watches are pinned elsewhere, so that their flags are reached from one cache line. This had six runs | 0-3% | | |
+
+The first change removed the blocks of answers. An abandoned batch now frees all of its answers at once. The second says a second time what a row's JSON is, and a test holds it to serde.
+The guess that 2 µs would need blocks in the client's protocol was nearly wrong, since a row now takes 1.9 to 2.3 µs. Compiling the gateway as one unit was not tried.
+
+Three runs of 2 s took turns on 20 cores of a machine of 32, while the Python client was timed on 11 others. The hypervisor took less than 0.1%.
+
+| thousands a second, in each run | `d3b4137` | `9a77dfa6` | `hyper` with a fixed answer |
+|---|---|---|---|
+| one core, HTTP/1.1 | 32; 35; 25 | 48; 48; 42 | 77; 62; 70 |
+| one core, HTTP/2 | 39; 42; 38 | 59; 86; 60 | |
+| one core, batches of 1,000 | 203; 208; 184 | 438; 523; 458 | |
+| four cores, HTTP/1.1 | 72; 80; 66 | 121; 142; 103 | 217; 239; 214 |
+| four cores, HTTP/2 | 86; 100; 84 | 242; 267; 228 | |
+| four cores, batches of 1,000 | 455; 458; 427 | 887; 932; 801 | |
+
+| p99 of an instant payment on `9a77dfa6`, ms | native | HTTP/1.1 | HTTP/2 |
+|---|---|---|---|
+| 10,000 a second, two threads | 0.53; 0.52; 0.52 | 1.09; 1.22; 1.14 | 1.33; 1.19; 1.36 |
+| 50,000 a second through one gateway, four threads | 0.50; 0.52; 0.48 | 5.95; 2.90; 3.73 | 3.10; 3.77; 3.68 |
+
+HTTP/1.1 met its aim of 35,000 in every run. HTTP/2 met 60,000 in two runs of three, and batches met 500,000 in one.
+Four cores serve 3.1 to 4.1 times what one does over HTTP/2, but only 2.5 to 2.9 times over HTTP/1.1, where `hyper` alone gains 2.8 to 3.8 times.
+HTTP adds 0.6 to 0.8 ms to the p99 at 10,000 a second, which is one gateway's share of 50,000 on five machines. With all 50,000 through one gateway it adds 2.4 to 5.5 ms, and misses the aim of 1 ms.
+Whether that wait is in the gateway or in the load's own HTTP client was not traced.

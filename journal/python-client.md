@@ -77,3 +77,31 @@ Bare asyncio without TLS took 36 µs for a call, or 23,000 a second. A thousand 
 
 A fixed limit would let 128 calls for a dead shard stop all others. Handshakes were still a fifth of the CPU in a run of 8 s, so the check for slow calls went from every 10 ms to every 25. That change was not measured by itself.
 Of the rest, TLS reads and writes are about a third, and the profile is otherwise flat.
+
+## A second look at threads
+
+Every system call and wake is serial under Python's lock, so the guess was that overlapping them would help. It did not. [A patch](patches/python-wakes.patch) has these variants.
+They are instant payments from sixteen threads with TLS, in three runs of 1.5 or 2 s, on 11 cores that they shared only with their cluster of 4 shards of 3.
+
+| design | a second | CPU, µs |
+|---|---|---|
+| **the combiner as it is** | 6,200 to 7,100 | 137 to 159 |
+| it goes on working while its callers wake | 4,800 to 5,400 | 205 to 230 |
+| callers wake each other in two chains | 5,900 to 6,500 | 165 to 182 |
+| each caller is moved to its waker's core for the moment of waking | 5,900 to 6,100 | 159 to 168 |
+| as it is, on Debian's optimized build of Python 3.11 | 6,700 to 8,300 | 116 to 143 |
+| as it is, with the whole process pinned to one core | 9,400 to 10,300 | 97 to 106 |
+
+So a third of a call is the price of running on several cores, and only the user can choose not to pay it. A native transport was not built, because the package would then need a compiler or a wheel for each platform.
+
+In the same runs, where `d3b4137` had its own cluster and 1 s for each figure:
+
+| payments a second, in each run | `d3b4137`, instant | `9a77dfa6`, instant | `9a77dfa6`, safe |
+|---|---|---|---|
+| 1 thread | 784; 919; 901 | 2,132; 2,405; 2,181 | 950; 1,007; 934 |
+| 16 threads | 559; 640; 535 | 6,403; 7,114; 6,186 | 5,843; 5,981; 5,355 |
+| 16 threads, and one that computes | 40; 43; 35 | 993; 1,056; 1,118 | 749; 783; 881 |
+| 1,000 tasks | | 10,068; 10,535; 9,473 | 8,251; 9,020; 8,485 |
+| batches of 5,000 | 33,054; 34,446; 33,421 | 60,594; 58,978; 54,706 | 39,666; 49,937; 44,836 |
+
+Sixteen threads miss the aim of 10,000. A thousand tasks reached it in two runs of three with instant payments, and in none with safe ones.
