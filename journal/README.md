@@ -70,6 +70,7 @@ in the repository.
 | [the-disks-core](the-disks-core.md) | Late episodes of 200 ms were one thread on the core that takes the disk's interrupts; loops are no longer pinned |
 | [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
+| [fewer-packets](fewer-packets.md) | A small machine has fewer loops, distant writes are spaced, and acknowledgments wait for a write |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [sources](sources.md) | Third shards' commits are one vector for each leader and one op for each entry; the cost was in their leaders, and not in the ops |
 | [echo](echo.md) | One ping and echo between event loops halves a decline's wait |
