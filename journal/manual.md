@@ -20,5 +20,6 @@ Those come from the code, so they cannot fall behind it as easily. Internal budg
 ## The result
 
 The pages have about 23,300 words. The aim was 17,000, and was missed.
+The same treatment took `disks.md` and `known-issues.md` from 6,000 words to 3,600.
 Examples and the bars of tables count as words, and the lists of routes, codes, settings, metrics and alerts are required by tests.
 Going further would have meant dropping steps and limits that users need, or compressing the sentences again.
