@@ -2,7 +2,58 @@
 
 This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
 
-## What was run
+## The check of `35f56a4a`
+
+It had 16 cores of a machine on which CI ran too, at load averages of 80 to 320, and kept its data in memory. The binary was a release build, and its made-up successor a debug build. Seeds are from 110001.
+Of 58 runs, 56 passed. *Both* means with a process for each replica and on shared servers, and figures are in that order.
+
+| runs | layouts | load | result |
+|---|---|---|---|
+| Kills, pauses, cuts, reboots, spoiled disks, rollbacks, an overload and an upgrade in one record, on 64 shards | both | 915 and 1,942 payments a second | no breach |
+| The same on 3 shards | processes | 2,426 | no breach |
+| `expand` on 64 shards | both | 710 and 1,803 | no breach |
+| `expand`, `move` and `shrink` on 3 shards | processes | 2,198 | no breach |
+| The usual faults, rollbacks, witnesses, fundings, tokens, cancels, floods, hardware, a retention, and all four disasters | both | a few hundred | [two failed](#the-two-that-failed). All 84 forgeries that could be made were caught |
+| `moves`, and three overloads | shared | the same, with bursts | no breach |
+| All probes, the slow ones too | both | | 141 held in each layout, and that of bug 213 failed as expected |
+| The folders of `d3b4137`, opened in place after a kill | shared | | held |
+| `outside/power-cuts`, 18 cuts in all | both | | no violation |
+| The second checker with reboots and power cuts, on the uneven traffic of `compare/bursts.py` and 64 shards | both | 2,000 and 3,000 | no breach |
+| The same on its own races, on 8 and on 64 shards | both | 2,000 to 2,500 | no breach |
+| The second checker on the replays of `cascade`, `hot-merchant` and `exposure`, on 64 shards | both | 20,112 and 23,594 reverts; 8,000 a second; 10,000 a second | no breach |
+| The drills `cascade`, `hot-merchant`, `exposure` and `blackout`, on 64 shards. With processes, the last two had their own 8 | both | their own | no violation |
+
+What limits these runs:
+
+- With 320 processes, `outside/run` had a heartbeat of 200 ms, an election timeout of 1.2 s and a checkpoint every 10 s. It was asked for 1,500 payments a second in batches, and sent fewer.
+- The second checker's first run on 320 processes was starved, and sent its payments 15 s late at the median. Another seed on 13 cores was 3 ms late. Both passed.
+- The overload got payments refused in only one of the three mixed records. In the run of three overloads, 6,522 were refused.
+- The replay of `exposure` loads its seven shards in turn, where the drill loads them at once.
+- The drills missed aims. `cascade` was unwound after 1,154 and 1,067 ms, and on shared servers the p99 of other traffic more than doubled. With 320 processes, `hot-merchant` stalled for up to 613 ms, and its escrow took over 2 s.
+- **Not run** were the drill `random`, the second checker's forgeries, and the probe that takes a release from before `d3b4137`.
+
+### The two that failed
+
+**`witnesses`, seed 110104: a replica stopped by itself.** Its log says that it drained at 19:51:42.98, which only a signal causes. The script around the second checker signalled its cluster's supervisor once more on exit, long after that had ended.
+One such script exited in that very second, and this machine has only 32,768 process numbers. The sender was not recorded, so the cause is inferred. The script was mended, and the same seed then passed.
+
+**A retention of 20 s on shared servers, seed 110062: the recorder gave up**, so the rules that need a whole record did not judge it. Its reader of one wallet heard event 1,165 at 85 s, and the wallet's next event came at 156 s.
+That reader hangs up within 4 s, and an idle stream gets a newer cursor only every 10 s. So its cursor was older than the retention by then. The record does not keep a stream's refusal.
+But a reader that behaved in the same way got `cursor_expired` after 30 s without any fault, on `d3b4137`, `b86fd7a2` and `35f56a4a` alike. The run was not repeated and the reader was not changed, so this can recur.
+
+### Before it
+
+| commit | runs | what failed |
+|---|---|---|
+| `b86fd7a2` | Trials of the new faults, probes and replays, three drills on shared servers, and the usual faults on 320 processes | Two upgrades ended by a slip in the test bed. A first run on 320 processes had the default timers on six cores, of which the hypervisor took a third. One restart of all took 85 s, and the run was stopped |
+| `2832a674` | The usual faults at 1,558 payments a second, and the slow probes | Both probes of wrong clocks had been broken since certificates began to expire. A server whose clock is a year ahead refuses its own. They now have longer certificates |
+| `8715b954` | The commands of `.ci/faults` but for the upgrade, three at a time | Six runs breached the new `late_streams_skip_nothing`, whose wallet was paid once more after its reader had stopped. One probe expected an empty `after`, which the Python client no longer sends. `other_releases_are_turned_away` was given `d3b4137`, which stops at the cluster file and so never names a format |
+| `dfa1d9cb` | 14, to try out the last check | None. But one overload had no flood, since the test bed misread a server of two versions |
+
+A second reader found both changes to existing probes as strict as before.
+Reading that day's changes found no wrong answer. It missed one that another reader found: the answer to a superseded ticket had no asset. `answers_name_their_asset` had not met that case.
+
+## What was run earlier
 
 Up to `d3b4137`, a whole check was 61 runs of a release build with real processes, each with a fresh seed. They ran side by side on one machine with 32 cores and one disk, which other work mostly kept busy.
 Earlier ones had about 40, and until `3f15d7c` they had 38, without the faults `witnesses` and the probes in [`probes/`](../outside/probes).
@@ -266,3 +317,48 @@ Simulator seed 52,866 failed on `91294c2`: a replaced leader said `tentative` af
 
 Seed 33 on `26b64f9` failed `hints_name_the_leader`. The hints were right, but a leader that woke from a pause showed itself, for one turn, as the leader of its
 successor's term. The rule was at first blamed, and loosened in `0174e20`. A second reader found the bug, and `3479d61` fixed it and made the rule stricter than it had been.
+
+## Earlier remarks on the rows
+
+These stood in [the results](../outside/promises/results.md) until the check of `35f56a4a`. Many say which fixed bugs no check from outside makes.
+
+| ID | commit | result |
+|---|---|---|
+| B1 | `094623a` | **Broken**. By open [bug 31](bugs/bug-31-cluster-file-believed-and-unbounded.md), money can be created if a removed machine forges log entries. The checks do not make that case. They do make the faults of bugs 182, 264, 266 and 281 and the first cases of 290. Each created money before its fix, and none does now. They do not make those of bugs [287](bugs/bug-287-leader-outlived-its-followers-promise.md), [288](bugs/bug-288-replaced-leader-reconciled-its-followers.md), [299](bugs/bug-299-shard-that-went-on-in-a-lower-term.md), [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) and [302](bugs/bug-302-lost-term-before-the-first.md), which are fixed too. Nor do they make the later cases of [bug 290](bugs/bug-290-money-that-was-passed-on-late.md), [bug 305](bugs/bug-305-two-histories-pay-two-shards.md) or [bug 307](bugs/bug-307-asker-in-a-lower-term.md), which were fixed after that commit. |
+| B5 | `094623a` | **Broken**. A commit can be lost if every volume that holds it goes back across a reboot, and no other shard has recorded it. That has no fix. Nor have clones of most of a shard's volumes that commit beside their originals, or a machine that is resumed from a snapshot of its memory. A commit that another shard has recorded was lost on `3f15d7c`, which is [bug 102](bugs/bug-102-long-election-timeout-eats-the-grace.md), and has been kept since its fix. Reading has since found more ways to lose such a commit, which need timing that these checks do not make: bugs [121](bugs/bug-121-witness-omits-queued-credits.md), [125](bugs/bug-125-floor-lowered-without-witnesses.md), [126](bugs/bug-126-credit-ahead-of-its-evidence.md), [127](bugs/bug-127-witness-forgets-what-it-heard.md), [128](bugs/bug-128-replaced-witnesses.md), [149](bugs/bug-149-late-frame-from-a-lost-history.md), [150](bugs/bug-150-floor-lowered-unasked-without-strict.md), [160](bugs/bug-160-dead-leaders-entry-outruns-the-answers.md), [165](bugs/bug-165-witness-had-not-met-its-leader.md) and [166](bugs/bug-166-superseded-twin-as-a-witness.md). Those are fixed, and so is [bug 182](bugs/bug-182-returning-disk-brings-a-credit-back.md). |
+| B12 | `094623a` | **Broken**. Open bugs miss the 10 s: [bug 41](bugs/bug-41-start-on-a-slow-disk.md) and [bug 95](bugs/bug-95-failed-leaders-on-slow-disks.md) on slow disks, [bug 42](bugs/bug-42-majority-waits-for-a-copy.md) behind a long copy, [bug 136](bugs/bug-136-one-way-paths-to-a-witness.md) on one-way paths after a reboot, and [bug 184](bugs/bug-184-one-broken-path-held-up-all-shards.md) and [bug 255](bugs/bug-255-logs-that-cannot-be-compared.md) on broken paths after a power cut. By open [bug 277](bugs/bug-277-restored-copy-has-the-longest-log.md), one disk that is put back after a power cut can stop its shard. By open [bug 279](bugs/bug-279-reconciled-but-not-told.md) and [the wait that the fix of bug 301 added](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md#the-wait-that-it-added), a shard that has lost only a minority of its replicas can wait for another that is away. After a reboot, a shard also waits for an operator if one of its replicas or another shard stays away, and that has no fix. It held after kills, restarts and reboots of a whole shard. |
+| B13 | `c01793e` | Held. Also with the faults that B1 names as fixed. The open cases there lose a committed debit, and revert none. |
+| B14 | `094623a` | Held in part. On 64 shards of 5, all was unwound within a second in both layouts, with no storm of messages. On shared servers unrelated traffic stalled for about 760 ms, but [the failover causes that, and not the cascade](#the-aims-that-the-drills-missed). |
+| B15 | `094623a` | Held. On 64 shards of 5, in both layouts. With 320 processes escrow took 0.6 s on 32 cores, but [33 s on four](#every-run-that-failed), which they overload. |
+| B16 | `094623a` | Held. On 64 shards of 5, in both layouts. The drill [reached both caps](#the-aims-that-the-drills-missed), though it says that it missed that aim. |
+| P6 | `094623a` | **Broken**. (b) is not true under a retention, where a ticket that is shown too late is told `expired`. That is [bug 103](bugs/bug-103-ticket-outlives-the-retention.md), which has no fix. [One run](#every-run-that-failed) of `96ca80c` met it, and breached `tickets_are_not_rejected`. The latest check did not meet it, and saw no breach. |
+| P8 | `094623a` | Held. (c) was held to its form without the exception for a shard out of reach. |
+| P10 | `094623a` | **Broken**. (b) is broken by open [bug 184](bugs/bug-184-one-broken-path-held-up-all-shards.md): after a power cut, one shard with a broken path holds up all the others. By open [bug 255](bugs/bug-255-logs-that-cannot-be-compared.md), one that cannot reach a second can hold up a third. [Bug 240](bugs/bug-240-rolled-back-shard-holds-up-its-witness.md) broke (b) too, and is fixed, but for a rollback past eight elections, which is open [bug 278](bugs/bug-278-rollback-past-the-lineage.md), or past one that is known only through a third shard, which is open [bug 303](bugs/bug-303-lineage-through-a-third-shard.md). Open [bug 279](bugs/bug-279-reconciled-but-not-told.md) and the wait that the fix of [bug 301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) added break (b) as well. (c) is broken by all that breaks B12. The checks saw no such breach, but did not time escrow on slow disks. For (d), see D11. The simulator has also shown open [bug 308](bugs/bug-308-restart-after-two-moves.md), which no check here makes. |
+| P11 | `094623a` | **Broken**. (c) is broken by open [bug 45](bugs/bug-45-lineage-grows.md): the record of elections grows while a seat is away. In [one run](#every-run-that-failed) of `06f4610` on a starved host, a leader was replaced during a flood of reads. That did not recur, and [no bug was found behind it](election-during-a-flood.md). The checks saw no breach of (a) or (b). (e) was not checked. |
+| P12 | `c01793e` | Held in part. The checks saw no breach, but they missed the bugs that B5 lists, some of which broke (c) until they were fixed. Old copies of all a shard's volumes, which the row excepts, are now made too. No machine was resumed from a snapshot of its memory, which would not be noticed. |
+| F5 | `c01793e` | Held, since the fix of [bug 274](bugs/bug-274-held-up-sending-completes.md). On `6306e1d` a payment that was sent once, alone or in a batch, completed after a new term had written it off. |
+| F8 | `c01793e` | **Broken**. An operator is needed after some missed moves, which the row admits. One is also needed for a halted channel, which [has no fix](bugs/bug-45-halted-channel.md). So is one after a failure during a first start ([bug 131](bugs/bug-131-first-start-waits-for-all.md)), and after a reboot while a replica or another shard stays away. So is one if [two shards missed each other's moves](bugs/bug-43-shards-lose-each-other.md) and every machine that could lead one to the other is dead, which has no fix. While one such machine runs, they now meet. Open [bug 277](bugs/bug-277-restored-copy-has-the-longest-log.md) needs an operator too. Every cluster here recovered. |
+| F9 | `c01793e` | Held in part. The checks saw no breach, but they had missed [bug 239](bugs/bug-239-cursor-from-a-lost-history.md), [bug 257](bugs/bug-257-cursor-after-forgotten-events.md) and [bug 258](bugs/bug-258-lost-cursors-that-pass.md), which are fixed. Two probes now use cursors from a lost history, and held, but none does so thousands of leaders later. |
+| F13 | `c01793e` | Held in part. Backups of `22038bf` and `56f1807` were restored too, but they were taken of a quiet cluster. No check here makes the case of [bug 285](bugs/bug-285-backup-pages-of-two-histories.md), which is fixed. A backup of the last release may join two histories, which has no fix: see [bug 164](bugs/bug-164-joined-backup-was-restored.md). |
+| F19 | `c01793e` | Held in part. The limits on batches, openings, headers, feeds, streams of HTTP/2, bodies, their budget and idle connections were reached. So were the budget for answers and a leader's budget for reads, each at its documented size. A leader's other budgets were not. Nor were the floods of bugs [170](bugs/bug-170-crowded-gateway-cuts-cluster-file.md) and [194](bugs/bug-194-token-keeps-header-buffers.md), which are fixed. |
+| D7 | `c01793e` | Held, since the fix of [bug 211](bugs/bug-211-later-row-overtakes-one-not-sent.md). On `17e4f0f` a payer's later row overtook one that was not sent. |
+| D14 | `7cf1face` | Held. The checks had missed [bug 229](bugs/bug-229-cursor-from-a-lost-history.md) and [bug 230](bugs/bug-230-status-cursor-expired.md), which are fixed. |
+| D30 | `c01793e` | Held, since the fix of [bug 212](bugs/bug-212-raised-retention-takes-future-keys.md). On `17e4f0f` keys that were dated weeks ahead were paid after the retention had been raised. |
+| D39 | `c01793e` | Held. Also with the real commands, replicas and folders of `22038bf` and `56f1807`. Their backups are restored on purpose, since that is the way to upgrade. |
+| D40 | `c01793e` | Held, since the fix of [bug 289](bugs/bug-289-held-up-set.md). On `6306e1d` a change that was held up undid a later one. The probe holds up one sending at a time, so it does not make the case of [bug 295](bugs/bug-295-two-held-up-sendings-of-a-change.md), which is fixed. |
+| D46 | `c01793e` | Held. `expand` was given no new machine. No check here makes the case of [bug 304](bugs/bug-304-done-before-an-uncommitted-move.md), which is fixed. |
+| D48 | `c01793e` | Held. Also with a history of 200,000 transfers. No check here makes the cases of [bug 298](bugs/bug-298-done-with-a-seat-on-the-removed-machine.md), [bug 304](bugs/bug-304-done-before-an-uncommitted-move.md) and [bug 306](bugs/bug-306-moved-but-not-marked.md), which are fixed. |
+| D50 | `c01793e` | Held. No check here makes the case of [bug 205](bugs/bug-205-move-deleted-lost-commits.md), which is fixed. |
+| D56 | `7cf1face` | Held in part. Six sums were checked, and that every metric of the rules exists. Prometheus ran the rules once by hand on `17e4f0f`. None fired on a healthy cluster, four fired for their conditions, and three more became pending. The other seven were not provoked. |
+| D61 | `06f4610` | **Broken**. By open [bug 42](bugs/bug-42-majority-waits-for-a-copy.md), a shard waits once a log-only replica that it needs has logged about a million entries, which the row admits. By open [bug 283](bugs/bug-283-crashing-replica-never-finishes-a-copy.md), a replica that keeps crashing never finishes its copy, and so can bring that about. It held with a replica that had to copy the history, whose log did not fill. |
+| D62 | `c01793e` | Held. [Bug 77](bugs/bug-77-override-during-start.md) is fixed: given while two servers were starting, the command reached all 64 replicas of each. |
+| D83 | `7cf1face` | Held. The second checker also met it under load. |
+| D89 | `7cf1face` | Held in part. For payments. No probe sends a payroll, or times the refusals. |
+| D96 | `af15268f` | Held. The simulator found [bug 324](bugs/bug-324-leg-to-a-wallet-opened-meanwhile.md), whose case this load does not make. |
+| D103 | `af15268f` | Held. Bug 326 broke it before. |
+| D105 | `af15268f` | Held in part. The metrics showed the echo in use. No run on shared servers had wrong clocks, or the clone of [bug 327](bugs/bug-327-carried-echo-of-a-clone.md). No check met [bug 328](bugs/bug-328-overtaken-during-a-roll-call.md). |
+| D115 | `68d5c1fd` | Held in part. Wrong and unfunded files were tried only once each, on `029f4f08`. |
+| D117 | `68d5c1fd` | Held in part. Reads and the native protocol were tried only by following the guide, on `029f4f08`. |
+| D118 | `029f4f08` | Held in part. Once, and without faults. |
+| D120 | `029f4f08` | Held in part. Only for grants and a revocation. |
+| D121 | `029f4f08` | Held in part. Without load or interruptions. |
