@@ -1,0 +1,66 @@
+//! Alice's shard has rebooted, and loses touch with its leader during the reconciliation or soon after.
+
+/// Ends when seat 0 has been elected, and has yet to ask Bob's shard to agree with its books.
+const REBOOT: &str = "
+    fund alice 100
+    fund bob 1
+    slow disks of alice by 20ms
+    restart shard of alice
+    wait for an entry at seat 2 of alice";
+
+fn only_seat_1_reaches_the_other_shard(more_cuts: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        {REBOOT}; separate alice from bob
+        wait 500ms
+        trouble of seat 0 of alice     => awaits_shards
+        reconnect; cut 0,2 of alice from 0,1,2 of bob
+        {more_cuts}
+        wait 10000ms
+        trouble of seat 2 of alice     => none
+        redeem alice 1                 => completed
+        "
+    ));
+}
+
+#[test]
+fn a_follower_asks_for_a_leader_that_cannot_reach_the_other_shard() {
+    only_seat_1_reaches_the_other_shard("");
+}
+
+/// A known issue (bug 335). A follower asks only while the leader itself tells it that it waits.
+#[test]
+#[should_panic(expected = "at `trouble of seat 2 of alice`\n  left: \"awaits_shards\"")]
+fn even_if_that_follower_is_cut_from_the_leader() {
+    only_seat_1_reaches_the_other_shard("cut 0 of alice from 1 of alice");
+}
+
+/// Seat 2 misses the end of the reconciliation, and later skips that part of the log.
+fn the_leader_is_lost_after_a_skip(delay: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        keep a short log
+        {REBOOT}; cut 2 of alice from 0,1 of alice
+        keep busy alice for 30 payments
+        withhold history from seat 2 of alice
+        reconnect; separate alice from bob; wait for an entry at seat 2 of alice; \
+            wait {delay}; kill seat 0 of alice
+        give history to seat 2 of alice
+        wait 10000ms
+        trouble of seat 1 of alice     => none
+        redeem alice 1                 => completed
+        "
+    ));
+}
+
+#[test]
+fn a_follower_that_skips_the_end_of_a_reconciliation_learns_of_it_from_its_leader() {
+    the_leader_is_lost_after_a_skip("500ms");
+}
+
+/// A known issue (bug 336). It remembers the entry that ended the reconciliation only if its log has that.
+#[test]
+#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"awaits_shards\"")]
+fn even_if_that_leader_is_lost_just_after_the_skip() {
+    the_leader_is_lost_after_a_skip("1ms");
+}
