@@ -247,6 +247,19 @@ These seeds outside CI's range also failed, in shorter runs:
 
 With `--fuzz`, seeds 90,000,000 to 90,001,999 pass at `e17c94d`.
 
+Seeds 1,050,000,000 to 1,050,099,999 at commit `35f56a4a`, with no flags: **4 failed. One showed a known open bug, and three showed new outages, which are open too.**
+All four missed a deadline of the liveness check. None lost or created money, or gave a wrong answer. That was about 291 simulated hours.
+None is a regression since `b86fd7a2`. The first and third seeds fail there too, and so do the stories of all three new bugs.
+
+| seeds | what went wrong | outcome |
+|---|---|---|
+| 1050013530 | A follower skipped the entry that ended a reconciliation, and its leader was lost. The successor reconciled again, and could not hear one shard | Open: [bug 336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) |
+| 1050030096 | The only follower that could ask another shard was cut from its own leader, and so never asked | Open: [bug 335](bugs/bug-335-helper-cut-from-its-leader.md) |
+| 1050046670 | A superseded disk had the longest log, with credits at its end. The wait outlasted the healing, so the checker also found a transfer that was left hanging | Open: [bug 277](bugs/bug-277-restored-copy-has-the-longest-log.md) |
+| 1050073208 | A leader with a stuck archive kept handing over to the slowest disk, and winning the lead back | Open: [bug 337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) |
+
+On the same code, `ORACLE_ONLY=1 crates/sim/bugs/hunt` **caught all 113 planted bugs**. Stories caught 15, and the oracle caught 98. It needed seed 1,780 for `escrow-is-refundable`, and no seed beyond 280 for any other.
+
 ## The faults and the checks in full
 
 **Each seed draws** 1 to 6 shards of 1, 3 or 5 replicas; a [layout](#layouts); settings, often extreme (a window of one, a

@@ -55,3 +55,4 @@ To go on with such a credit, the shard would have to compare that disk's books w
 Each ran with and without the fix, and none lost an acknowledged payment or created money. The fix changed the course of about one in ten.
 By reading, the old wait could save a commit by chance, if a second of three disks had gone back too. The same disks lose it if the superseded log is no longer than the others.
 Seed 977000166 still fails, and belongs to what is left. The leader of shard 0 took a report from shard 1 just before the power failed, and only its superseded disk has an entry 19.
+So does seed 1050046670 at `35f56a4a`. The leader of shard 0 took receipts from shard 1 into entry 9, and lost power. An empty disk claimed its seat before its own came back, with ten entries where the others had at most eight.
