@@ -87,3 +87,16 @@ A turn also no longer touches a finished inquiry, the peers' digests or a tree o
 - **Shorter stalls follow discards.** In one trace, the disk had been given three times the usual discards in the 6 ms before it stood still. That is only twelve stalls.
 - **A threefold burst is short of CPU on the hot loop.** Its safe median is 15.5 to 17 ms, and the p99 23 to 25.
 - **Leader balancing still hands over about one leader a minute** at 110,000/s or on 256 shards. Each handover downgraded up to 136 instant payments. We did not find out which shards they were, and changed nothing.
+
+## The misses of the final runs
+
+[The final runs](../docs/performance.md#five-servers-on-one-machine) of `35f56a4a` had no probe. So these causes come from the runs above, and from the hypervisor's counter.
+
+| miss | what the runs showed | likely cause |
+|---|---|---|
+| `wallet` at 50,000/s, once | The hypervisor took 12 s of CPU time, and 0.1 s from the other two runs | The host |
+| `wallet` at 100,000/s, once; 256 shards, twice | A quiet host and a safe median of 14 to 15 ms, but a p99 of 21 to 32 | Stalls of the one disk |
+| The burst, twice | A safe median of 15.4 and 16 ms, against 14.1 in the run that held | The hot loop's passes, as in [the profile](#the-profile) |
+| `wallet` at 200,000/s and `national` at 100,000/s, always | A safe median of 16 to 22 ms | Long passes. At 200,000/s on a crowded host, the hot loop's mean pass took 1.5 ms, and the others' 0.4 |
+| The replay, `brief` at 1,000,000/s and both overloads, once each | The hypervisor took 79 to 156 s from each | The host |
+| 320 processes | Fast and safe payments took 14% to 23% longer than with `d3b4137`, in the one quiet pair | **Not known.** We took no profile |
