@@ -125,6 +125,7 @@ in the repository.
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
 | [lossy-leaders](lossy-leaders.md) | Followers count the heartbeats that they miss, and a leader that loses many is replaced |
 | [earlier-figures](earlier-figures.md) | The measurements of earlier builds, as they were reported |
+| [figures-before-the-disks-core](figures-before-the-disks-core.md) | The figures of the next builds, among them those on ten and forty machines, and the run of an hour |
 | [drill-runs](drill-runs.md) | The runs of the drills on earlier builds, and how the messages of a cascade grow |
 | [review](review.md) | What a second reader found that the simulator could not, the tests that could not fail, and a record of every reading of a changed test |
 
@@ -481,3 +482,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation (open) |
 | [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again (open) |
 | [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back (open) |
+| [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |

@@ -107,7 +107,7 @@ are late or lost at our packet rates. All of that is in the figures.
 | F | `26b64f9` | 2.3 ms | 1-3%, 25% | |
 
 In E and F the load machines were the steadiest 16 of about 22, and the forty were taken as they came. Runs are 6 to 20 s long unless it says
-otherwise, and [all are listed](../docs/performance/forty-machines.csv). A *ping* is a request that a leader answers at once, so it waits for the
+otherwise, and [all are listed](figures/forty-machines.csv). A *ping* is a request that a leader answers at once, so it waits for the
 leader's thread as well as for the network.
 
 ## At the peak
@@ -171,7 +171,7 @@ round trip of 2.2 ms. Each cell is the share on time. The last column is the sha
 
 ## Above the peak
 
-![p99 and the on-time share against the rate](../docs/performance/rate.png)
+![p99 and the on-time share against the rate](figures/rate.png)
 
 The merchant stays at 8,000/s, and each load machine has the payers of its own shards (`--split-by-shard`). That
 spares each load machine a connection to every leader, so real callers would do worse. **Only the first rate below was held.** This is set E at `91294c2`.
@@ -202,7 +202,7 @@ carried with nothing downgraded, at p99s of 25, 35 and 84 ms, and 200,000/s with
 
 ## Failures at the peak
 
-![The on-time share, second by second, through three failures](../docs/performance/failures.png)
+![The on-time share, second by second, through three failures](figures/failures.png)
 
 Set E at `91294c2`. Each run's history went through `tollgate check`. The last column is the transfers that touched no failed leader's shard, by tier,
 or else all transfers of the shards that did not stall.
@@ -226,7 +226,7 @@ Leaders [left slow machines](slow-machines.md) 4 to 21 times in a cluster's firs
 
 ## An hour
 
-![Memory and p99 through the soak](../docs/performance/soak.png)
+![Memory and p99 through the soak](figures/soak.png)
 
 Eight shards on five machines, with the target's 625,000 wallets and 780 transfers a second each, on a build from just before `d64f6bd`. Snapshots, compaction
 and a checkpoint a minute all ran. None of 22.5 million transfers was reverted or refused.
