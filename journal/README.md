@@ -479,7 +479,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [331](bugs/bug-331-light-weight-overflows-pending.md) | A light weight under very wide caps let pending value overflow, and the leader panicked |
 | [332](bugs/bug-332-tied-token-froze-the-checkpoint.md) | A tied token that polled the status kept new checkpoints from everybody on that gateway |
 | [333](bugs/bug-333-statement-of-a-period-not-begun.md) | The statement of a period that had not begun opened and closed with different balances |
+| [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |
 | [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation (open) |
 | [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again (open) |
 | [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back (open) |
-| [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |

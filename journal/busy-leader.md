@@ -41,7 +41,7 @@ Two changes need real sockets or real syncs, and **neither was measured properly
 
 ## On real servers
 
-[Performance](../docs/performance.md#one-shard) has the rates of all changes together, and their method. In those runs the leader's thread took 1,625, 1,543 and 1,548 ns for a safe transfer, against 2,105, 2,214 and 2,440 before.
+[Performance](figures-before-the-disks-core.md#one-shard) has the rates of all changes together, and their method. In those runs the leader's thread took 1,625, 1,543 and 1,548 ns for a safe transfer, against 2,105, 2,214 and 2,440 before.
 A follower's took 785 to 864, against 945 to 1,054. The later build also has all other work since `41a7352`, such as incremental snapshots.
 
 In all three pairs, a lone transfer waited 0.04 to 0.16 ms longer than before. The write thread is not used at that rate, and we have not found the cause.

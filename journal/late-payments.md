@@ -108,7 +108,7 @@ Forty processes at 3,000/s sent 15.0 segments for a transfer and took 4.6 cores,
 
 ## What is left
 
-[The final runs](../docs/performance.md#five-servers-on-one-machine) were worse than the best single runs above.
+[The final runs](figures-before-the-disks-core.md#five-servers-on-one-machine) were worse than the best single runs above.
 
 - **100,000/s missed in all three**, with 98.0 to 98.8% of fast payments on time and 97.0 to 98.3% of safe ones. The hypervisor took only 0.2 to 0.8 s. A safe payment's median was 15.2 ms, and not 14.0.
 - **256 shards missed in all three**, with 77 to 94% of safe payments on time, where two runs of `bbfdc7d4` had held. That was another machine and an earlier build, and we have not ruled out that a later change is the cause.

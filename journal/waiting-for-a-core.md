@@ -5,7 +5,7 @@
 At `41a7352c`, five servers on one machine missed 100,000 a second of the `wallet` mix by a point or two, and held most other traffic only in some runs.
 [The last entry](late-payments.md) blamed the disk, which seemed to stall for 4 to 6 ms several times a second, and suspected discards.
 
-**The changes below remove some stalls, and do not make the rate hold in every run.** [The final runs](../docs/performance.md#five-servers-on-one-machine) say how far they got.
+**The changes below remove some stalls, and do not make the rate hold in every run.** [The final runs](figures-before-the-disks-core.md#five-servers-on-one-machine) say how far they got.
 
 ## The method
 
