@@ -107,6 +107,8 @@ class Run:
         step = {"op": op, "calls": [body for body, _ in calls], "lanes": lanes}
         print(json.dumps(step), file=self.player.stdin, flush=True)
         played = json.loads(self.player.stdout.readline() or sys.exit(f"{op} failed: {row}"))
+        if played and "refused" in played:
+            sys.exit(f"{op} failed: {row}: {played}")
         if played is None:
             return calls
         for (_, expected), (_, answer) in zip(calls, played["calls"], strict=True):

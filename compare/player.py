@@ -18,7 +18,7 @@ from typing import Any
 import orjson
 from harness import Result, run, words
 
-from tollgate import AsyncClient, Client, Payment
+from tollgate import AsyncClient, Client, Payment, TollgateError
 
 Timed = tuple[float, Any]
 
@@ -182,12 +182,16 @@ def main(interface: str) -> None:
         if interface in ("threads", "tasks") and step["op"] == "export":
             print("null", flush=True)
             continue
-        if interface == "threads":
-            seconds, results = threads(blocking, **step)
-        elif interface == "tasks":
-            seconds, results = loop.run_until_complete(tasks(awaited, **step))
-        else:
-            seconds, results = commands(interface, **step)
+        try:
+            if interface == "threads":
+                seconds, results = threads(blocking, **step)
+            elif interface == "tasks":
+                seconds, results = loop.run_until_complete(tasks(awaited, **step))
+            else:
+                seconds, results = commands(interface, **step)
+        except TollgateError as error:
+            print(json.dumps({"refused": error.code, "detail": error.detail}), flush=True)
+            continue
         pairs = zip(step["calls"], results, strict=True)
         answers = [(took, objects(call, answer)) for call, (took, answer) in pairs]
         print(json.dumps({"seconds": seconds, "calls": answers}), flush=True)

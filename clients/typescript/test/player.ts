@@ -1,7 +1,7 @@
 // Plays the steps of compare/interfaces.py through this client.
 
 import { createInterface } from "node:readline";
-import { Client, type Issue, type Payment } from "../src/index.js";
+import { Client, type Issue, type Payment, TollgateError } from "../src/index.js";
 
 /** Each operation uses only some of these. */
 type Call = Payment &
@@ -62,7 +62,12 @@ async function play(step: { op: string; calls: Call[]; lanes: number }): Promise
 }
 
 for await (const line of createInterface(process.stdin)) {
-  const played = await play(JSON.parse(line) as Parameters<typeof play>[0]);
+  const played = await play(JSON.parse(line) as Parameters<typeof play>[0]).catch(
+    (error: unknown) => {
+      if (!(error instanceof TollgateError)) throw error;
+      return { refused: error.code, detail: error.message };
+    },
+  );
   console.log(
     JSON.stringify(played, (_, it: unknown) => (typeof it === "bigint" ? Number(it) : it)),
   );

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tollgate_client::{Client, Options};
+use tollgate_gateway::api::Problem;
 
 /// Gives the objects of an answer. It is called once the clock has been stopped.
 type Answer = Box<dyn FnOnce() -> Vec<Value>>;
@@ -36,7 +37,14 @@ async fn play<Call: DeserializeOwned>(
         };
         let began = Instant::now();
         let calls = stream::iter(calls).enumerate().map(timed).buffer_unordered(lanes);
-        let mut calls: Vec<_> = calls.try_collect().await?;
+        let mut calls: Vec<_> = match calls.try_collect().await {
+            Ok(calls) => calls,
+            Err(error) => {
+                let problem = Problem::from(error.downcast::<tollgate_client::Error>()?);
+                println!("{}", json!({"refused": problem.code, "detail": problem.detail}));
+                continue;
+            }
+        };
         let seconds = began.elapsed().as_secs_f64();
         calls.sort_by_key(|&(index, ..)| index);
         let calls = Vec::from_iter(calls.into_iter().map(|(_, took, answer)| (took, answer())));
