@@ -253,7 +253,14 @@ export class Client {
         const query = { wait, timeout_ms, ticket: options.ticket ?? adopted ?? undefined };
         try {
           last = await this.#router.call(
-            { method: "GET", path, query, answer: answers.outcome, matches },
+            {
+              method: "GET",
+              path,
+              query,
+              answer: answers.outcome,
+              matches,
+              waits: wait !== "instant",
+            },
             deadline,
           );
         } catch (error) {

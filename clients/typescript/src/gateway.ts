@@ -7,8 +7,8 @@ import type * as z from "zod";
 import { problem } from "./answers.js";
 import type { Deadline } from "./deadline.js";
 import { invalidInput, TollgateError } from "./error.js";
+import { type Turn, Turns } from "./turns.js";
 
-const CONNECTIONS_MAX = 128;
 const CONNECT_TIMEOUT_MS = 3000;
 /** Longer than a gateway waits for a shard, and than the gap between a stream's heartbeats. */
 export const SILENCE_MAX_MS = 15_000;
@@ -22,9 +22,14 @@ export interface Request<T> {
   query?: Record<string, string | number | undefined>;
   body?: string;
   answer: z.ZodType<T>;
+  /** Whether it asks the gateway to wait for something. */
+  waits?: boolean;
   /** Whether the answer is for this request. */
   matches?: (answer: T) => boolean;
 }
+
+/** How far a request had come when it failed. */
+type Progress = "unsent" | "written" | "answering";
 
 interface Response {
   status: number;
@@ -37,9 +42,11 @@ export class Gateway {
   readonly address: string;
   readonly #url: URL;
   readonly #headers: Record<string, string>;
-  readonly #calls: Pool;
-  /** Streams have their own connections, so that they never keep a payment waiting. */
-  readonly #streams: Pool;
+  /** It has no limit, because it would keep requests in its queue after their calls had ended. */
+  readonly #pool: Pool;
+  readonly #turns = new Turns();
+  /** Lookups that wait have their own turns, so that they never keep a payment waiting. */
+  readonly #turnsToWait = new Turns();
   #answeredAt = -Infinity;
 
   constructor(url: string, token: string, secureContext: SecureContext) {
@@ -60,8 +67,7 @@ export class Gateway {
       bodyTimeout: SILENCE_MAX_MS,
       keepAliveTimeout: 30_000,
     };
-    this.#calls = new Pool(parsed.origin, { ...options, connections: CONNECTIONS_MAX });
-    this.#streams = new Pool(parsed.origin, options);
+    this.#pool = new Pool(parsed.origin, options);
   }
 
   /** Gives up at the deadline, or once the gateway has answered nobody for `patienceMs`. */
@@ -79,16 +85,18 @@ export class Gateway {
 
   /** The bytes of an event stream, for as long as it lasts. */
   async *stream(query: Request<unknown>["query"], signal: AbortSignal): AsyncGenerator<Buffer> {
+    let progress: Progress = "written";
     try {
       const options = this.#options({ method: "GET", path: "/v1/events", ...(query && { query }) });
-      const opening = this.#streams.request({ ...options, signal });
+      const opening = this.#pool.request({ ...options, signal });
       const { statusCode: status, headers, body } = await untilAborted(opening, signal);
+      progress = "answering";
       if (status !== 200 || !String(headers["content-type"]).startsWith("text/event-stream")) {
         throw this.#refusal({ status, headers, chunks: [Buffer.from(await body.arrayBuffer())] });
       }
       yield* body as AsyncIterable<Buffer>;
     } catch (error) {
-      throw error instanceof TollgateError ? error : this.#failure(error as Error, true);
+      throw error instanceof TollgateError ? error : this.#failure(error as Error, progress);
     }
   }
 
@@ -101,13 +109,17 @@ export class Gateway {
   }
 
   async close(): Promise<void> {
-    await Promise.all([this.#calls.destroy(), this.#streams.destroy()]);
+    await this.#pool.destroy();
   }
 
   // This uses the dispatch API, since only that says whether a failed request was ever written.
   #exchange<T>(request: Request<T>, deadline: Deadline, patienceMs: number): Promise<Response> {
     return new Promise((resolve, reject) => {
       const { signal } = deadline;
+      const [turns, queuedAt] = [
+        request.waits ? this.#turnsToWait : this.#turns,
+        performance.now(),
+      ];
       const response: Response = { status: 0, headers: {}, chunks: [] };
       let written: Dispatcher.DispatchController | undefined;
       let failure: Error | undefined;
@@ -115,12 +127,14 @@ export class Gateway {
       const release = (): void => {
         clearTimeout(timer);
         listener?.[Symbol.dispose]();
+        turns.leaveQueue(start);
       };
       const fail = (cause: Error): void => {
         if (failure) return;
         failure = cause;
         release();
-        reject(this.#failure(cause, written !== undefined, signal));
+        const progress = response.status ? "answering" : written ? "written" : "unsent";
+        reject(this.#failure(cause, progress, signal));
         written?.abort(cause);
       };
       const abort = (): void => {
@@ -131,30 +145,41 @@ export class Gateway {
         if (leftMs > 0) timer = setTimeout(checkTime, leftMs);
         else fail(new Error("there was no answer in time"));
       };
+      const start = (turn: Turn): void => {
+        // A call that ends in flight costs a connection. Behind a long queue every call would.
+        if (deadline.leftMs < Math.min(performance.now() - queuedAt, CONNECT_TIMEOUT_MS)) {
+          fail(new Error("too little time was left when a connection became free"));
+          turn.end();
+          return;
+        }
+        this.#pool.dispatch(this.#options(request), {
+          onRequestStart: (controller) => {
+            // The caller has been told that it had no effect, so it must never be written.
+            if (failure) {
+              controller.abort(failure);
+              return;
+            }
+            written = controller;
+            turn.noteWritten();
+          },
+          onResponseStart: (_, status, headers) => Object.assign(response, { status, headers }),
+          onResponseData: (_, chunk) => response.chunks.push(chunk),
+          onResponseEnd: () => {
+            this.#answeredAt = performance.now();
+            turn.end();
+            release();
+            resolve(response);
+          },
+          onResponseError: (_, cause) => {
+            turn.end();
+            fail(cause);
+          },
+        });
+      };
       let timer = setTimeout(checkTime, Math.max(0, Math.min(deadline.leftMs, patienceMs)));
       const listener = signal && addAbortListener(signal, abort);
-      if (signal?.aborted) {
-        abort();
-        return;
-      }
-
-      this.#calls.dispatch(this.#options(request), {
-        onRequestStart: (controller) => {
-          // The caller has been told that it had no effect, so it must never be written.
-          if (failure) controller.abort(failure);
-          else written = controller;
-        },
-        onResponseStart: (_, status, headers) => Object.assign(response, { status, headers }),
-        onResponseData: (_, chunk) => response.chunks.push(chunk),
-        onResponseEnd: () => {
-          this.#answeredAt = performance.now();
-          release();
-          resolve(response);
-        },
-        onResponseError: (_, cause) => {
-          fail(cause);
-        },
-      });
+      if (signal?.aborted) abort();
+      else turns.enqueue(start);
     });
   }
 
@@ -170,12 +195,16 @@ export class Gateway {
     };
   }
 
-  #failure(cause: NodeJS.ErrnoException, written: boolean, signal?: AbortSignal): TollgateError {
+  #failure(cause: NodeJS.ErrnoException, progress: Progress, signal?: AbortSignal): TollgateError {
     let code = "unreachable";
-    if (signal?.aborted || this.#calls.destroyed) code = "aborted";
-    else if (LASTING_FAULT.test(cause.code ?? cause.name)) code = "bad_gateway";
+    if (signal?.aborted || this.#pool.destroyed) code = "aborted";
+    else if (progress !== "answering" && LASTING_FAULT.test(cause.code ?? cause.name))
+      code = "bad_gateway";
     const detail = `${this.#url.origin}: ${cause.message || String(cause.code)}`;
-    return new TollgateError({ code, detail, effect: written ? "unknown" : "none" }, { cause });
+    return new TollgateError(
+      { code, detail, effect: progress === "unsent" ? "none" : "unknown" },
+      { cause },
+    );
   }
 
   #refusal({ status, headers, chunks }: Response): TollgateError {

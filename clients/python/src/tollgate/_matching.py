@@ -47,7 +47,7 @@ def is_for_lookup(id: str, answer: Json) -> bool:
 
 
 def is_for_authorization(request: Json, answer: Json) -> bool:
-    return is_for_transfer(request, answer) and "remaining" in answer
+    return is_for_transfer(request, answer) and ("remaining" in answer or "code" in answer)
 
 
 def is_for_void(id: str, _: Json, answer: Json) -> bool:

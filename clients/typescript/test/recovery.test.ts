@@ -1,0 +1,72 @@
+// A client outlasts a gateway that pauses, keeps some calls waiting, or dies.
+
+import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { connect, serve, take } from "./cluster.js";
+
+const NOT_FOUND = { code: "not_found", detail: "", status: 404, effect: "none" };
+
+function refuse(response: ServerResponse): void {
+  response
+    .writeHead(404, { "content-type": "application/problem+json" })
+    .end(JSON.stringify(NOT_FOUND));
+}
+
+test("calls that ended while they waited for a connection cost none afterwards", async () => {
+  let [isPaused, connections, isCounting] = [true, 0, false];
+  const url = await serve(({ socket }, response) => {
+    const { server } = socket as unknown as { server: NodeJS.EventEmitter };
+    if (!isCounting) server.on("connection", () => connections++);
+    isCounting = true;
+    if (!isPaused) refuse(response);
+  });
+  const [client, stop] = [connect({ url }), new AbortController()];
+  isPaused = false;
+  await assert.rejects(client.wallet(1), { code: "not_found" });
+
+  isPaused = true;
+  const calls = Array.from({ length: 2000 }, () =>
+    client.wallet(1, { signal: AbortSignal.any([stop.signal]) }),
+  );
+  stop.abort();
+  await Promise.allSettled(calls);
+  isPaused = false;
+  await assert.rejects(client.wallet(1), { code: "not_found" });
+  assert(connections < 500, `it made ${connections} connections`);
+});
+
+test("calls that wait for one shard keep no other call waiting", async () => {
+  let waiting = 0;
+  const url = await serve((request, response) => {
+    if (request.method === "POST" || request.url?.includes("dead")) waiting++;
+    else refuse(response);
+  });
+  const client = connect({ url });
+  const stuck = Array.from({ length: 200 }, (_, n) => [
+    client.lookup(`1:dead${n}`, { wait: "safe" }),
+    client.transfer({ key: `k${n}`, from: 1, to: 2, amount: 1 }),
+  ]);
+  const ended = Promise.allSettled(stuck.flat());
+  while (waiting < 128) await sleep(10);
+  const options = { deadlineMs: 10_000 };
+  await assert.rejects(client.wallet(2, options), { code: "not_found" });
+  await assert.rejects(client.lookup("2:k", { wait: "safe", ...options }), { code: "not_found" });
+  await client.close();
+  await ended;
+});
+
+test("a stream whose only gateway dies resumes from its cursor", async () => {
+  const url = await serve((request, response) => {
+    const id = request.url?.includes("cursor=first") ? "second" : "first";
+    response.writeHead(200, { "content-type": "text/event-stream", connection: "close" });
+    response.write(`id: ${id}\nevent: cursor\ndata: {"type":"cursor"}\n\n`);
+    setTimeout(() => request.socket.end(), 100);
+  });
+  const events = await take(connect({ url }).events(), 2);
+  assert.deepEqual(
+    events.map((event) => event.cursor),
+    ["first", "second"],
+  );
+});
