@@ -14,6 +14,8 @@
 
 **Python's part is open.** We tried to leave a queued request uncancelled, and to stop it from httpx's `trace` hook at its first step. The test's only connection still got stuck, for a reason that we have not found, so we undid that. An unlimited pool is untried, and would not mend a caller's own `transport`.
 
+**The pause is open too.** Ended calls no longer cost connections, but the client still did not recover from 20 s at 1,000 payments a second. We have not found why.
+
 **Cost.** The TypeScript client can open more than 128 connections to a slow gateway.
 
 **Tests.** The first two in `clients/typescript/test/recovery.test.ts`, which fail without the fix. `tests/test_python_recovery.py` is expected to fail.
