@@ -28,6 +28,13 @@ groups:
             Bring its replicas back. `tollgate status` says what they wait for, and names the safest remedy first.
             `tollgate vouch` is the last resort, since money can be spent twice if a volume was rolled back.
 
+      # Every other page needs some replica's metrics.
+      - alert: TollgateSilent
+        expr: absent(tollgate_replica_up)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No machine reports any metrics, so the whole cluster may be down"}
+
       - alert: TollgateEscrowStuck
         expr: max by (shard) (tollgate_escrow_age_seconds) > 10
         for: 1m

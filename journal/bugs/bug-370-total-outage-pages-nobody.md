@@ -1,0 +1,11 @@
+# Bug 370: a total outage paged nobody
+
+**Found by** an independent tester of the operator's tools (a model), with a real Prometheus. With every server paused for 150 s, only `TollgateGatewayDown` fired, which is a ticket.
+
+**Cause.** `/metrics` is a 503 when no replica can check the token. Every paging rule compared some replica's series, and a rule over no series is silent.
+
+**Fix.** `TollgateSilent` pages after 30 s without any `tollgate_replica_up`. A rule on `up == 0` was weighed too, but it would miss targets that service discovery has dropped.
+
+**Cost.** A revoked scraping token now pages, since it blinds every other page.
+
+**Test.** The first case of `tests/alerts.yml`, under `promtool`. It fails without the rule.
