@@ -15,7 +15,9 @@ pub type Version = u32;
 
 /// That of books which name none, such as those of `d3b4137`.
 pub const FIRST_VERSION: Version = 17;
-const NEWEST: Version = 17;
+/// The first that `288e0d4b` does not speak. `docs/formats.md` lists what it changes.
+pub const VERSION_18: Version = 18;
+const NEWEST: Version = VERSION_18;
 
 /// The versions that a program speaks. Every greeting begins with them, so this form never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
