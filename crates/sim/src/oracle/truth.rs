@@ -379,7 +379,9 @@ impl Oracle {
                 self.check_shortfall((shard, at.term), transfer)?;
             }
         }
-        if let Op::Upgrade(stage) = op {
+        if let Op::Upgrade(stage) = op
+            && *stage != self.first_stage
+        {
             let unready =
                 self.truth.shards.iter().position(|it| it.books.stage().accepted < stage.active);
             ensure!(

@@ -12,8 +12,8 @@ use crate::{
     world::{HolderId, Layout},
 };
 
-const OLD: Versions = Versions::OURS;
-const NEW: Versions = Versions { newest: OLD.newest + 1, ..OLD };
+const OLD: Versions = Versions { newest: NEW.newest - 1, ..NEW };
+const NEW: Versions = Versions::OURS;
 
 impl Plan {
     pub fn draw_with_upgrade(dice: &mut Dice, layout: Option<Layout>) -> Self {
@@ -21,6 +21,7 @@ impl Plan {
             Self { gentle: false, heals_bare_majority: false, ..Self::draw(dice, layout) };
         (plan.shape.shards, plan.shape.loops_max) =
             (plan.shape.shards.max(2), dice.pick(&[1, 2, 4]));
+        plan.shape.release = OLD;
         plan.fault_gap *= dice.pick(&[1, 4, 16]);
         plan
     }

@@ -28,7 +28,7 @@ use std::{collections::VecDeque, time::Instant};
 use strum::EnumIter;
 use tollgate_consensus::Limits;
 use tollgate_host::Pools;
-use tollgate_ledger::{ShardId, WalletId};
+use tollgate_ledger::{ShardId, Versions, WalletId};
 use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -59,6 +59,8 @@ pub struct Shape {
     pub shards: u16,
     pub seats: u8,
     pub layout: Layout,
+    /// The program that founds the cluster, and with which each machine comes.
+    pub release: Versions,
     /// The most event loops that a shared server has.
     pub loops_max: u32,
     /// Whether the leaders of shared servers share a hub, as they do in a far larger cluster.
@@ -361,7 +363,7 @@ fn cluster_file(shape: &Shape) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
-        first_version: None,
+        first_version: Some(shape.release.newest),
         machine_versions: Default::default(),
         settings: shape.settings.clone(),
         shards,
