@@ -117,7 +117,8 @@ impl Transfer {
 
     #[inline]
     pub fn capture(&self) -> Option<&Capture> {
-        self.details.fields()?.capture.as_ref()
+        // An authorisation keeps its takeover in that field.
+        self.details.fields()?.capture.as_ref().filter(|_| !self.is_hold())
     }
 
     #[inline]

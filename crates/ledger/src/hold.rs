@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Kind, Transfer, TransferId};
+use crate::{Amount, Capture, Key, Kind, Transfer, TransferId};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -28,6 +28,15 @@ impl Hold {
     /// How long a hold lasts if its caller does not say.
     pub const LIFETIME_MS_DEFAULT: u64 = 7 * DAY_MS;
     pub const LIFETIME_MS_MAX: u64 = 365 * DAY_MS;
+}
+
+/// The active hold whose place an authorisation takes. One op voids the old hold and grants the new one,
+/// so its money is never free in between. If the authorisation is rejected, the old hold stays.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Takeover {
+    pub hold: TransferId,
+    /// Whether it may add free money. Otherwise it is rejected if the old hold has too little left.
+    pub may_grow: bool,
 }
 
 /// How a hold has ended.
@@ -94,6 +103,22 @@ impl Transfer {
     #[inline]
     pub fn captured_hold(&self) -> Option<TransferId> {
         self.capture().map(|it| TransferId { wallet: self.id.wallet, key: it.hold.clone() })
+    }
+
+    /// The hold that this authorisation takes over.
+    #[inline]
+    pub fn takeover(&self) -> Option<Takeover> {
+        let stored = self.details.fields()?.capture.as_ref().filter(|_| self.is_hold())?;
+        let hold = TransferId { wallet: self.id.wallet, key: stored.hold.clone() };
+        Some(Takeover { hold, may_grow: stored.keep })
+    }
+
+    /// Makes this authorisation a [`Takeover`] of its wallet's `hold`, which needs version 18. That is
+    /// encoded as a capture is, so version 17 can read the request, and refuses it as invalid.
+    #[must_use]
+    pub fn taking_over(self, hold: Key, may_grow: bool) -> Self {
+        assert!(self.is_hold(), "only an authorisation takes over a hold");
+        self.with(|fields| fields.capture = Some(Capture { hold, keep: may_grow }))
     }
 
     /// What is wrong with it as an authorisation or as a capture.

@@ -57,7 +57,7 @@ pub use cut::{AssetTotals, ChannelCut, Cut, Torn, Totals};
 pub use details::{Capture, Details, Reference};
 pub use event::{Event, Fact, Step};
 pub use format::{BadPage, Binder, Digest, PAGES, encode, plain, with_encoding};
-pub use hold::{Hold, HoldEnd, HoldState, Release};
+pub use hold::{Hold, HoldEnd, HoldState, Release, Takeover};
 pub use horizon::Horizon;
 pub use journal::SnapshotId;
 pub use legs::{LEGS_MAX, Leg, LegPlace, PartId};

@@ -38,14 +38,18 @@ impl HoldRequests {
         Ok(None)
     }
 
-    /// An op on a hold has just been applied. If it has ended the hold, its last event says how. The
-    /// archive's index would not lead to that if the hold has outlasted the retention.
+    /// An op on a hold has just been applied. If it has ended the hold, its last event says how, or in a
+    /// takeover the one before. The archive's index would not lead to that if the hold has outlasted
+    /// the retention.
     pub fn applied(&mut self, cx: &mut Context) {
-        if !self.voids.is_empty()
-            && let Some(event) = cx.archive.read(cx.books.last_event(), 1).pop()
-            && let Fact::Transfer { transfer, step, .. } = event.fact
-            && let Some(release) = step.release()
-        {
+        if self.voids.is_empty() {
+            return;
+        }
+        let last = cx.books.last_event();
+        for number in [last - 1, last] {
+            let fact = cx.archive.read(number, 1).pop().map(|event| event.fact);
+            let Some(Fact::Transfer { transfer, step, .. }) = fact else { continue };
+            let Some(release) = step.release() else { continue };
             for permit in self.voids.remove(&transfer.id).into_iter().flatten() {
                 let reply = reply(
                     cx,

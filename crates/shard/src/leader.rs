@@ -594,7 +594,7 @@ impl Leader {
         match op {
             Op::Post(transfer, acceptance) => {
                 self.transfers.inflight().posted(cx, &mut self.commons.peers, transfer, acceptance);
-                if transfer.capture().is_some() {
+                if transfer.capture().is_some() || transfer.takeover().is_some() {
                     self.holds.applied(cx);
                 }
             }

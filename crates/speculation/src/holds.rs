@@ -7,7 +7,9 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tollgate_ledger::{Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Transfer, TransferId};
+use tollgate_ledger::{
+    Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Takeover, Transfer, TransferId,
+};
 
 use crate::Speculation;
 
@@ -131,6 +133,21 @@ impl Speculation {
         }
     }
 
+    /// How much free money a takeover needs, besides what the old hold has left, to hold `amount`.
+    pub(crate) fn growth(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        takeover: &Takeover,
+        amount: Amount,
+    ) -> Result<Amount, Reason> {
+        let from_hold = if takeover.may_grow { Amount::ZERO } else { amount };
+        match self.uncapturable(now, books, &takeover.hold, from_hold) {
+            Some(reason) => Err(reason),
+            None => Ok(amount.beyond(self.holds.remaining(books, &takeover.hold))),
+        }
+    }
+
     /// Whether the shard has as many holds as it may. Those that are about to end still count.
     pub(crate) fn is_full_of_holds(&self, books: &Books) -> bool {
         books.hold_count() + self.holds.authorizing >= self.limits.holds_max
@@ -144,6 +161,10 @@ impl Speculation {
             let keeps = transfer.capture().is_some_and(|it| it.keep);
             let kept = if keeps { rest } else { Amount::ZERO };
             return self.propose_hold_op(id, kept, rest - kept);
+        }
+        if let Some(Takeover { hold, .. }) = transfer.takeover() {
+            let released = self.holds.remaining(books, &hold);
+            self.propose_hold_op(hold, Amount::ZERO, released);
         }
         self.overlays.debit(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
@@ -161,6 +182,9 @@ impl Speculation {
         self.overlays.debited(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing -= 1;
+            if let Some(takeover) = transfer.takeover() {
+                self.hold_op_applied(&takeover.hold);
+            }
             self.hold_op_applied(&transfer.id);
             self.holds.await_expiry(books.hold(&transfer.id).expect("it has just been granted"));
         }

@@ -1,7 +1,8 @@
 //! Reads CSV files as people and spreadsheets save them.
 //!
-//! The first row names the columns, in any order and letter case. Columns that nobody asks for are
-//! ignored. Cells may be separated by commas, semicolons or tabs. Line ends, empty rows, a
+//! A header names the columns, in any order and letter case. A title above it is ignored, and so are
+//! columns that nobody asks for.
+//! Cells may be separated by commas, semicolons or tabs. Line ends, empty rows, a
 //! byte-order mark and spaces around a cell make no difference.
 //!
 //! These files move money, so nothing is guessed. Whatever could be read in two ways, such as
@@ -11,6 +12,7 @@
 mod tests;
 
 use std::{
+    cmp::Reverse,
     fmt::Display,
     path::{Path, PathBuf},
     str::FromStr,
@@ -21,6 +23,8 @@ use csv::{Position, ReaderBuilder, StringRecord};
 use tollgate_wire::text;
 
 const SEPARATORS: [u8; 3] = *b"\t;,";
+/// The most rows that may stand above the header.
+const TITLE_ROWS_MAX: usize = 20;
 
 /// A column that the caller reads, by its name in lower case.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +42,10 @@ impl Column {
         }
     }
 
+    fn is_required(self) -> bool {
+        matches!(self, Self::Required(_))
+    }
+
     /// Where it is among a header's names.
     fn place(self, names: &[String]) -> Result<Option<usize>> {
         let name = self.name();
@@ -49,7 +57,7 @@ impl Column {
             if let Some(typo) = names.iter().find(|it| strsim::osa_distance(it, name) == 1) {
                 bail!("it has {typo:?}; call that `{name}`, or something less like it");
             }
-            ensure!(matches!(self, Self::Optional(_)), "it has no `{name}`");
+            ensure!(!self.is_required(), "it has no `{name}`");
         }
         Ok(place)
     }
@@ -60,6 +68,8 @@ pub struct Table {
     path: PathBuf,
     text: String,
     separator: u8,
+    /// How many rows stand above the header.
+    title_rows: usize,
     /// The name of each of the file's columns, in lower case.
     names: Vec<String>,
     /// Where each of the caller's columns is.
@@ -73,15 +83,41 @@ impl Table {
         let text = text::read(path).with_context(|| format!("cannot read {shown}"))?;
         let wanted = Vec::from_iter(columns.iter().map(|column| column.name()));
         let known = |names: &[String]| names.iter().filter(|it| wanted.contains(&&***it)).count();
-        let (separator, names) = (SEPARATORS.into_iter())
-            .filter_map(|separator| Some((separator, header(&text, separator)?)))
-            .max_by_key(|(_, names)| known(names))
+        let candidates = SEPARATORS.into_iter().flat_map(|separator| {
+            let rows = records(&text, separator).take(TITLE_ROWS_MAX + 1).enumerate();
+            rows.map(move |(above, cells)| (separator, above, as_names(&cells)))
+        });
+        // The first row that has every required column, or else the one that comes closest.
+        let (separator, title_rows, names) = candidates
+            .max_by_key(|(_, above, names)| {
+                let has = |column: &Column| names.iter().any(|it| it == column.name());
+                let required = columns.iter().filter(|it| it.is_required() && has(it)).count();
+                (required, known(names) > 0, Reverse(*above), known(names))
+            })
             .with_context(|| format!("{shown} is empty"))?;
         let places = columns.iter().map(|column| Ok((column.name(), column.place(&names)?)));
         let places = places.collect::<Result<_>>().with_context(|| {
-            format!("the first row of {shown} must name the columns, as in {}", wanted.join(","))
+            format!("the header of {shown} must name the columns, as in {}", wanted.join(","))
         })?;
-        Ok(Self { path: path.into(), text, separator, names, places })
+        let table = Self { path: path.into(), text, separator, title_rows, names, places };
+        table.check_title(columns)?;
+        Ok(table)
+    }
+
+    /// Sorting a sheet can put rows above its header. They must not be skipped as a title.
+    fn check_title(&self, columns: &[Column]) -> Result<()> {
+        let required = columns.iter().zip(&self.places).filter(|(it, _)| it.is_required());
+        let places = Vec::from_iter(required.filter_map(|(_, (_, place))| *place));
+        for cells in records(&self.text, self.separator).take(self.title_rows) {
+            let values = || places.iter().map(|&place| cells.get(place).unwrap_or("").trim());
+            ensure!(
+                values().any(str::is_empty) || !values().any(is_number),
+                "line {} of {} looks like a row, but is above the header; move it or take it out",
+                self.line(&cells),
+                self.path.display()
+            );
+        }
+        Ok(())
     }
 
     /// The names of all the file's columns, in its own order and in lower case.
@@ -91,7 +127,8 @@ impl Table {
 
     /// Passes each row to `take`, and stops at the first error, to which it adds the row's place.
     pub fn for_each(&self, mut take: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
-        for (number, cells) in records(&self.text, self.separator).enumerate() {
+        for (number, cells) in records(&self.text, self.separator).skip(self.title_rows).enumerate()
+        {
             let taken = self.check(&cells).and_then(|()| match number {
                 0 => Ok(()),
                 _ => take(Row { cells: &cells, places: &self.places }),
@@ -110,10 +147,29 @@ impl Table {
         for cell in cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
             let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
             ensure!(source.contains(&quoted), "a quote is opened there and not closed");
+            ensure!(
+                !self.swallows_a_row(cells, cell),
+                "a quote there joins the next lines into one cell, though they look like rows; \
+                 if it is a ditto mark, write the text out"
+            );
         }
         let (found, named) = (cells.len(), self.names.len());
         ensure!(found == named, "the header has {named} cells, and this row has {found}");
         Ok(())
+    }
+
+    /// Whether the quotes around a `cell` of several lines may as well be marks in separate rows.
+    fn swallows_a_row(&self, cells: &StringRecord, cell: &str) -> bool {
+        let separator = char::from(self.separator);
+        let (inner, edges) = (cell.trim_matches(' '), [separator, '\r', '\n']);
+        let quotes_stand_alone =
+            inner.starts_with(edges) && inner.ends_with(edges) && inner.contains(separator);
+        let is_like_its_row = |line: &str| {
+            let parts = || line.split(separator);
+            parts().count() == cells.len()
+                && parts().zip(cells).any(|(part, cell)| is_number(part) && is_number(cell))
+        };
+        quotes_stand_alone || cell.split(['\r', '\n']).skip(1).any(is_like_its_row)
     }
 
     /// The text before a row, and the text from its first cell on.
@@ -138,9 +194,12 @@ fn records(text: &str, separator: u8) -> impl Iterator<Item = StringRecord> {
         .filter(|cells| !cells.as_slice().trim().is_empty())
 }
 
-fn header(text: &str, separator: u8) -> Option<Vec<String>> {
-    let name = |cell: &str| cell.trim().to_lowercase().replace([' ', '-'], "_");
-    Some(records(text, separator).next()?.iter().map(name).collect())
+fn as_names(cells: &StringRecord) -> Vec<String> {
+    cells.iter().map(|cell| cell.trim().to_lowercase().replace([' ', '-'], "_")).collect()
+}
+
+fn is_number(cell: &str) -> bool {
+    cell.trim().parse::<u64>().is_ok()
 }
 
 /// One row. Asking it for a column that [`Table::open`] was not given is a bug, and panics.

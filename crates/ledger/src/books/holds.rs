@@ -7,7 +7,7 @@
 use super::{Books, Breach, require};
 use crate::{
     Amount, Archive, Expiry, Fact, Hold, HoldEnd, HoldState, Mark, Release, Restraint, Step,
-    Transfer, TransferId, Wallet, WalletId,
+    Takeover, Transfer, TransferId, VERSION_18, Wallet, WalletId,
 };
 
 const NOT_ACTIVE: Breach = Breach("no such active hold");
@@ -107,7 +107,19 @@ impl Books {
     ) -> Result<(), Breach> {
         let (id, remaining) = (authorization.id.wallet, authorization.amount);
         require(!self.is_frozen(id), "a hold on a frozen wallet")?;
-        require(remaining <= self.unheld(id), "a hold on money that is not there")?;
+        let (old, available) = match authorization.takeover() {
+            None => (None, self.unheld(id)),
+            Some(Takeover { hold, may_grow }) => {
+                require(self.version() >= VERSION_18, "a takeover before version 18")?;
+                let old = self.hold(&hold).ok_or(NOT_ACTIVE)?;
+                let free = if may_grow { self.unheld(id) } else { Amount::ZERO };
+                (Some(old.clone()), old.remaining.saturating_add(free))
+            }
+        };
+        require(remaining <= available, "a hold on money that is not there")?;
+        if let Some(old) = old {
+            self.end_hold(&old, HoldEnd::Voided, old.remaining, archive);
+        }
         self.open_wallet(id)?.restrained = true;
         let expires_at_ms = self.clock_ms().saturating_add(expires_in_ms);
         self.decide(authorization, Step::Held(expires_at_ms), None, archive);

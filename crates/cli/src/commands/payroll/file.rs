@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use tollgate_ledger::{Amount, Key, Kind, Transfer, TransferId, WalletId, with_encoding};
+use tollgate_ledger::{Amount, Asset, Key, Kind, Transfer, TransferId, WalletId, with_encoding};
 use tollgate_table::{self as table, Column, Table};
 
-use super::{Payer, Payroll, Row, State, keys};
+use super::{Payer, Payroll, Row, State, keys, label::Label, totals::Totals};
+use crate::exit::Declined;
 
 /// To ignore one of these, as other columns are, would pay something else than the file means.
 const UNSUPPORTED: [&str; 3] = ["hold", "legs", "refund_of"];
@@ -20,6 +21,8 @@ impl Payroll {
             Required("amount"),
             Optional("reference"),
             Optional("key"),
+            Optional("asset"),
+            Optional("currency"),
         ];
         let (table, shown) = (Table::open(path, &columns)?, path.display());
         let has = |column: &str| table.names().iter().any(|it| it == column);
@@ -34,53 +37,83 @@ impl Payroll {
         );
         ensure!(
             name.is_none() || !has("key"),
-            "give either --key or a `key` column. If this payroll has run before, use the same as \
-             then, or it pays everybody again"
+            "give either --key or a `key` column. If this payroll has run before, use the same as then"
         );
         if let Some(column) = UNSUPPORTED.into_iter().find(|it| has(it)) {
             bail!("{shown} has a `{column}` column, but a payroll has only plain payments");
         }
 
-        let (mut rows, mut totals) = (Vec::new(), Totals::default());
+        let (mut rows, mut totals, mut assets) = (Vec::new(), Totals::default(), BTreeMap::new());
         table.for_each(|cells| {
             let (number, payment) = (rows.len() + 1, payment(cells, from, name.as_ref())?);
             totals.add(cells, &payment)?;
-            rows.push(Row { number, payment, is_repeat: false, failed: 0, state: State::Due });
+            note_asset(&mut assets, cells, payment.id.wallet, number)?;
+            rows.push(Row {
+                number,
+                payment,
+                is_repeat: false,
+                failed: 0,
+                is_payee_checked: false,
+                paid_from: None,
+                state: State::Due,
+            });
             Ok(())
         })?;
         ensure!(!rows.is_empty(), "{shown} has no rows");
-        let payers = match &name {
+        totals.check_first()?;
+        let mut payers = match &name {
             Some(name) => name_rows(&mut rows, name),
             None => check_own_keys(&rows)?,
         };
-        Ok(Self { name, rows, payers })
+        payers.values_mut().for_each(|payer| payer.asset = assets.remove(&payer.wallet));
+        Ok(Self { name, rows, payers, is_surveyed: false })
     }
 }
 
-/// Finds a row that only adds up others. It would pass for a payment if its `to` is a sum too.
-#[derive(Default)]
-struct Totals {
-    rows: usize,
-    /// Of the payees' numbers, and of the amounts.
-    sums: [u128; 2],
+/// The asset that a payer's rows say they are in.
+pub struct NamedAsset {
+    name: String,
+    /// Where it is first named.
+    column: &'static str,
+    row: usize,
 }
 
-impl Totals {
-    fn add(&mut self, cells: table::Row, payment: &Transfer) -> Result<()> {
-        const LABELS: [&str; 3] = ["total", "subtotal", "grand total"];
-        let numbers = [payment.payee().map_or(0, WalletId::get), payment.amount.0].map(u128::from);
-        let is_labelled =
-            cells.cells().take(1).any(|cell| LABELS.iter().any(|it| it.eq_ignore_ascii_case(cell)));
-        // Two rows may well add up to the third by chance.
-        let adds_up = self.rows > 2 && numbers == self.sums;
+impl NamedAsset {
+    /// Fails unless it is the asset that the payer holds.
+    pub fn check(&self, payer: WalletId, held: Asset) -> Result<()> {
+        let Self { name, column, row } = self;
+        let held = match held.named() {
+            Some(held) if held.to_string().eq_ignore_ascii_case(name) => return Ok(()),
+            Some(held) => held.to_string(),
+            // The ledger does not know which currency its default asset stands for.
+            None if *column == "currency" => return Ok(()),
+            None => "the default asset".into(),
+        };
+        bail!(Declined(format!(
+            "row {row} has the {column} {name:?}, but wallet {payer} holds {held}"
+        )))
+    }
+}
+
+/// Notes the asset that a row names, which must be that of its payer's other rows.
+fn note_asset(
+    assets: &mut BTreeMap<WalletId, NamedAsset>,
+    cells: table::Row,
+    payer: WalletId,
+    row: usize,
+) -> Result<()> {
+    for column in ["asset", "currency"].into_iter().filter(|it| cells.has(it)) {
+        let name = cells.text(column);
+        let first =
+            assets.entry(payer).or_insert_with(|| NamedAsset { name: name.into(), column, row });
         ensure!(
-            !is_labelled && !adds_up,
-            "it looks like the total of the rows above it; take it out"
+            first.name.eq_ignore_ascii_case(name),
+            "`{column}` is {name:?}, but row {} has {:?}, and wallet {payer} holds only one asset",
+            first.row,
+            first.name
         );
-        self.rows += 1;
-        self.sums = [0, 1].map(|column| self.sums[column] + numbers[column]);
-        Ok(())
     }
+    Ok(())
 }
 
 /// A row's payment. In a payroll with a `name`, that stands in for its key.
@@ -122,7 +155,8 @@ fn name_rows(rows: &mut [Row], name: &Key) -> BTreeMap<WalletId, Payer> {
             }
         }
         let digest = (repeats.count() > 0).then(|| repeats.finalize());
-        (rows[0].1.payer(), Payer::new(name.clone(), digest))
+        let wallet = rows[0].1.payer();
+        (wallet, Payer::new(wallet, name.clone(), Label::named(digest)))
     };
     sorted.chunk_by_mut(|a, b| a.0.0 == b.0.0).map(of_payer).collect()
 }
@@ -134,6 +168,22 @@ fn check_own_keys(rows: &[Row]) -> Result<BTreeMap<WalletId, Payer>> {
     if let Some([(id, first), (_, second)]) = ids.windows(2).find(|pair| pair[0].0 == pair[1].0) {
         bail!("rows {first} and {second} have the same payer and the same key, {}", id.key);
     }
-    ids.dedup_by_key(|(id, _)| id.wallet);
-    Ok(ids.into_iter().map(|(id, _)| (id.wallet, Payer::new(id.key.clone(), None))).collect())
+    let of_payer = |ids: &mut [(&TransferId, usize)]| {
+        let TransferId { wallet, key: name } = ids[0].0.clone();
+        let prefix = format!("{name}.hold");
+        for (id, number) in &*ids {
+            ensure!(
+                id.key
+                    .to_string()
+                    .strip_prefix(&prefix)
+                    .is_none_or(|it| it.parse::<u32>().is_err()),
+                "row {number} has the key {}, which the payroll needs for a hold",
+                id.key
+            );
+        }
+        ids.sort_unstable_by_key(|(_, number)| *number);
+        let label = Label::keyed(&Vec::from_iter(ids.iter().map(|(id, _)| &id.key)));
+        Ok((wallet, Payer::new(wallet, name, label)))
+    };
+    ids.chunk_by_mut(|a, b| a.0.wallet == b.0.wallet).map(of_payer).collect()
 }

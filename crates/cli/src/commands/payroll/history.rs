@@ -14,7 +14,7 @@ use super::{Payroll, Row, report::Progress};
 /// Fewer rows are looked up as quickly as one page is read.
 const ROWS_MIN: usize = 256;
 /// So many events cost about as much as one lookup. A payer with more other traffic is given up.
-const EVENTS_PER_ROW_MAX: usize = 8;
+pub(super) const EVENTS_PER_ROW_MAX: usize = 8;
 
 impl Payroll {
     pub(super) async fn search_histories(&mut self, client: &Client) {

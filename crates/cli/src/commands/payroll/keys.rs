@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use tollgate_ledger::{Key, WalletId};
-use uuid::Builder;
+use uuid::{Builder, Uuid, Version};
 
 /// That of a row in the payroll with this `name`, which is the payee's `nth`, from 1.
 pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
@@ -17,6 +17,24 @@ pub fn of_try(row: &Key, failed: u32) -> Key {
 /// That of a payer's `nth` hold, from 1.
 pub fn of_hold(name: &Key, nth: u32) -> Key {
     derive(name, &format!("hold{nth}"))
+}
+
+/// Whether the keys that were `paid` from a `hold` seem to be derived from one name with it. Only the
+/// holds of version 17 do not say so themselves.
+pub fn look_named(hold: &Key, paid: &[&Key]) -> bool {
+    const HOLDS_TRIED: u32 = 4;
+    let text = hold.to_string();
+    let prefix = text.rsplit_once(".hold").map(|(name, _)| format!("{name}.to"));
+    paid.iter().all(|&key| {
+        let text = key.to_string();
+        let is_hash =
+            Uuid::parse_str(&text).is_ok_and(|it| it.get_version() == Some(Version::Custom));
+        let is_derived = match key.date_ms() {
+            0 => is_hash || prefix.as_ref().is_some_and(|it| text.starts_with(it)),
+            date_ms => date_ms == hold.date_ms(),
+        };
+        is_derived && (1..=HOLDS_TRIED).all(|nth| of_hold(key, nth) != *hold)
+    })
 }
 
 /// `base.suffix`, or else its hash: with the date of `base` if that has one, as a retention demands.
@@ -51,7 +69,7 @@ pub fn check_survives_spreadsheets(key: &str) -> Result<()> {
     ensure!(
         is_short_number || !(is_date || key.parse::<f64>().is_ok()),
         "`key` is {key:?}, which a spreadsheet may rewrite, and the row would then be paid again; \
-         begin it with a word, as in \"pay-{key}\""
+         take the row out if it has been paid, and otherwise begin its key with a word, as in \"pay-{key}\""
     );
     Ok(())
 }

@@ -1,21 +1,29 @@
 //! `tollgate transfer --csv`: many payments from a file. `docs/payroll.md` says what it promises.
 //!
 //! It keeps nothing on this machine. Each run finds out from the ledger which rows are paid (`survey`),
-//! holds the sum of the others (`holds`), and captures each of them from its payer's hold (`pay`).
+//! and whether the others may repeat a payment under another key (`ambiguity`). It then holds their sum
+//! (`holds`), and captures each of them from its payer's hold (`pay`).
 //!
 //! A row has a fixed series of `keys`, and goes on to the next only once the last has failed for good.
 //! So at most one of them ever pays, however many runs there are, and even if they overlap.
+//!
+//! Each run pays from a hold of its own, which takes over that of the run before in one step (`payer`).
+//! So the money is never free in between, and no run takes another's payment for its own.
 
+mod ambiguity;
 mod file;
 mod history;
 mod holds;
 mod keys;
+mod label;
 mod pay;
+mod payer;
+mod recent;
 mod report;
 mod survey;
+mod totals;
 
 use std::{
-    cell::Cell,
     collections::BTreeMap,
     time::{Duration, Instant},
 };
@@ -23,14 +31,22 @@ use std::{
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::coop::unconstrained;
-use tollgate_client::{Client, Effect, Error, Outcome};
-use tollgate_ledger::{Key, Reason, Reference, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_client::{Client, Effect, Error};
+use tollgate_ledger::{Key, Reason, Status, Tier, Transfer, TransferId, WalletId};
 
-use self::report::Progress;
-use crate::{exit::Exit, output::Format};
+use self::{
+    payer::{Payer, Secured},
+    report::Progress,
+};
+use crate::{
+    exit::{self, Exit},
+    output::{Format, warn},
+};
 
 /// How many requests are under way at once. A connection's share of a leader's budget holds that many.
 const WINDOW: usize = 4_096;
+/// How often a run starts over because another has come between, before it leaves the payroll to that one.
+const RESTARTS_MAX: u32 = 4;
 
 pub struct Payroll {
     /// None if each row has its own key.
@@ -38,6 +54,8 @@ pub struct Payroll {
     /// In the file's order.
     rows: Vec<Row>,
     payers: BTreeMap<WalletId, Payer>,
+    /// Whether the ledger has told what became of every row. Until then no sum is known.
+    is_surveyed: bool,
 }
 
 struct Row {
@@ -49,6 +67,10 @@ struct Row {
     is_repeat: bool,
     /// How many of its keys are known to have failed before the present one.
     failed: u32,
+    /// Whether its payee was seen to be able to take it.
+    is_payee_checked: bool,
+    /// The hold that an earlier run has paid it from.
+    paid_from: Option<Key>,
     state: State,
 }
 
@@ -62,53 +84,56 @@ enum State {
     Unpayable(Reason),
     /// Its key has paid this other transfer.
     Conflict(Box<Transfer>),
+    /// Its key has failed, and the next in its series is the own key of the row with this number.
+    KeyTaken(usize),
+    /// It is not sent, because it may be this earlier payment under another key.
+    Ambiguous(Box<Transfer>),
     Unanswered(Box<Error>),
-}
-
-struct Payer {
-    /// What its holds are named after, and the reference that they have.
-    name: Key,
-    reference: Reference,
-    /// How many holds all runs have asked for, and the last of them.
-    holds: u32,
-    hold: Option<Box<Outcome>>,
-    /// When the first of them was granted, and whether any has paid a row.
-    granted_at_ms: Option<u64>,
-    has_paid: bool,
-    /// Set once the rest of its rows would only fail as the last one did.
-    is_halted: Cell<bool>,
 }
 
 /// How a payroll is paid.
 pub struct Terms {
     pub tier: Tier,
     pub hold_for: Duration,
+    pub pays_ambiguous: bool,
 }
 
 impl Payroll {
     pub async fn run(mut self, client: &Client, terms: Terms, format: Format) -> Result<Exit> {
         let result = self.settle(client, &terms).await;
         let exit = self.report(format, terms.tier, result.is_ok());
-        result.map(|()| exit)
+        let Err(error) = result else { return Ok(exit) };
+        if !self.rows.iter().any(Row::is_sent) {
+            return Err(error);
+        }
+        // The error's own code speaks only of the request that failed, and not of the rows sent before it.
+        Ok(match (exit, exit::report(&error)) {
+            (Exit::NotNow, Exit::No) => Exit::No,
+            _ => exit,
+        })
     }
 
     /// Goes on under new holds if one has ended early, for as long as that gets more rows paid.
     async fn settle(&mut self, client: &Client, terms: &Terms) -> Result<()> {
-        let mut paid_before = None;
-        loop {
-            self.find_holds(client).await?;
-            if !self.survey(client, terms.tier).await? {
+        let (mut paid_before, mut restarts) = (None, 0);
+        while restarts <= RESTARTS_MAX {
+            if !self.survey(client, terms).await? {
                 return Ok(());
             }
-            self.secure(client, terms.hold_for).await?;
+            if self.secure(client, terms.hold_for).await? == Secured::SurveyAgain {
+                restarts += 1;
+                continue;
+            }
             self.pay(client, terms.tier).await?;
             let paid = Some(self.rows.iter().filter(|row| row.is_paid()).count());
             if paid == paid_before || !self.resume() {
-                self.release(client, |row| matches!(row.state, State::Unanswered(_))).await;
+                self.release_finished(client).await;
                 return Ok(());
             }
             paid_before = paid;
         }
+        warn("another run of this payroll is under way");
+        Ok(())
     }
 }
 
@@ -128,6 +153,20 @@ impl Row {
 
     fn is_due(&self) -> bool {
         matches!(self.state, State::Due)
+    }
+
+    fn is_sent(&self) -> bool {
+        matches!(self.state, State::Sent(_) | State::Unanswered(_))
+    }
+
+    /// Whether no row may be sent while this one is as it is.
+    fn stops_all(&self) -> bool {
+        match self.state {
+            State::Unpayable(_) | State::Conflict(_) | State::KeyTaken(_) | State::Ambiguous(_) => {
+                true
+            }
+            State::Due | State::Earlier(_) | State::Sent(_) | State::Unanswered(_) => false,
+        }
     }
 
     fn is_paid(&self) -> bool {

@@ -21,6 +21,8 @@ impl Payroll {
             let hold = payer.hold.as_ref().expect("it is secured").transfer.id.key.clone();
             let capture = Transfer { id: row.id(), ..row.payment.clone() }
                 .with_capture(Some(Capture { hold, keep: true }));
+            // A debit alone does not show that an unchecked payee can take the money.
+            let tier = if row.is_payee_checked { tier } else { Tier::Safe };
             let send = async || {
                 client.submit_for_acknowledgment(capture.clone(), tier, false, Vec::new()).await
             };
@@ -31,9 +33,7 @@ impl Payroll {
                 }
                 Err(error) => State::Unanswered(error.into()),
             };
-            if row.state.is_overtaken()
-                || matches!(row.state, State::Sent(Status::Rejected(Reason::PayerFrozen)))
-            {
+            if row.state.halts_payer() {
                 payer.is_halted.set(true);
             }
             Ok(())
@@ -50,8 +50,17 @@ impl Payroll {
 }
 
 impl State {
+    /// Whether a later run may yet pay the row as it stands.
+    pub(super) fn needs_hold(&self) -> bool {
+        matches!(self, Self::Due | Self::Unanswered(_)) || self.halts_payer()
+    }
+
+    fn halts_payer(&self) -> bool {
+        self.is_overtaken() || matches!(self, Self::Sent(Status::Rejected(Reason::PayerFrozen)))
+    }
+
     /// Whether the row's hold has ended before it, or another run has used its key.
-    fn is_overtaken(&self) -> bool {
+    pub(super) fn is_overtaken(&self) -> bool {
         match self {
             Self::Sent(Status::Rejected(Reason::HoldNotActive | Reason::ExceedsHold)) => true,
             Self::Unanswered(error) => error.refusal() == Some(&Refusal::Conflict),

@@ -77,6 +77,19 @@ impl Row {
                 "conflict",
                 Some(format!("its key has paid {}", movement(&(**other).clone().into()))),
             ),
+            State::KeyTaken(owner) => (
+                "conflict",
+                Some(format!(
+                    "its own key has failed, and this one is row {owner}'s; give it another"
+                )),
+            ),
+            State::Ambiguous(other) => (
+                "ambiguous",
+                Some(format!("{} has paid {}", other.id, movement(&(**other).clone().into()))),
+            ),
+            State::Unanswered(_) if self.state.is_overtaken() => {
+                ("unknown", Some("another run has used its key".into()))
+            }
             State::Unanswered(error) if error.effect == Effect::None => {
                 ("unpaid", Some(error.to_string()))
             }
@@ -104,6 +117,8 @@ impl Row {
             State::Earlier(status) if !status.satisfies(tier) => Exit::Unknown,
             State::Unanswered(error) if error.effect == Effect::Unknown => Exit::Unknown,
             State::Unanswered(error) if error.retry_after().is_some() => Exit::NotNow,
+            State::Unanswered(_) if self.state.is_overtaken() => Exit::Unknown,
+            State::Sent(_) if self.state.is_overtaken() => Exit::NotNow,
             // Whichever row has stopped it says why.
             State::Due => Exit::Done,
             _ => Exit::unless(self.is_paid()),
@@ -115,11 +130,9 @@ impl Payroll {
     /// Prints every row. If the run has sent none, and has failed or has found rows that stop it, it
     /// prints only those.
     pub(super) fn report(&self, format: Format, tier: Tier, has_ended: bool) -> Exit {
-        let stops = |row: &Row| matches!(row.state, State::Conflict(_) | State::Unpayable(_));
-        let is_sent = |row: &Row| matches!(row.state, State::Sent(_) | State::Unanswered(_));
-        let is_stopped = self.rows.iter().any(stops);
-        let shows_all = has_ended && !is_stopped || self.rows.iter().any(is_sent);
-        let shown = Vec::from_iter(self.rows.iter().filter(|row| shows_all || stops(row)));
+        let is_stopped = self.rows.iter().any(Row::stops_all);
+        let shows_all = has_ended && !is_stopped || self.rows.iter().any(Row::is_sent);
+        let shown = Vec::from_iter(self.rows.iter().filter(|row| shows_all || row.stops_all()));
         for rows in shown.chunks(LINES_PER_WRITE) {
             say(Vec::from_iter(rows.iter().map(|row| row.line(format))).join("\n"));
         }
@@ -138,9 +151,11 @@ impl Payroll {
         let is_earlier = |row: &Row| matches!(row.state, State::Earlier(_));
         let now = sum(|row| row.is_paid() && matches!(row.state, State::Sent(_)));
         let (earlier, unpaid) = (sum(is_earlier), sum(|row| !row.is_paid()));
-        note(format_args!(
-            "paid now: {now}; paid earlier: {earlier}; not known to be paid: {unpaid}"
-        ));
+        if self.is_surveyed {
+            note(format_args!(
+                "paid now: {now}; paid earlier: {earlier}; not known to be paid: {unpaid}"
+            ));
+        }
 
         let exits = [Exit::Unknown, Exit::NotNow, Exit::No];
         let exit = exits.into_iter().find(|&it| self.rows.iter().any(|row| row.exit(tier) == it));
@@ -148,10 +163,17 @@ impl Payroll {
         let keys = if self.name.is_some() { "a new --key" } else { "new keys" };
         if self.rows.iter().any(|row| matches!(row.state, State::Conflict(_))) {
             warn(format_args!(
-                "no more is paid while a row differs from what its key has paid. A new payroll needs {keys}"
+                "no more is paid while a row differs from what its key has paid. Put the row back as it \
+                 was. Only a new payroll may have {keys}, since every row is then paid again"
             ));
+        } else if self.rows.iter().any(|row| matches!(row.state, State::Ambiguous(_))) {
+            warn(
+                "no more is paid, since these rows may repeat earlier payments: a paid row has left \
+                 the file, or the file has changed between --key and a `key` column. Put it back as \
+                 it was, or pay these rows as well with --pay-ambiguous",
+            );
         } else if is_stopped {
-            warn("no more is paid until every payee can be paid");
+            warn("no more is paid until every row can be paid");
         } else if exit.is_some() && shows_all {
             warn("run the same command again to finish. It pays no row twice");
         } else if self.rows.iter().all(is_earlier) {

@@ -1,61 +1,112 @@
 //! Finds out what has become of each row, and whether the others can be paid. It changes nothing.
 
+use std::{cell::RefCell, collections::HashMap};
+
 use anyhow::{Context, Result};
 use tollgate_client::{Client, Effect, Error, Outcome};
-use tollgate_ledger::{Reason, Status, Tier, Transfer, TransferId};
-use tollgate_wire::Refusal;
+use tollgate_ledger::{Reason, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_wire::{Balance, Refusal};
 
-use super::{Payroll, Row, State, for_each, patiently};
+use super::{Payroll, Row, State, Terms, for_each, keys, patiently};
 use crate::{exit::NoVerdict, output::warn};
 
 impl Payroll {
     /// Says whether every row that is due can be sent.
-    pub(super) async fn survey(&mut self, client: &Client, tier: Tier) -> Result<bool> {
+    pub(super) async fn survey(&mut self, client: &Client, terms: &Terms) -> Result<bool> {
+        // The holds come first, so that each has no less than the rows that are found due.
+        for_each("finding holds", self.payers.values_mut(), async |it| it.find_holds(client).await)
+            .await?;
         self.search_histories(client).await;
         // A row of a named payroll is only ever sent under one of its holds.
         let may_be_sent =
             |row: &Row| self.name.is_none() || self.payers[&row.payer()].granted_at_ms.is_some();
         let rows = self.rows.iter_mut().filter(|row| row.is_due() && may_be_sent(row));
-        for_each("checking", rows, async |row| row.find(client, tier).await).await?;
-        self.check_payees(client).await?;
-        Ok(!self
-            .rows
-            .iter()
-            .any(|row| matches!(row.state, State::Conflict(_) | State::Unpayable(_))))
+        for_each("checking", rows, async |row| row.find(client, terms.tier).await).await?;
+        self.compare_with_histories(client, terms).await?;
+        self.check_keys_differ();
+        self.is_surveyed = true;
+        self.check_wallets(client).await?;
+        Ok(!self.rows.iter().any(Row::stops_all))
     }
 
-    async fn check_payees(&mut self, client: &Client) -> Result<()> {
-        // Such a row can no longer be taken out of the file, so it must not stop the others.
-        let is_fixed = |row: &Row| row.is_repeat && self.payers[&row.payer()].has_paid;
-        let rows =
-            Vec::from_iter(self.rows.iter_mut().filter(|row| row.is_due() && !is_fixed(row)));
+    /// Two rows that came to the same key would both take one payment for their own.
+    fn check_keys_differ(&mut self) {
+        let mut derived = HashMap::new();
+        for (place, row) in self.rows.iter().enumerate() {
+            let keys = (1..=row.failed).map(|failed| keys::of_try(&row.payment.id.key, failed));
+            derived.extend(keys.map(|key| (TransferId { wallet: row.payer(), key }, place)));
+        }
+        let owners = self.rows.iter().filter(|row| !row.stops_all());
+        let taken = owners.filter_map(|row| Some((*derived.get(&row.payment.id)?, row.number)));
+        for (place, owner) in Vec::from_iter(taken) {
+            self.rows[place].state = State::KeyTaken(owner);
+        }
+    }
+
+    async fn check_wallets(&mut self, client: &Client) -> Result<()> {
+        let rows = Vec::from_iter(self.rows.iter_mut().filter(|row| row.is_due()));
         let mut wallets = Vec::from_iter(rows.iter().map(|row| row.payee()));
         wallets.extend(self.payers.keys());
         wallets.sort_unstable();
         wallets.dedup();
-        let found = match client.balances(wallets.iter().copied()).await {
-            Err(error) if matches!(error.refusal(), Some(Refusal::OutOfRange(_))) => {
-                warn("this token cannot read the payees, so they are not checked beforehand");
-                return Ok(());
+        let found = readable(client, &wallets).await.context("cannot check the payees")?;
+        if found.len() < wallets.len() {
+            warn("this token cannot read some payees, so those are not checked beforehand");
+        }
+        for payer in self.payers.values() {
+            if let (Some(named), Some(Some(wallet))) = (&payer.asset, found.get(&payer.wallet)) {
+                named.check(payer.wallet, wallet.asset)?;
             }
-            found => found.map_err(without_effect).context("cannot check the payees")?,
-        };
-        let wallet = |id| found[wallets.partition_point(|&it| it < id)].as_ref();
+        }
         for row in rows {
-            row.state = State::Unpayable(match (wallet(row.payer()), wallet(row.payee())) {
+            let Some(payee) = found.get(&row.payee()) else { continue };
+            let reason = match (found.get(&row.payer()), payee) {
                 (_, None) => Reason::UnknownPayee,
                 (_, Some(payee)) if payee.closed => Reason::PayeeClosed,
-                (Some(payer), Some(payee)) if payer.asset != payee.asset => Reason::AssetMismatch,
-                _ => continue,
-            });
+                (Some(Some(payer)), Some(payee)) if payer.asset != payee.asset => {
+                    Reason::AssetMismatch
+                }
+                _ => {
+                    row.is_payee_checked = true;
+                    continue;
+                }
+            };
+            // Such a row can no longer be taken out of the file, so it must not stop the others.
+            let is_fixed = row.is_repeat && self.payers[&row.payer()].has_paid();
+            row.is_payee_checked = false;
+            if !is_fixed {
+                row.state = State::Unpayable(reason);
+            }
         }
         Ok(())
     }
 }
 
+/// Those of the `wallets` that the token may read, each with its balance unless it was never opened.
+async fn readable(
+    client: &Client,
+    wallets: &[WalletId],
+) -> Result<HashMap<WalletId, Option<Balance>>> {
+    let is_out_of_range = |error: &Error| matches!(error.refusal(), Some(Refusal::OutOfRange(_)));
+    match client.balances(wallets.iter().copied()).await {
+        Err(error) if is_out_of_range(&error) => {}
+        all => return Ok(wallets.iter().copied().zip(all.map_err(without_effect)?).collect()),
+    }
+    let found = RefCell::new(HashMap::new());
+    for_each("checking payees", wallets.iter(), async |&id| {
+        match patiently(client, async || client.balance(id).await).await {
+            Err(error) if is_out_of_range(&error) => {}
+            balance => _ = found.borrow_mut().insert(id, balance.map_err(without_effect)?),
+        }
+        Ok(())
+    })
+    .await?;
+    Ok(found.into_inner())
+}
+
 impl Row {
     /// Goes through its keys, up to one that has paid or is unused.
-    async fn find(&mut self, client: &Client, tier: Tier) -> Result<()> {
+    pub(super) async fn find(&mut self, client: &Client, tier: Tier) -> Result<()> {
         while let Some(Outcome { transfer, mut status, .. }) = look_up(client, self.id()).await? {
             // If its payee's shard is down it stays debited, and the other rows go on.
             if !status.satisfies(tier)
@@ -76,6 +127,7 @@ impl Row {
     /// Its present key has paid this transfer.
     pub(super) fn note_earlier(&mut self, transfer: Transfer, status: Status) {
         let gist = |it: &Transfer| (it.kind, it.amount, it.reference().cloned());
+        self.paid_from = transfer.capture().map(|it| it.hold.clone());
         let is_same = gist(&transfer) == gist(&self.payment);
         self.state =
             if is_same { State::Earlier(status) } else { State::Conflict(transfer.into()) };
@@ -95,6 +147,6 @@ pub(super) async fn look_up(client: &Client, id: TransferId) -> Result<Option<Ou
 }
 
 /// A read changes nothing, even if its answer is lost.
-fn without_effect(error: Error) -> Error {
+pub(super) fn without_effect(error: Error) -> Error {
     Error { effect: Effect::None, ..error }
 }

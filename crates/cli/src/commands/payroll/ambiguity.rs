@@ -1,0 +1,197 @@
+//! Compares a file with its payers' histories, to find what a correction has cut off from its keys.
+//!
+//! A hold that is found so is taken over. A payment that is found so makes a row *ambiguous*: the ledger
+//! cannot tell whether the row is that payment or another, so the user must.
+
+use std::{
+    cell::RefCell,
+    collections::{HashMap, HashSet},
+    pin::pin,
+};
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use tollgate_client::Client;
+use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId};
+use tollgate_wire::{Order, StatementQuery};
+
+use super::{
+    Payer, Payroll, Row, State, Terms, for_each, keys,
+    label::Label,
+    payer::remaining,
+    recent::Recent,
+    survey::{look_up, without_effect},
+};
+
+/// How many of a row's keys are looked for in the history, from the first that is unused.
+const TRIES_AHEAD: u32 = 4;
+
+impl Payroll {
+    pub(super) async fn compare_with_histories(
+        &mut self,
+        client: &Client,
+        terms: &Terms,
+    ) -> Result<()> {
+        let is_named = self.name.is_some();
+        let seeks_ambiguous = !terms.pays_ambiguous && self.rows.iter().any(Row::is_due);
+        let mut by_payer = HashMap::<_, Vec<_>>::new();
+        for row in &mut self.rows {
+            by_payer.entry(row.payer()).or_default().push(row);
+        }
+        let payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, by_payer.remove(id)?)));
+        let removed = RefCell::new(Vec::new());
+        for_each("comparing", payers, async |(payer, mut rows)| {
+            let due = HashSet::from_iter(rows.iter().filter(|it| it.is_due()).map(|it| it.payee()));
+            let mut recent = Recent::default();
+            if !due.is_empty() {
+                recent = Recent::read(client, payer.wallet, &due, rows.len()).await?;
+            }
+            find_later_tries(client, &mut rows, &recent, terms.tier).await?;
+            if payer.active_hold().is_none() {
+                find_renamed_hold(client, payer, &rows, &recent).await?;
+            }
+            if seeks_ambiguous {
+                mark_keyed_the_other_way(&mut rows, &recent, is_named);
+            }
+            if seeks_ambiguous && is_named {
+                let found = removed_payments(client, payer, &rows).await?;
+                removed.borrow_mut().extend(found);
+            }
+            Ok(())
+        })
+        .await
+        .context("cannot compare the file with earlier payments")?;
+        self.mark_corrected(&removed.into_inner());
+        Ok(())
+    }
+
+    /// Any due row may be the correction of a paid row that has left the file. If each of those has
+    /// rows with its amount, only they are named.
+    fn mark_corrected(&mut self, removed: &[Transfer]) {
+        let due = Vec::from_iter(self.rows.iter_mut().filter(|row| row.is_due()));
+        let amounts = HashSet::<_>::from_iter(due.iter().map(|row| row.payment.amount));
+        let unmatched = removed.iter().find(|it| !amounts.contains(&it.amount));
+        let by_amount = HashMap::<_, _>::from_iter(removed.iter().map(|it| (it.amount, it)));
+        for row in due {
+            if let Some(payment) = by_amount.get(&row.payment.amount).copied().or(unmatched) {
+                row.state = State::Ambiguous(payment.clone().into());
+            }
+        }
+    }
+}
+
+/// The recovery after a restore brings back a row's payment, but not the failures before it. So a row
+/// can be paid although an earlier key of its series is unused.
+async fn find_later_tries(
+    client: &Client,
+    rows: &mut [&mut Row],
+    recent: &Recent,
+    tier: Tier,
+) -> Result<()> {
+    if recent.payments.is_empty() {
+        return Ok(());
+    }
+    let paid = HashSet::<_>::from_iter(recent.payments.iter().map(|it| &it.id.key));
+    let found = rows.iter_mut().filter(|row| row.is_due()).filter_map(|row| {
+        let has_paid = |&failed: &u32| paid.contains(&keys::of_try(&row.payment.id.key, failed));
+        row.failed = (row.failed..row.failed + TRIES_AHEAD).find(has_paid)?;
+        Some(row)
+    });
+    for_each("checking", found, async |row| row.find(client, tier).await).await
+}
+
+/// With a `key` column, holds are named after the least key, which a correction may change. A hold is
+/// still this payroll's if it has paid one of the rows, or was made for one.
+async fn find_renamed_hold(
+    client: &Client,
+    payer: &mut Payer,
+    rows: &[&mut Row],
+    recent: &Recent,
+) -> Result<()> {
+    let row_keys = || rows.iter().map(|row| &row.payment.id.key);
+    let (own, others): (Vec<_>, Vec<_>) =
+        recent.active.iter().partition(|key| recent.labels[*key].has_any(row_keys()));
+    let paid_from = HashSet::<_>::from_iter(rows.iter().filter_map(|row| row.paid_from.as_ref()));
+    let wallet = payer.wallet;
+    // The holds of its own series were read before the rows, and must not be read anew after them.
+    let is_unseen = |key| !payer.captured.contains_key(key);
+    for key in Vec::from_iter(own.into_iter().chain(paid_from).filter(|key| is_unseen(*key))) {
+        if let Some(hold) = look_up(client, TransferId { wallet, key: key.clone() }).await?
+            && Label::of(&hold.transfer).is_some()
+            && !remaining(&hold).is_zero()
+        {
+            payer.hold = Some(hold.into());
+            return Ok(());
+        }
+    }
+    payer.other_holds =
+        others.into_iter().map(|key| TransferId { wallet, key: key.clone() }).collect();
+    Ok(())
+}
+
+/// Marks each row whose amount its payee last got from a payroll with `--key` where this one has a
+/// `key` column, or the reverse.
+fn mark_keyed_the_other_way(rows: &mut [&mut Row], recent: &Recent, is_named: bool) {
+    let (mut latest, mut by_hold) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+    for payment in &recent.payments {
+        let Some(hold) = payment.capture().map(|it| &it.hold) else { continue };
+        if recent.labels.contains_key(hold) {
+            latest.entry((payment.payee(), payment.amount)).or_insert((payment, hold));
+            by_hold.entry(hold).or_default().push(&payment.id.key);
+        }
+    }
+    by_hold.retain(|hold, paid| {
+        let label = &recent.labels[*hold];
+        let was_named = label.is_named() || !label.is_keyed() && keys::look_named(hold, paid);
+        was_named != is_named
+    });
+    for row in rows.iter_mut().filter(|row| row.is_due()) {
+        if let Some(&(payment, hold)) = latest.get(&(row.payment.payee(), row.payment.amount))
+            && by_hold.contains_key(hold)
+        {
+            row.state = State::Ambiguous(payment.clone().into());
+        }
+    }
+}
+
+/// What the holds of a named payroll have paid to payees that are no longer in the file.
+async fn removed_payments(
+    client: &Client,
+    payer: &Payer,
+    rows: &[&mut Row],
+) -> Result<Vec<Transfer>> {
+    let Some(from_ms) = payer.granted_at_ms else { return Ok(Vec::new()) };
+    let payees = HashSet::<_>::from_iter(rows.iter().map(|row| row.payment.payee()));
+    let mut unseen: u128 = payer.captured.values().map(|it| u128::from(it.0)).sum();
+    let period = Period { from_ms: Some(from_ms), to_ms: None };
+    let mut pages =
+        pin!(client.statement_pages(StatementQuery::new(payer.wallet, period, Order::Oldest)));
+    let mut debits = Vec::new();
+    while unseen > 0
+        && let Some(page) = pages.try_next().await.map_err(without_effect)?
+    {
+        for line in page.lines {
+            if let Fact::Transfer { transfer, step: Step::Completed | Step::Debited(_), .. } =
+                line.event.fact
+                && transfer.id.wallet == payer.wallet
+                && transfer.capture().is_some_and(|it| payer.captured.contains_key(&it.hold))
+            {
+                unseen = unseen.saturating_sub(transfer.amount.0.into());
+                if !payees.contains(&transfer.payee()) {
+                    debits.push(transfer);
+                }
+            }
+        }
+    }
+    let paid = RefCell::new(Vec::new());
+    for_each("checking", debits.into_iter(), async |debit| {
+        let outcome = look_up(client, debit.id.clone()).await?;
+        let has_come_back = outcome.is_some_and(|it| it.status.reason().is_some());
+        if !has_come_back {
+            paid.borrow_mut().push(debit);
+        }
+        Ok(())
+    })
+    .await?;
+    Ok(paid.into_inner())
+}

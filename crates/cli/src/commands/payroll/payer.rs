@@ -1,0 +1,200 @@
+//! One payer's holds. They are numbered, so a run finds those of all earlier runs.
+
+use std::{
+    cell::Cell,
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use tollgate_client::{Client, Outcome, authorization};
+use tollgate_ledger::{Amount, Key, Kind, Reason, TransferId, WalletId};
+use tollgate_wire::Refusal;
+
+use super::{file::NamedAsset, keys, label::Label, patiently, survey::look_up};
+use crate::exit::Declined;
+
+/// Another run is taken to have ended once its hold has not changed for so long.
+const QUIET: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(100);
+
+pub struct Payer {
+    pub wallet: WalletId,
+    /// What its holds are named after.
+    name: Key,
+    /// That of this run's holds.
+    label: Label,
+    pub asset: Option<NamedAsset>,
+    /// How many holds all runs have asked for under that name.
+    asked: u32,
+    /// The last that was granted, as it was last seen.
+    pub hold: Option<Box<Outcome>>,
+    /// When the first was granted, and what each has paid.
+    pub granted_at_ms: Option<u64>,
+    pub captured: HashMap<Key, Amount>,
+    /// Whether an earlier run had left money held.
+    has_inherited: bool,
+    /// The active holds of what seem to be its other payrolls.
+    pub other_holds: Vec<TransferId>,
+    /// Set once the rest of its rows would only fail as the last one did.
+    pub is_halted: Cell<bool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Secured {
+    Held,
+    /// Another run may have paid rows since the survey.
+    SurveyAgain,
+}
+
+impl Payer {
+    pub fn new(wallet: WalletId, name: Key, label: Label) -> Self {
+        Self {
+            wallet,
+            name,
+            label,
+            asset: None,
+            asked: 0,
+            hold: None,
+            granted_at_ms: None,
+            captured: HashMap::new(),
+            has_inherited: false,
+            other_holds: Vec::new(),
+            is_halted: Cell::new(false),
+        }
+    }
+
+    pub fn has_paid(&self) -> bool {
+        self.captured.values().any(|it| !it.is_zero())
+    }
+
+    pub fn active_hold(&self) -> Option<&Outcome> {
+        self.hold.as_deref().filter(|hold| !remaining(hold).is_zero())
+    }
+
+    /// Whether its hold is this run's, and has taken over none of another's.
+    pub fn has_first_hold(&self) -> bool {
+        let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
+        !self.has_inherited && label.as_ref() == Some(&self.label)
+    }
+
+    fn hold_id(&self, number: u32) -> TransferId {
+        TransferId { wallet: self.wallet, key: keys::of_hold(&self.name, number) }
+    }
+
+    pub async fn find_holds(&mut self, client: &Client) -> Result<()> {
+        self.hold = None;
+        for number in 1.. {
+            let Some(hold) = look_up(client, self.hold_id(number)).await? else { break };
+            self.asked = number;
+            let (Some(state), Some(label), Kind::Hold { expires_in_ms }) =
+                (&hold.hold, Label::of(&hold.transfer), hold.transfer.kind)
+            else {
+                continue;
+            };
+            let captured = hold.transfer.amount - state.remaining - state.released;
+            if label.repeats != self.label.repeats && !captured.is_zero() {
+                bail!(Declined(format!(
+                    "wallet {} has begun to pay {}, and the rows of the payees that have several \
+                     have changed since. That could pay one twice. Put those rows back as they \
+                     were, and pay only the difference from a separate file",
+                    self.wallet, self.name
+                )));
+            }
+            self.granted_at_ms.get_or_insert(state.expires_at_ms.saturating_sub(expires_in_ms));
+            self.captured.insert(hold.transfer.id.key.clone(), captured);
+            self.hold = Some(hold.into());
+        }
+        Ok(())
+    }
+
+    /// Gets this run a hold of its own on `sum`. If that fails, an earlier hold stays as it is.
+    pub async fn secure(
+        &mut self,
+        client: &Client,
+        sum: Amount,
+        lifetime: Duration,
+    ) -> Result<Secured> {
+        let mut request = authorization(self.hold_id(self.asked + 1), sum, lifetime)
+            .with_reference(Some(self.label.reference()));
+        let (mut is_enough, mut if_granted) = (false, Secured::Held);
+        if let Some(old) = self.active_hold() {
+            let label = Label::of(&old.transfer).expect("it is a payroll's");
+            is_enough = remaining(old) >= sum;
+            if is_enough && label == self.label {
+                return Ok(Secured::Held);
+            }
+            // Until the takeover, rows of the other file can still be paid under this one's keys.
+            if label.repeats != self.label.repeats {
+                if_granted = Secured::SurveyAgain;
+            }
+            request = request.taking_over(old.transfer.id.key.clone(), !is_enough);
+            self.has_inherited |= label != self.label;
+        }
+        let old = request.takeover().map(|it| it.hold);
+        let hold = match patiently(client, async || client.authorize(request.clone()).await).await {
+            Ok(hold) => hold,
+            Err(error) => match error.refusal() {
+                Some(Refusal::Conflict) => return await_other_run(client, request.id).await,
+                // Until version 18 is active, runs share a hold, and only a void makes way for a larger one.
+                Some(Refusal::Invalid(_))
+                    if old.is_some() && is_enough && if_granted == Secured::Held =>
+                {
+                    return Ok(Secured::Held);
+                }
+                Some(Refusal::Invalid(_)) if old.is_some() => {
+                    return self.void(client).await.map(|()| Secured::SurveyAgain);
+                }
+                _ => return Err(error).context(self.cannot_hold(sum)),
+            },
+        };
+        self.asked += 1;
+        match (hold.status.reason(), old) {
+            (None, _) => {
+                self.hold = Some(hold.into());
+                Ok(if_granted)
+            }
+            (Some(Reason::ExceedsHold), Some(old)) => await_other_run(client, old).await,
+            (Some(Reason::HoldNotActive), _) => Ok(Secured::SurveyAgain),
+            (Some(reason), _) => {
+                let mut why = format!("{}: {}", self.cannot_hold(sum), reason.name());
+                for id in &self.other_holds {
+                    why += &format!(". An unfinished payroll holds money under {id}");
+                }
+                bail!(Declined(why))
+            }
+        }
+    }
+
+    fn cannot_hold(&self, sum: Amount) -> String {
+        format!("wallet {} cannot hold the {sum} that its unpaid rows need", self.wallet)
+    }
+
+    pub async fn void(&mut self, client: &Client) -> Result<()> {
+        if let Some(id) = self.active_hold().map(|hold| hold.transfer.id.clone()) {
+            let voided = patiently(client, async || client.void(id.clone()).await).await;
+            self.hold = Some(voided.with_context(|| format!("cannot void {id}"))?.into());
+        }
+        Ok(())
+    }
+}
+
+pub fn remaining(hold: &Outcome) -> Amount {
+    hold.hold.as_ref().map_or(Amount::ZERO, |it| it.remaining)
+}
+
+/// Waits for as long as another run keeps paying from this hold.
+async fn await_other_run(client: &Client, hold: TransferId) -> Result<Secured> {
+    let (mut last, mut changed_at) = (Amount::ZERO, Instant::now());
+    while changed_at.elapsed() < QUIET {
+        let left = look_up(client, hold.clone()).await?.as_ref().map_or(Amount::ZERO, remaining);
+        if left.is_zero() {
+            break;
+        }
+        if left != last {
+            (last, changed_at) = (left, Instant::now());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(Secured::SurveyAgain)
+}

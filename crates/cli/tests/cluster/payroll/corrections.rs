@@ -1,0 +1,104 @@
+//! Files that could pay something else than they mean.
+
+use super::{File, finals, wallets};
+use crate::harness::{Dev, Ran};
+
+/// Wallet 90 has 10,000 EUR, and three payees are open.
+struct Firm(Dev, File);
+
+impl Firm {
+    async fn new() -> Self {
+        let dev = Dev::start(2, 1).await;
+        dev.run("wallet open 90 900001-900003 --asset EUR").await.says(0, "");
+        dev.run("issue --to 90 --amount 10000 --asset EUR --key funds").await.says(0, "");
+        Self(dev, File::new())
+    }
+
+    async fn pay(&self, text: &str, flags: &str) -> Ran {
+        self.0.run(&self.1.pay(text, &format!("--from 90 {flags}"))).await
+    }
+}
+
+const NAMED: &str = "to,amount\n900001,10\n900002,20\n";
+const KEYED: &str = "key,to,amount\njan-ann,900001,10\njan-bo,900002,20\n";
+
+#[tokio::test]
+async fn a_switch_between_a_name_and_keys_pays_again_only_when_told_to() {
+    let firm = Firm::new().await;
+    firm.pay(NAMED, "--key jan").await.says(0, "");
+    firm.pay(KEYED, "").await.says(3, "row 2  ambiguous").says(3, "90:jan.to900002 has paid");
+    assert_eq!(finals(&firm.0, 2).await, [10, 20]);
+    firm.pay(KEYED, "--pay-ambiguous").await.says(0, "paid now: 2 rows");
+    firm.pay(&KEYED.replace("jan", "feb"), "").await.says(0, "paid now: 2 rows");
+    firm.pay(NAMED, "--key feb").await.says(3, "90:feb-bo has paid");
+    assert_eq!(finals(&firm.0, 2).await, [30, 60]);
+}
+
+#[tokio::test]
+async fn a_paid_rows_corrected_payee_is_paid_only_when_told_to() {
+    let (firm, corrected) = (Firm::new().await, NAMED.replace("900001", "900003"));
+    firm.pay(NAMED, "--key jan").await.says(0, "");
+    for text in [corrected.clone(), corrected.replace(",10", ",11")] {
+        firm.pay(&text, "--key jan").await.says(3, "row 1  ambiguous").says(3, "90:jan.to900001");
+    }
+    assert_eq!(finals(&firm.0, 3).await, [10, 20, 0]);
+    firm.pay(&corrected, "--key jan --pay-ambiguous").await.says(0, "paid now: 1 row");
+    firm.pay(&corrected, "--key jan").await.says(0, "paid earlier: 2 rows");
+
+    let stopped = firm.pay(&format!("{NAMED}900002,5\n"), "--key jan").await;
+    assert!(!stopped.says(3, "could pay one twice").stderr.contains("paid earlier"));
+}
+
+#[tokio::test]
+async fn a_row_in_another_asset_pays_nobody() {
+    let firm = Firm::new().await;
+    for column in ["asset", "Currency"] {
+        let text = format!("to,amount,{column}\n900001,10,JPY\n");
+        firm.pay(&text, "--key jan").await.says(3, "wallet 90 holds EUR");
+        firm.pay(&format!("{text}900002,5,EUR\n"), "--key jan").await.says(1, "only one asset");
+    }
+    firm.pay("to,amount,asset\n900001,10,eur\n", "--key jan").await.says(0, "paid now: 1 row");
+}
+
+#[tokio::test]
+async fn a_second_try_is_neither_shared_with_another_row_nor_overlooked() {
+    let firm = Firm::new().await;
+    let transfer = "transfer --from 90 --to 900001 --amount 5";
+    firm.0.run(&format!("{transfer} --key inv --cancel")).await.says(3, "cancelled");
+    firm.pay("key,to,amount\ninv,900001,5\ninv.try2,900001,5\n", "").await.says(3, "row 2's");
+    // This is all that the recovery after a restore brings back of a row that had failed once.
+    firm.0.run(&format!("{transfer} --key jan.to900001.try2")).await.says(0, "");
+    firm.pay("to,amount\n900001,5\n", "--key jan").await.says(0, "paid earlier: 1 row");
+    assert_eq!(finals(&firm.0, 1).await, [5]);
+}
+
+#[tokio::test]
+async fn totals_are_found_in_any_column_and_above_the_rows() {
+    let firm = Firm::new().await;
+    for rows in [
+        "900001,10,Ann\n900002,20,Bo\n900003,30,Total January",
+        "900003,30,Summe\n900001,10,Ann\n900002,20,Bo",
+        "900001,10,Ann\n900002,20,Bo\n900003,40,Cy\n3,70,",
+    ] {
+        firm.pay(&format!("to,amount,name\n{rows}\n"), "--key jan").await.says(1, "the total");
+    }
+    let by_chance = "to,amount,name\n900001,10,Total SE\n900002,20,Bo\n900003,31,Cy\n";
+    firm.pay(by_chance, "--key jan").await.says(0, "paid now: 3 rows");
+}
+
+#[tokio::test]
+async fn a_tied_token_checks_the_payees_that_it_can_read_and_awaits_the_others() {
+    let (dev, file) = (Dev::start_with(2, 1, |config| config.secure = true).await, File::new());
+    dev.run("wallet open 90 91").await.says(0, "");
+    dev.client.open(wallets(1)).await.unwrap();
+    dev.run("issue --to 90 --amount 100 --key funds").await.says(0, "");
+    let token = dev.run("token create hr --scopes read,transfer --wallets 90-99 --json").await;
+    let flags = format!(
+        "--from 90 --key jan --tier fast --token {}",
+        token.json()["token"].as_str().unwrap()
+    );
+    let pay = async |text| dev.run(&file.pay(text, &flags)).await;
+    pay("to,amount\n92,5\n900001,5\n").await.says(3, "5 to 92: unknown_payee");
+    assert_eq!(finals(&dev, 1).await, [0]);
+    pay("to,amount\n91,5\n900003,5\n").await.says(3, "5 to 900003: unknown_payee");
+}

@@ -1,0 +1,72 @@
+//! A payroll's money stays held from run to run.
+
+use std::time::Duration;
+
+use tollgate_client::authorization;
+use tollgate_ledger::{Amount, TransferId};
+
+use super::{File, finals, wallets};
+use crate::harness::Dev;
+
+fn id(key: &str) -> TransferId {
+    format!("90:{key}").parse().unwrap()
+}
+
+/// What version 17 leaves when it is killed after the first of two rows, of 10 and 20.
+async fn half_paid(funds: u64, hold: &str, row: &str) -> Dev {
+    let dev = Dev::start(2, 1).await;
+    dev.run("wallet open 90 900001-900003").await.says(0, "");
+    dev.run(&format!("issue --to 90 --amount {funds} --key funds")).await.says(0, "");
+    let request = authorization(id(hold), Amount(30), Duration::from_secs(3_600));
+    dev.client.authorize(request.with_reference("payroll".parse().ok())).await.unwrap();
+    let capture = format!("--key {row} --hold 90:{hold} --keep");
+    dev.run(&format!("transfer --from 90 --to 900001 --amount 10 {capture}")).await.says(0, "");
+    dev
+}
+
+#[tokio::test]
+async fn a_correction_that_is_not_funded_leaves_the_hold_and_one_that_is_takes_it_over() {
+    let (dev, file) = (half_paid(35, "jan.hold1", "jan.to900001").await, File::new());
+    let text = "from,to,amount\n90,900001,10\n90,900002,20\n";
+    let pay = async |row| dev.run(&file.pay(&format!("{text}{row}\n"), "--key jan")).await;
+    for (row, why) in [("90,900003,6", "insufficient_funds"), ("89,900003,1", "unknown_payer")] {
+        pay(row).await.says(3, why);
+        assert_eq!(dev.balance(id("any").wallet).await.held.0, 20);
+    }
+    let keyed = "key,to,amount\nann,900001,10\n";
+    dev.run(&file.pay(keyed, "--from 90")).await.says(3, "ambiguous");
+    pay("90,900003,5").await.says(0, "paid now: 2 rows");
+    let hold = dev.client.hold(id("jan.hold3")).await.unwrap();
+    assert_eq!(hold.transfer.takeover().unwrap().hold, id("jan.hold1"));
+    assert_eq!(finals(&dev, 3).await, [10, 20, 5]);
+}
+
+#[tokio::test]
+async fn each_run_holds_for_as_long_as_it_is_told() {
+    let (dev, file) = (half_paid(30, "jan.hold1", "jan.to900001").await, File::new());
+    let line = file.pay("to,amount\n900001,10\n900002,20\n", "--from 90 --key jan --hold-for 3d");
+    dev.run(&line).await.says(0, "paid now: 1 row");
+    let end = async |key| dev.client.hold(id(key)).await.unwrap().hold.unwrap().expires_at_ms;
+    assert!(end("jan.hold2").await >= end("jan.hold1").await + 71 * 3_600_000);
+}
+
+#[tokio::test]
+async fn a_new_least_key_does_not_strand_the_hold() {
+    let (dev, file) = (half_paid(35, "bo.hold1", "bo").await, File::new());
+    let text = "key,to,amount\nbo,900001,10\ncy,900002,20\nann,900003,5\n";
+    dev.run(&file.pay(text, "--from 90")).await.says(0, "paid now: 2 rows");
+    assert_eq!(finals(&dev, 3).await, [10, 20, 5]);
+}
+
+#[tokio::test]
+async fn runs_that_overlap_claim_each_row_once() {
+    const ROWS: u64 = 5_000;
+    let (dev, file) = (Dev::start(2, 1).await, File::new());
+    dev.client.open(wallets(ROWS)).await.unwrap();
+    let text = String::from_iter(wallets(ROWS).map(|id| format!("{id},1\n")));
+    let flags = format!("--from {} --key jan --json", dev.wallet(0, ROWS).await);
+    let line = file.pay(&format!("to,amount\n{text}"), &flags);
+    let (a, b) = tokio::join!(dev.run(&line), dev.run(&line));
+    let claims = [a, b].map(|ran| ran.says(0, "").stdout.matches("\"earlier\":false").count());
+    assert_eq!(claims[0] + claims[1], ROWS as usize);
+}

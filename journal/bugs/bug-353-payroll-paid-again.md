@@ -1,0 +1,13 @@
+# Bug 353: an edited payroll paid again
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** A paid file that gained a `key` column paid everybody again. A paid row whose payee was corrected paid the new wallet too. Some rows of totals passed for payments.
+
+**Cause.** A run looked only under the keys of its own rows, and both edits change those keys. The guide warned of it instead.
+
+**Fix.** A run also reads its payers' histories. A due row is ambiguous if the payroll's holds have paid somebody who has left the file, or if its payee last got its amount from a payroll that was keyed the other way. The run then pays nobody without `--pay-ambiguous`. A hold's reference says how its payroll is keyed; for the holds of `288e0d4b` that is inferred from the keys. Deriving one key for both schemes was no option, since released keys must stay. Totals are found by their sum together with a word in any cell, or with empty cells, and above the rows too.
+
+**Cost.** A run with due rows reads up to 250,000 events of each payer, and a few more for each row. A switch after more events than that is not noticed.
+
+**Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.
