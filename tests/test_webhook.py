@@ -226,7 +226,7 @@ def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tm
         ("URL", "hunter2", "must begin with whsec_"),
         ("URL", "whsec_hunter2!", "not base64"),
         ("URL", "whsec_c2hvcnQ=", "24 to 64 bytes"),
-        ("URL --secret-file=utf16", SECRET, "save it as UTF-8"),
+        ("URL --secret-file=latin1", SECRET, "save it as UTF-8"),
         ("localhost:8000/hook", SECRET, "must look like https://"),
         ("URL --types=pending", SECRET, "not committed"),
         ("URL --types=credit", SECRET, "any_credit"),
@@ -237,7 +237,7 @@ def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tm
     ids=lambda value: "secret" if value == SECRET else value,
 )
 def test_bad_input_is_named_and_changes_nothing(receiver, start, tmp_path, words, secret, cause):
-    (tmp_path / "utf16").write_text(SECRET, "utf-16")
+    (tmp_path / "latin1").write_text(f"{SECRET}é", "latin-1")
     words = words.replace("URL", receiver.url).split()
     said = start(*words, fails=True, TOLLGATE_WEBHOOK_SECRET=secret).said()
     assert cause in said

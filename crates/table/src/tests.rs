@@ -37,7 +37,7 @@ fn what_could_be_misread_is_refused_with_its_cause() {
     for (text, cause) in [
         ("", "is empty"),
         ("\u{feff}\r\n \r\n", "is empty"),
-        ("Payroll\n\nat_us,tier\n1,a\n", "as in at_us,tier: it has no `at_us`"),
+        ("Payroll\n\nwhen,tier\n1,a\n", "as in at_us,tier: it has no `at_us`"),
         ("1,a\n", "it has no `at_us`"),
         ("at_us,tier,Tier\n1,a,b\n", "it has `tier` twice"),
         ("at_us,teir\n1,a\n", "it has \"teir\"; call that `tier`"),
@@ -54,5 +54,31 @@ fn what_could_be_misread_is_refused_with_its_cause() {
         let error = read(text).unwrap_err();
         assert!(error.contains(cause), "{text:?}: {error}");
     }
-    assert!(read(b"\xff\xfea\0t\0").unwrap_err().contains("save it as UTF-8"));
+    assert!(read(b"at_us,note\n1,caf\xe9\n").unwrap_err().contains("save it as UTF-8"));
+}
+
+#[test]
+fn a_title_and_utf_16_read_as_a_clean_file_does() {
+    let text = "Payroll, January\r\nYear;2027\r\n\r\nat_us;tier\r\n1;Ä\r\n";
+    let units = || "\u{feff}".encode_utf16().chain(text.encode_utf16());
+    let little: Vec<u8> = units().flat_map(u16::to_le_bytes).collect();
+    let big = units().flat_map(u16::to_be_bytes).collect();
+    for bytes in [text.into(), little, big] {
+        assert_eq!(read(bytes), Ok(vec![(1, "Ä".into())]));
+    }
+}
+
+#[test]
+fn no_row_is_lost_in_a_title_or_between_quotes() {
+    for (text, cause) in [
+        ("1,a\nat_us,tier\n2,b\n", "line 1 of"),
+        ("at_us,note\n1,a\n2,\"\n3,\"\n", "ditto mark"),
+        ("note;at_us\r\na;1\r\n\";2\r\n\";3\r\n", "ditto mark"),
+        ("tier,note,at_us\na,b,1\na,\",2\na,c,3\na,\",4\n", "ditto mark"),
+        ("at_us,note\n1,\"big\n2,5\"\n", "ditto mark"),
+    ] {
+        let error = read(text).unwrap_err();
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+    assert_eq!(read("at_us,address\n1,\"5 High St\nLeeds, UK\"\n").unwrap().len(), 1);
 }

@@ -1,5 +1,8 @@
 //! `tollgate transfer --csv`.
 
+mod corrections;
+mod holds;
+
 use std::fs;
 
 use rustix::process::Signal;
@@ -149,14 +152,15 @@ async fn no_crash_void_expiry_freeze_or_second_run_pays_a_row_twice() {
     let run = begin(&resaved(&text), "").await;
     dev.client.set_frozen(firm, true).await.unwrap();
     assert_eq!(run.stop(Signal::CONT).await, Some(3));
-    assert!(dev.client.set_frozen(firm, false).await.unwrap().held.is_zero());
+    let left = dev.client.set_frozen(firm, false).await.unwrap();
+    assert_eq!(left.held, left.r#final);
 
     begin(&text, "").await.stop(Signal::KILL).await;
     let left = dev.balance(firm).await;
     assert!(left.held == left.r#final && !left.held.is_zero(), "{left:?}");
 
     let mut first = begin(&resaved(&text), "").await;
-    dev.client.void(format!("{firm}:jan.hold3").parse().unwrap()).await.unwrap();
+    dev.client.void(format!("{firm}:jan.hold4").parse().unwrap()).await.unwrap();
     let mut second = begin(&text, "").await;
     [&first, &second].iter().for_each(|run| run.signal(Signal::CONT));
     assert_eq!([first.ended().await, second.ended().await], [Some(0); 2]);

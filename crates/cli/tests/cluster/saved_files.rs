@@ -109,7 +109,7 @@ async fn secrets_the_cluster_file_and_results_may_be_saved_on_windows() {
         let line = format!("{command} {}", path(name).display());
         resave(name);
         dev.run(&line).await.says(0, "");
-        fs::write(path(name), b"\xff\xfe{\0").unwrap();
+        fs::write(path(name), b"{\"caf\xe9").unwrap();
         dev.run(&line).await.says(1, "save it as UTF-8");
     }
 }
