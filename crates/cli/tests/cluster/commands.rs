@@ -197,14 +197,10 @@ async fn payer_and_payee_both_see_a_revert() {
 }
 
 #[tokio::test]
-async fn a_watch_that_begins_during_an_outage_skips_nothing_when_the_shard_returns() {
+async fn a_watch_that_lasts_through_an_outage_skips_nothing_when_the_shard_returns() {
     for dead_seats in [2, 3] {
         let dev = Dev::start(2, 3).await;
         let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(1, 0).await);
-        let dead = (0..dead_seats).map(|seat| Node { shard: 1, seat });
-        for node in dead.clone() {
-            dev.kill(node).await;
-        }
         let mut watch = Daemon::start(dev.command("watch"));
         let keep_paying = async {
             loop {
@@ -213,6 +209,10 @@ async fn a_watch_that_begins_during_an_outage_skips_nothing_when_the_shard_retur
             }
         };
         tokio::select! { _ = watch.prints("rejected") => {}, () = keep_paying => {} }
+        let dead = (0..dead_seats).map(|seat| Node { shard: 1, seat });
+        for node in dead.clone() {
+            dev.kill(node).await;
+        }
 
         // The credit commits before the command has found the shard's new leader.
         watch.signal(Signal::STOP);

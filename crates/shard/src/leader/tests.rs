@@ -427,6 +427,7 @@ fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
             leader.serve_reads(cx, &checkpoints);
             let request = Request::Feed { after, wallet: None, limit: 10 };
             leader.serve(cx, caller(0), request).unwrap();
+            leader.handle_read_index(cx, u64::MAX);
             cx.now += Duration::from_secs(1);
             leader.serve_reads(cx, &checkpoints);
             match cx.responses.pop().map(|(_, response, _)| response.result) {

@@ -166,9 +166,10 @@ async fn a_shard_that_is_away_stops_no_other_and_loses_nothing() {
     let http = Http::new(&dev);
     let (alice, bob, carol) =
         (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let cursor = http.events("").await.last_id;
     dev.fault(Action::LoseMajority, 1).await.unwrap();
 
-    let mut events = http.events("").await;
+    let mut events = http.events(&format!("cursor={cursor}")).await;
     http.pay("far", alice, bob, 10, "fast").await;
     http.pay("near", alice, carol, 10, "safe").await;
     assert_eq!(events.next("completed").await["key"], "near");
@@ -178,23 +179,19 @@ async fn a_shard_that_is_away_stops_no_other_and_loses_nothing() {
     has(&events.next("credited").await, json!({"key": "far", "shard": 1}));
 }
 
-/// Nobody can say where such a shard's feed ends, so the stream may start early but never late.
 #[tokio::test]
-async fn a_stream_that_is_opened_on_a_leaderless_shard_skips_nothing() {
+async fn a_stream_that_is_resumed_on_a_leaderless_shard_skips_nothing() {
     let dev = Dev::start(3, 3).await;
     let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
     let payees = [dev.wallet(1, 1).await, dev.wallet(2, 1).await];
     let leaders = dev.client.leaders().await.unwrap();
-    // A follower that lagged would make the stream start early, and hide a skip of that length.
-    for seat in 0..3 {
-        dev.caught_up(Node { shard: 1, seat }).await;
-    }
+    let cursor = http.events("").await.last_id;
     // One shard has a replica left to ask, and the other has none.
     dev.fault(Action::LoseMajority, 1).await.unwrap();
     for seat in 0..3 {
         dev.kill(Node { shard: 2, seat }).await;
     }
-    let live = http.events("").await;
+    let live = http.events(&format!("cursor={cursor}")).await;
     let cursor = live.last_id.clone();
 
     // These are credited the moment that the shards are back, before any reader can have asked.
@@ -345,11 +342,12 @@ async fn nor_is_the_start_of_a_stream_while_that_shard_has_no_leader() {
     for node in others {
         dev.kill(node).await;
     }
-    let events = Http::new(&dev).events("").await;
+    let http = Http::new(&dev);
+    http.once("GET /v1/events", "").await.problem(503, "unavailable");
     for node in others {
         dev.resume(node).await;
     }
-    assert_tells_the_next_payment(&dev, events, wallets).await;
+    assert_tells_the_next_payment(&dev, http.events("").await, wallets).await;
 }
 
 #[tokio::test]

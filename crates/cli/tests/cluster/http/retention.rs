@@ -166,47 +166,14 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
     let dev = start(1.0).await;
     let (http, node) = (Http::new(&dev), Node { shard: 1, seat: 0 });
     dev.kill(node).await;
-    let (first, from_start) = (http.events("").await, http.events("cursor=start").await);
+    let first = http.events("cursor=start").await;
     let reconnected = http.events(&format!("cursor={}", first.last_id)).await;
-    let streams = [first, from_start, reconnected];
+    let streams = [first, reconnected];
     let (paid, _) = dev.pay(alice, bob, 10, Tier::Fast).await;
     dev.resume(node).await;
     for mut events in streams {
         while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
     }
-}
-
-#[tokio::test]
-async fn nor_does_one_from_the_cursor_of_a_status() {
-    let kept = TempDir::new().unwrap();
-    let start = async |hours| {
-        Dev::start_with(2, 1, |config| {
-            config.dir = kept.path().into();
-            config.settings.retention_hours = Some(hours);
-        })
-        .await
-    };
-    let dev = start(0.001).await;
-    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
-        dev.client.history(bob, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
-    dev.stop().await;
-
-    let dev = start(1.0).await;
-    let (http, node) = (Http::new(&dev), Node { shard: 1, seat: 0 });
-    dev.kill(node).await;
-    let is_led = |status: &Value| [0, 1].map(|shard| status["shards"][shard]["leader"].is_u64());
-    let status =
-        until(async || http.get("/v1/status").await.ok(), |it| is_led(it) == [true, false]);
-    let query = format!("cursor={}", status.await["cursor"].as_str().unwrap());
-    let (paid, _) = dev.pay(alice, bob, 10, Tier::Fast).await;
-    dev.resume(node).await;
-    let mut events = http.events(&query).await;
-    while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
 }
 
 /// The other shard answers at first, and dies while the gateway waits for the one that is gone.
@@ -234,7 +201,7 @@ async fn nor_does_it_if_the_other_shard_fails_just_as_it_is_opened() {
     let (http, [other, gone]) = (Http::new(&dev), [0, 1].map(|shard| Node { shard, seat: 0 }));
     drop(http.events("").await);
     dev.kill(gone).await;
-    let (mut events, ()) = tokio::join!(http.events(""), async {
+    let (mut events, ()) = tokio::join!(http.events("cursor=start"), async {
         tokio::time::sleep(Duration::from_millis(500)).await;
         dev.kill(other).await;
         tokio::time::sleep(Duration::from_secs(2)).await;
@@ -260,7 +227,7 @@ async fn such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_r
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
     let node = Node { shard: 1, seat: 0 };
     dev.kill(node).await;
-    let cursor = Http::new(&dev).events("").await.last_id;
+    let cursor = Http::new(&dev).events("cursor=start").await.last_id;
     dev.resume(node).await;
     dev.pay(alice, bob, 10, Tier::Safe).await;
     let (credit, _) = dev.client.history(bob, None, 1).await.unwrap().events[0];
@@ -313,7 +280,7 @@ async fn nor_if_the_clock_of_its_first_gateway_was_ahead() {
 
     let node = Node { shard: 1, seat: 0 };
     dev.kill(node).await;
-    let cursor = http.events("").await.last_id;
+    let cursor = http.events("cursor=start").await.last_id;
     fs::remove_file(dir.join("ahead")).unwrap();
     dev.resume(node).await;
     dev.pay(alice, bob, 10, Tier::Safe).await;
