@@ -79,4 +79,4 @@ pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
 pub use tollgate_slots::Slots;
 pub use tollgate_wire::tls::CaFile;
-pub use wallets::{History, Opened, furthest_event};
+pub use wallets::{History, Opened};

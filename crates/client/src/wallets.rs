@@ -1,10 +1,10 @@
 //! Requests about wallets and their events.
 
-use futures::{StreamExt, TryStreamExt, future::join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_ledger::{Asset, Event, ShardId, TokenNames, WalletId};
-use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Reply, Request};
 
-use crate::{Client, Effect, Error, admin::into_status};
+use crate::{Client, Effect, Error};
 
 /// How many batches of one bulk request may be under way for each shard, on average.
 const BATCHES_PER_SHARD_MAX: usize = 2;
@@ -125,7 +125,8 @@ impl Client {
     }
 
     /// What has happened on a shard since `after`, waiting up to a second for something to. With no
-    /// cursor it gives the present end of the feed. A reader that acts on `Pending` should pass each
+    /// cursor it gives the present end of the feed, which needs a majority as any read does.
+    /// A reader that acts on `Pending` should pass each
     /// page through a [`PendingTracker`](crate::PendingTracker).
     pub async fn feed(
         &self,
@@ -150,15 +151,6 @@ impl Client {
             }
             _ => Err(Error::wrong_reply()),
         }
-    }
-
-    /// A place in the feed of a shard without a leader: the [`furthest_event`] of the replicas that
-    /// answer.
-    pub async fn furthest_event(&self, shard: ShardId) -> Cursor {
-        let ask = async |seat| {
-            self.ask_node(Node { shard, seat }, Request::Status).await.and_then(into_status)
-        };
-        furthest_event(join_all((0..self.cluster().seat_count()).map(ask)).await.iter().flatten())
     }
 
     /// Splits wallets by shard and by size, in an order that keeps all shards busy.
@@ -196,19 +188,4 @@ impl Client {
         }
         Ok(())
     }
-}
-
-/// A place in a shard's feed that is not past its end: the furthest that these replicas of it have
-/// applied, or else the beginning. Starting early repeats events, and loses none.
-///
-/// A replica with commits that its shard has lost may be past the end. Until it knows that it has
-/// diverged, it is in an earlier term than those that have gone on, or is still rejoining.
-pub fn furthest_event<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Cursor {
-    let serves = |status: &ReplicaStatus| status.role != Role::Rejoining;
-    let sound = statuses.filter(|status| serves(status) || !status.diverged);
-    let best =
-        sound.max_by_key(|status| (status.leadership.term, serves(status), status.last_event));
-    let (event, (term, nonce)) =
-        best.map(|it| (it.last_event, it.last_event_leader)).unwrap_or_default();
-    Cursor { event, term, nonce, ..Cursor::default() }
 }

@@ -52,7 +52,7 @@ function read(cursor) {
       extend();
     }
   };
-  follow().catch(() => {}).finally(() => (reading = null));
+  follow().catch(() => abort.signal.aborted || recallReverts(true)).finally(() => (reading = null));
   return { extend };
 }
 

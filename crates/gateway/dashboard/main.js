@@ -17,6 +17,8 @@ const ANSWER_MS_MAX = 8000;
 const GAP_MS_MAX = 30_000;
 
 let last = null;
+/** The last status in which every shard had a leader. No other has a cursor for all shards. */
+let lastLed = null;
 let outside = null;
 let outsideAskedAt = -Infinity;
 
@@ -29,7 +31,9 @@ function show(status) {
   recallReverts(last === null);
   showTraffic(status, change);
   showShards(status, change);
-  if (change) watchReverts(last.cursor, change);
+  if (!last || status.at_ms - lastLed?.at_ms > GAP_MS_MAX) lastLed = null;
+  if (change) watchReverts((lastLed ?? last).cursor, change);
+  if (status.shards.every((shard) => shard.leader !== null)) lastLed = status;
   last = status;
 }
 

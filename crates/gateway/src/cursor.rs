@@ -12,6 +12,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The text that stands for the oldest event that each shard keeps.
 pub const START: &str = "start";
+/// The place on a shard whose end nobody could tell. No history has it, so no stream begins there.
+pub const NOWHERE: Cursor = Cursor { event: u64::MAX, term: 1, nonce: Nonce::MAX, notice: (0, 0) };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamCursor {

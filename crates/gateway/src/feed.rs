@@ -6,7 +6,11 @@
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use futures::{Stream, StreamExt, future::join_all, stream};
+use futures::{
+    Stream, StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
 use tollgate_ledger::{ShardId, Tier, TokenNames, WalletId};
@@ -24,9 +28,8 @@ const FEEDS_MAX: usize = 2_048;
 const SHARED_ITEMS: usize = 64 * PAGE_ITEMS_MAX;
 const PAGE_ITEMS_MAX: usize = 2_048;
 
-/// How long a new stream waits for a shard's leader before it starts without.
+/// How long a stream that has a cursor waits for a shard's leader before it starts without.
 const LEADER_WAIT: Duration = Duration::from_millis(1_500);
-const REPLICA_WAIT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
@@ -44,12 +47,12 @@ pub enum FeedUpdate {
 /// Where a reader begins on one shard.
 pub struct Start {
     pub cursor: Cursor,
-    /// When a gateway chose it, in Unix time, if no leader could say. It may then be too early.
+    /// When a gateway chose it, in Unix time, if no leader could say which event is its oldest.
     pub guessed_at_ms: Option<u64>,
 }
 
-/// Where the shards' feeds end now. Asking also checks the reader's token. A stream can start without
-/// a slow shard but not without all, and then they get as long as for any request.
+/// Where the shards' feeds end now. Asking also checks the reader's token. A stream with a cursor can
+/// start without a slow shard but not without all, and then they get as long as for any request.
 pub async fn ends(
     client: &Client,
     shards: Range<ShardId>,
@@ -66,9 +69,14 @@ pub async fn ends(
     ends
 }
 
-/// Where to begin in the feed of a shard without a leader.
-pub async fn before_end(client: &Client, shard: ShardId) -> Cursor {
-    client.with_deadline(REPLICA_WAIT).furthest_event(shard).await
+/// Where a reader without a cursor begins. Every shard must answer: any earlier place would repeat
+/// old events, and to ask a shard once it is back would skip what it commits as it returns.
+pub async fn present(
+    client: &Client,
+    shards: Range<ShardId>,
+    wallet: Option<WalletId>,
+) -> Result<Vec<Cursor>, Error> {
+    try_join_all(shards.map(async |shard| Ok(client.feed(shard, None, wallet).await?.cursor))).await
 }
 
 /// The date for a guess, given the shards that have answered. One that is too late would let the

@@ -44,7 +44,7 @@ mod woken;
 pub mod events {
     pub use crate::{
         cursor::{START, StreamCursor},
-        feed::{FeedUpdate, Feeds, Follower},
+        feed::{FeedUpdate, Feeds, Follower, present},
         selection::{Selection, Types},
     };
 }

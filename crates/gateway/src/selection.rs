@@ -10,7 +10,7 @@ use tollgate_wire::Cursor;
 
 use crate::{
     api::{Code, Event, EventType, Problem},
-    cursor::{START, StreamCursor},
+    cursor::{NOWHERE, START, StreamCursor},
     feed::{self, Feeds, Follower, Start},
 };
 
@@ -140,6 +140,17 @@ async fn starts(
     resumed: Option<&StreamCursor>,
     from_start: bool,
 ) -> Result<Vec<Start>, Problem> {
+    let Some(resumed) = resumed else {
+        let ends = feed::present(client, shards, wallet).await?;
+        return Ok(ends.into_iter().map(|cursor| Start { cursor, guessed_at_ms: None }).collect());
+    };
+    if let Some(shard) = shards.clone().find(|&shard| resumed.place(shard) == NOWHERE) {
+        let detail = format_args!(
+            "shard {shard} had no confirmed leader in the status that gave this cursor; \
+             read the wallets again, and start a new stream"
+        );
+        return Err(Problem::new(Code::CursorExpired, detail));
+    }
     let ends = feed::ends(client, shards.clone(), wallet).await;
     let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
     let none_answered = ends.iter().all(Result::is_err);
@@ -148,20 +159,14 @@ async fn starts(
     }
     let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
     let answered: Vec<_> = answered.collect();
-    let must_guess = answered.len() < shards.len() && (from_start || resumed.is_none());
+    let must_guess = answered.len() < shards.len() && from_start;
     let date_ms =
         if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
-        let place = match (resumed, &end) {
-            (_, Ok(_)) if from_start => feed::beginning(client, shard, wallet).await?,
-            (_, Err(_)) if from_start => feed::before_beginning(client, shard, wallet).await,
-            (Some(resumed), _) => resumed.place(shard),
-            (None, Ok(end)) => *end,
-            (None, Err(_)) => feed::before_end(client, shard).await,
-        };
-        let guessed_at_ms = match resumed {
-            Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
-            Some(_) | None => date_ms.filter(|_| end.is_err()),
+        let (place, guessed_at_ms) = match end {
+            Ok(_) if from_start => (feed::beginning(client, shard, wallet).await?, None),
+            Err(_) if from_start => (feed::before_beginning(client, shard, wallet).await, date_ms),
+            Ok(_) | Err(_) => (resumed.place(shard), resumed.guessed_at_ms(shard)),
         };
         let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
         Ok(Start { cursor, guessed_at_ms })

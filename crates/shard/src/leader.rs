@@ -281,6 +281,7 @@ impl Leader {
             Request::Balances(_)
             | Request::History { .. }
             | Request::Statement(_)
+            | Request::Feed { after: None, .. }
             | Request::Lots
             | Request::Span(_)
             | Request::Grants
@@ -310,22 +311,15 @@ impl Leader {
                 self.cuts.cut(cx, &mut self.commons, number);
                 self.cuts.await_sum(permit, number);
             }
-            Request::Feed { after, wallet, limit } => {
+            Request::Feed { after: Some(after), wallet, limit } => {
                 check_wallets(cx.books, wallet.as_slice())?;
-                if let Some(cursor) = after {
-                    self.transfers.retention().note_reader(
-                        cx.now,
-                        cx.books.horizon(),
-                        cursor.event,
-                    );
-                }
+                self.transfers.retention().note_reader(cx.now, cx.books.horizon(), after.event);
                 let permit = self.commons.budgets.admit(caller, Class::Feed, 0)?;
-                match self.subscriptions.open(cx, caller, after, wallet, limit) {
-                    Some(reader) if reader.is_a_page_behind(cx.books) => {
-                        self.reads.add(permit, Task::Feed(reader))
-                    }
-                    Some(reader) => self.subscriptions.enter(permit, reader),
-                    None => {}
+                let reader = self.subscriptions.open(cx.now, after, wallet, limit);
+                if reader.is_a_page_behind(cx.books) {
+                    self.reads.add(permit, Task::Feed(reader));
+                } else {
+                    self.subscriptions.enter(permit, reader);
                 }
                 self.commons.speculation.set_watched(true);
             }
@@ -743,6 +737,10 @@ impl Leader {
     ) -> Result<Option<Reply>, Refusal> {
         let books = cx.books;
         match request {
+            Request::Feed { after: None, .. } => {
+                self.commons.speculation.set_watched(true);
+                return Ok(Some(self.subscriptions.end(cx)));
+            }
             Request::CutFrom { checkpoint, from } => {
                 return self.cuts.read(books, sums, checkpoint, from, cost).map(Some);
             }

@@ -72,6 +72,7 @@ pub fn check_read(books: &Books, request: &Request) -> Result<(Class, usize), Re
         Request::Statement(query) => {
             (one(&query.wallet), Class::History, HistoryRead::bytes(query.limit))
         }
+        Request::Feed { wallet, .. } => (wallet.as_slice(), Class::Feed, 0),
         Request::Close(wallet)
         | Request::Freeze(wallet, _)
         | Request::Void(TransferId { wallet, .. }) => (one(wallet), Class::Wallets, 0),

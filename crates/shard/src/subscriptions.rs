@@ -140,31 +140,32 @@ impl Subscriptions {
         }
     }
 
-    /// Gives the reader for a request, unless that has been answered at once.
+    /// Where the feed ends. Only a read index shows that no later leader has gone on from there.
+    pub fn end(&mut self, cx: &Context) -> Reply {
+        self.asked_at = Some(cx.now);
+        let mut cursor = Cursor { notice: (self.term, self.last_notice), ..Cursor::default() };
+        skip_to_end(&mut cursor, cx.books);
+        Reply::Feed(Feed::empty(cursor))
+    }
+
+    /// Gives the reader for a request.
     pub fn open(
         &mut self,
-        cx: &mut Context,
-        caller: Caller,
-        after: Option<Cursor>,
+        now: Instant,
+        mut cursor: Cursor,
         wallet: Option<WalletId>,
         limit: u16,
-    ) -> Option<Reader> {
-        self.asked_at = Some(cx.now);
+    ) -> Reader {
+        self.asked_at = Some(now);
         let term = self.term;
-        let Some(mut cursor) = after else {
-            let mut cursor = Cursor { notice: (term, self.last_notice), ..Cursor::default() };
-            skip_to_end(&mut cursor, cx.books);
-            cx.answer(caller, Ok(Reply::Feed(Feed::empty(cursor))));
-            return None;
-        };
         let knows_successor = cursor.notice.0 > term;
         if cursor.notice.0 < term {
             // An older notice could show as pending what the reader has seen end.
             let older = self.notices.partition_point(|(after, ..)| *after < cursor.event);
             cursor.notice = (term, self.dropped_notices() + older as u64);
         }
-        let (items_max, until) = (usize::from(limit).clamp(1, PAGE_EVENTS), cx.now + LINGER);
-        Some(Reader {
+        let (items_max, until) = (usize::from(limit).clamp(1, PAGE_EVENTS), now + LINGER);
+        Reader {
             cursor,
             wallet,
             items_max,
@@ -175,7 +176,7 @@ impl Subscriptions {
             search: None,
             shortcut: None,
             has_lost_shortcut: false,
-        })
+        }
     }
 
     /// Keeps a new reader for the next round of answers.

@@ -1,14 +1,12 @@
 //! `tollgate watch`: events as they happen, through failovers.
 
-use std::time::Duration;
-
 use anyhow::{Result, anyhow};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, PendingTracker};
 use tollgate_gateway::{
     api::{self, Place},
-    events::{Selection, Types},
+    events::{Selection, Types, present},
 };
 use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
 use tollgate_local::Remote;
@@ -18,9 +16,6 @@ use crate::{
     exit::Exit,
     output::{Format, print_lines, time, warn},
 };
-
-/// How long it waits for a shard's leader before it begins without.
-const LEADER_WAIT: Duration = Duration::from_millis(1_500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,24 +42,21 @@ pub async fn run(args: Args) -> Result<Exit> {
     let types = Types::parse(args.types.as_deref()).map_err(explain)?;
     let client = args.remote.connect().await?;
     let shards = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?.shards;
-    let starts = try_join_all(shards.clone().map(|shard| start(&client, shard, &args))).await?;
+    let starts = if args.from_start {
+        vec![Cursor::default(); shards.len()]
+    } else {
+        match present(&client, shards.clone(), args.wallet).await {
+            Err(error) if error.retry_after().is_some() => {
+                warn(format_args!("the watch has not begun: {error}"));
+                return Ok(Exit::NotNow);
+            }
+            starts => starts?,
+        }
+    };
     let feeds =
         shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &types, &args));
     try_join_all(feeds).await?;
     Ok(Exit::Done)
-}
-
-/// Where to begin on a shard. One that is away commits much in the moment when it returns, so to
-/// ask for its end only then would skip the very events that its watcher is waiting for.
-async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
-    if args.from_start {
-        return Ok(Cursor::default());
-    }
-    match client.with_deadline(LEADER_WAIT).feed(shard, None, args.wallet).await {
-        Ok(feed) => Ok(feed.cursor),
-        Err(error) if error.retry_after().is_none() => Err(error.into()),
-        Err(_) => Ok(client.furthest_event(shard).await),
-    }
 }
 
 async fn follow(

@@ -38,7 +38,8 @@ pub struct ClusterStatus {
     pub latency_bounds_us: Vec<u64>,
     /// The latest checkpoint that this gateway has summed.
     pub checkpoint: Option<Checkpoint>,
-    /// For `/v1/events`: misses nothing that was committed after this status.
+    /// For `/v1/events`: misses nothing that was committed after this status. It gets
+    /// `cursor_expired` on a shard that had no leader with a majority.
     pub cursor: String,
 }
 

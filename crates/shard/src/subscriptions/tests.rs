@@ -1,7 +1,7 @@
 use tollgate_ledger::{Amount, Archive, Kind, MemoryArchive, Op};
 
 use super::*;
-use crate::{TokenId, context::Sinks};
+use crate::context::Sinks;
 
 #[test]
 fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
@@ -12,13 +12,10 @@ fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
     let (id, payee) = ("1:gift".parse().unwrap(), "2".parse().unwrap());
     let gift = Transfer::new(id, Kind::Payment(payee), Amount(5));
 
-    let mut shown_after = |event, term| {
-        let (mut feeds, caller) = (
-            Subscriptions::new(now, 6, 1),
-            Caller { session: 0, request: 0, token: TokenId::default() },
-        );
+    let shown_after = |event, term| {
+        let mut feeds = Subscriptions::new(now, 6, 1);
         let cursor = Cursor { event, term: 0, nonce: 0, notice: (term, 0) };
-        let mut reader = feeds.open(cx, caller, Some(cursor), None, 10).unwrap();
+        let mut reader = feeds.open(cx.now, cursor, None, 10);
         feeds.poll(cx, [(Notice::Pending, gift.clone())]);
         feeds.page(cx, (Vec::new(), event), &mut reader, &mut Cost::default()).len()
     };
@@ -65,12 +62,9 @@ fn ask_while<'a>(
     let (mut sinks, now) = (Sinks::default(), Instant::now());
     let (books, archive) = shard_at(0);
     let first_event = books.search_term(u64::MAX).found().unwrap().event;
-    let (mut feeds, caller) = (
-        Subscriptions::new(now, books.last_leader().0, first_event),
-        Caller { session: 0, request: 0, token: TokenId::default() },
-    );
+    let mut feeds = Subscriptions::new(now, books.last_leader().0, first_event);
     let cx = &mut sinks.at(now, books, archive);
-    let mut reader = feeds.open(cx, caller, Some(after), wallet, 10).unwrap();
+    let mut reader = feeds.open(cx.now, after, wallet, 10);
     for tick in (0..100).step_by(2) {
         let query = feeds.query(&shard_at(tick).0, &mut reader);
         let (books, archive) = shard_at(tick + 1);
@@ -160,11 +154,10 @@ fn a_reader_that_is_dismissed_at_any_step_gets_no_page_before_its_cursor_is_chec
     let (books, archive) = &forgetful(history(1, 1..21));
     let (mut sinks, now) = (Sinks::default(), Instant::now());
     let cx = &mut sinks.at(now, books, archive);
-    let caller = Caller { session: 0, request: 0, token: TokenId::default() };
     for dismissal in 0..20 {
         let (mut feeds, start) =
-            (Subscriptions::new(now, 5_020, books.last_event()), Some(Cursor::default()));
-        let mut reader = feeds.open(cx, caller, start, None, 10).unwrap();
+            (Subscriptions::new(now, 5_020, books.last_event()), Cursor::default());
+        let mut reader = feeds.open(cx.now, start, None, 10);
         let answer = (0..20).find_map(|step| {
             if step == dismissal {
                 feeds.dismiss();
@@ -182,14 +175,13 @@ fn a_reader_that_is_dismissed_at_any_step_gets_no_page_before_its_cursor_is_chec
 fn nor_does_a_dismissed_reader_move_on_whenever_the_horizon_passes_it() {
     let (before, after) = (history(1, 1..21), forgetful(history(1, 1..21)));
     let (mut sinks, now) = (Sinks::default(), Instant::now());
-    let caller = Caller { session: 0, request: 0, token: TokenId::default() };
     let pairs = (0..10).flat_map(|dismissal| (0..14).map(move |change| (dismissal, change)));
     for ((dismissal, change), nonce) in pairs.flat_map(|pair| [(pair, 1), (pair, 2)]) {
         let shard_at = |tick| if tick < change { &before } else { &after };
         let cursor = Cursor { event: 1, term: 1, nonce, notice: (20, 0) };
         let ((books, archive), mut feeds) = (&before, Subscriptions::new(now, 20, 20));
         let cx = &mut sinks.at(now, books, archive);
-        let mut reader = feeds.open(cx, caller, Some(cursor), None, 10).unwrap();
+        let mut reader = feeds.open(cx.now, cursor, None, 10);
         let (mut query, mut answer) = (None, None);
         for tick in 0..100 {
             if tick == dismissal {
@@ -309,12 +301,9 @@ fn a_wallets_feed_skips_no_event_from_before_it_was_opened() {
     }
     let (mut sinks, now) = (Sinks::default(), Instant::now());
     let cx = &mut sinks.at(now, &books, &archive);
-    let (mut feeds, caller) = (
-        Subscriptions::new(now, 6, 1),
-        Caller { session: 0, request: 0, token: TokenId::default() },
-    );
+    let mut feeds = Subscriptions::new(now, 6, 1);
     let cursor = Cursor { event: 1, term: 6, nonce: 0, notice: (6, 0) };
-    let mut reader = feeds.open(cx, caller, Some(cursor), Some(payer), 10).unwrap();
+    let mut reader = feeds.open(cx.now, cursor, Some(payer), 10);
     let query = feeds.query(&books, &mut reader);
     assert_eq!(query.and_then(|it| it.first()), Some(2), "the rejection is event 2");
 }

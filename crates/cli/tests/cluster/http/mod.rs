@@ -10,6 +10,7 @@ mod holds;
 mod http2;
 mod keys;
 mod legs;
+mod new_streams;
 mod operations;
 mod outage;
 mod references;
