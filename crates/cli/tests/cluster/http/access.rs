@@ -103,7 +103,8 @@ async fn only_a_token_that_may_read_competes_for_the_places_of_streams() {
     let (reader, payer) =
         (caller_with(&dev, Scope::Read).await, caller_with(&dev, Scope::Transfer).await);
     let guesser = Http::new(&dev).with("authorization", "Bearer guess");
-    let _all_but_one = join_all((1..2_048 / 16).map(|_| reader.events(""))).await;
+    let all_but_one = join_all((1..2_048 / 16).map(|_| reader.events(""))).await;
+    let resumed = format!("cursor={}", all_but_one[0].last_id);
 
     // Whoever held the last place for a moment would have the others refused as overloaded.
     dev.fault(Action::PauseLeader, 5).await.unwrap();
@@ -111,7 +112,7 @@ async fn only_a_token_that_may_read_competes_for_the_places_of_streams() {
         guesser.get("/v1/events").await.problem(401, "unauthenticated");
         payer.get("/v1/events").await.problem(403, "forbidden");
     };
-    let (_, _last) = tokio::join!(join_all((0..20).map(intrude)), reader.events(""));
+    let (_, _last) = tokio::join!(join_all((0..20).map(intrude)), reader.events(&resumed));
     intrude(0).await;
     reader.get("/v1/events").await.problem(429, "overloaded");
 }
