@@ -11,7 +11,7 @@ use std::{
     mem,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU8, Ordering},
         mpsc::Receiver,
     },
     thread,
@@ -73,6 +73,9 @@ pub struct EventLoop {
     pub events: Receiver<Event>,
     pub cluster_writer: ClusterWriter,
     pub stop: Arc<AtomicBool>,
+    /// How many of the server's loops have yet to drain. They carry each other's messages, so none
+    /// ends before all have.
+    pub undrained: Arc<AtomicU8>,
 }
 
 pub struct SystemClock;
@@ -96,7 +99,7 @@ impl EventLoop {
     }
 
     fn serve(&mut self) -> Result<Exit> {
-        let mut stop_by = None;
+        let (mut stop_by, mut has_drained) = (None, false);
         let mut check_mark_at = clock::now();
         loop {
             let now = clock::now();
@@ -105,6 +108,8 @@ impl EventLoop {
                 self.host.drain();
                 stop_by = Some(now + DRAIN_MAX);
             }
+            // Read first, so that this turn still sends the siblings' last messages.
+            let have_all_drained = self.undrained.load(Ordering::Acquire) == 0;
             if !self.network.is_lent() {
                 self.network.get().release_frames(now);
             }
@@ -145,7 +150,21 @@ impl EventLoop {
                 return Ok(Exit::Moved);
             }
             match stop_by {
-                Some(deadline) if self.is_done_draining(now, deadline) => return Ok(Exit::Drained),
+                Some(deadline) if now >= deadline => {
+                    if !has_drained {
+                        warn!("stopping without a successor; tentative transfers may be reverted");
+                    }
+                    return Ok(Exit::Drained);
+                }
+                Some(_) if self.host.is_drained() => {
+                    if have_all_drained {
+                        return Ok(Exit::Drained);
+                    }
+                    if !mem::replace(&mut has_drained, true) {
+                        self.undrained.fetch_sub(1, Ordering::Release);
+                        self.loops.iter().for_each(|it| _ = it.wake());
+                    }
+                }
                 Some(_) => {}
                 None => self.lifecycle.poll(now, self.host.cluster(), |it| self.host.can_start(it)),
             }
@@ -396,14 +415,6 @@ impl EventLoop {
         let machine = cluster.machine(&self.machine.name);
         Ok(has_moved || machine.is_none_or(|machine| machine.host != self.machine.host))
     }
-
-    fn is_done_draining(&self, now: Instant, deadline: Instant) -> bool {
-        let is_drained = self.host.is_drained();
-        if !is_drained && now >= deadline {
-            warn!("stopping without a successor; tentative transfers may be reverted");
-        }
-        is_drained || now >= deadline
-    }
 }
 
 fn deliver(host: &mut Host<DiskArchive>, input: impl Iterator<Item = Incoming<PeerMessage>>) {
@@ -442,7 +453,18 @@ mod tests {
     use super::*;
     use crate::{MEMORY_BYTES_MIN, Options, boot::boot, net, pool::Pool};
 
+    fn free_ports(cluster: &mut Cluster) {
+        let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        for (listener, seat) in free.into_iter().zip(&mut cluster.shards[0].seats) {
+            seat.port = listener.local_addr().unwrap().port();
+        }
+    }
+
     fn boot_one(cluster: &Cluster, server: ServerId, dir: &Path) -> EventLoop {
+        boot_loops(cluster, server, dir, 1).remove(0)
+    }
+
+    fn boot_loops(cluster: &Cluster, server: ServerId, dir: &Path, loops: u8) -> Vec<EventLoop> {
         let options = Options {
             cluster: cluster.clone(),
             watch: None,
@@ -452,9 +474,32 @@ mod tests {
             secrets: None,
             insecure: true,
             memory_bytes: MEMORY_BYTES_MIN,
-            loops: None,
+            loops: Some(loops),
         };
-        boot(&options).unwrap().unwrap().remove(0)
+        boot(&options).unwrap().unwrap()
+    }
+
+    #[test]
+    fn a_loop_that_has_drained_serves_until_its_sibling_has() {
+        let (dir, mut cluster) = (tempfile::tempdir().unwrap(), net::tests::cluster());
+        cluster.id = format!("draining-{}", std::process::id());
+        free_ports(&mut cluster);
+        let id = ServerId::Machine("m0".into());
+        tollgate_storage::found(dir.path(), &cluster, &id).unwrap();
+        let mut loops = boot_loops(&cluster, id.clone(), dir.path(), 2);
+        let (slow, quick) = (loops.remove(1), loops.remove(0));
+        quick.stop.store(true, Ordering::Relaxed);
+        let quick = thread::spawn(|| quick.run());
+
+        for _ in 0..10 {
+            thread::sleep(Duration::from_millis(10));
+            let (question, answer) = std::sync::mpsc::channel();
+            slow.loops[0].send(Event::WhoIsLoading(question));
+            answer.recv().expect("the loop has ended");
+        }
+        assert!(matches!(slow.run(), Ok(Exit::Drained)));
+        assert!(matches!(quick.join().unwrap(), Ok(Exit::Drained)));
+        fs::remove_file(tollgate_storage::mark_path(&cluster, &id).unwrap()).ok();
     }
 
     /// A leader that waits to apply those entries writes nothing, so no later append would end it.
@@ -498,10 +543,7 @@ mod tests {
     fn a_message_that_ends_a_pause_begins_a_file_check_although_it_was_read_during_a_loan() {
         let (dir, mut cluster) = (tempfile::tempdir().unwrap(), net::tests::cluster());
         cluster.id = format!("paused-{}", std::process::id());
-        let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        for (listener, seat) in free.into_iter().zip(&mut cluster.shards[0].seats) {
-            seat.port = listener.local_addr().unwrap().port();
-        }
+        free_ports(&mut cluster);
         let [own, sender] = [0, 1].map(|seat| Node { shard: 0, seat });
         let [id, its_id] = [own, sender].map(ServerId::Replica);
         let mut peer =

@@ -10,11 +10,11 @@
 //! decides who holds a seat, and tells when a replica has gone. A parcel names its sender's start,
 //! and cannot follow a message from a later one.
 //!
-//! A message takes the sender's own connection while that is new, or the sibling has none.
+//! A message takes the sender's own connection while that is new, or the sibling has none or is held up.
 
 use std::{
     mem,
-    sync::mpsc::{self, Receiver, SyncSender},
+    sync::mpsc::{self, Receiver, SyncSender, TrySendError},
     time::Instant,
 };
 
@@ -23,7 +23,7 @@ use tollgate_wire::Node;
 
 use super::{Id, Message, Network, connection::Party, directory::PeerId, peers::PeerFrame};
 
-/// How many turns' parcels may wait for a loop that is held up. Any more are lost.
+/// How many turns' parcels may wait for a loop that is held up. Any more take their sender's connection.
 const BUNDLES_MAX: usize = 4_096;
 
 #[derive(Serialize, Deserialize)]
@@ -78,20 +78,33 @@ impl<M: Message> Network<M> {
     pub fn exchange_parcels(&mut self, now: Instant, mut wake: impl FnMut(usize)) {
         let Some(mut siblings) = self.siblings.take() else { return };
         for parcel in siblings.inbox.try_iter().flatten() {
-            let Parcel { from, start, to, ref message } = parcel;
-            let sender = self.own.event_loop.for_shard(from.shard, self.cluster.shard_count());
-            if let Some(id) = self.greeted_way_to(now, to) {
-                self.queue(now, id, from, &PeerFrame::Parcel(Parcel { from, start, to, message }));
-            } else if sender != self.own.event_loop {
+            let sender =
+                self.own.event_loop.for_shard(parcel.from.shard, self.cluster.shard_count());
+            if !self.carry(now, &parcel) && sender != self.own.event_loop {
                 siblings.bundles[sender.index()].push(parcel);
             }
         }
-        for (index, bundle) in siblings.bundles.iter_mut().enumerate() {
-            if !bundle.is_empty() && siblings.inboxes[index].try_send(mem::take(bundle)).is_ok() {
-                wake(index);
+        for (index, bundle) in siblings.bundles.iter_mut().enumerate().filter(|it| !it.1.is_empty())
+        {
+            match siblings.inboxes[index].try_send(mem::take(bundle)) {
+                Ok(()) => wake(index),
+                Err(TrySendError::Full(bundle) | TrySendError::Disconnected(bundle)) => {
+                    bundle.iter().for_each(|parcel| _ = self.carry(now, parcel));
+                }
             }
         }
         self.siblings = Some(siblings);
+    }
+
+    /// Queues a parcel on this loop's own connection, and says whether it has one.
+    fn carry(
+        &mut self,
+        now: Instant,
+        &Parcel { from, start, to, ref message }: &Parcel<M>,
+    ) -> bool {
+        let Some(id) = self.greeted_way_to(now, to) else { return false };
+        self.queue(now, id, from, &PeerFrame::Parcel(Parcel { from, start, to, message }));
+        true
     }
 
     /// Our connection with the shared server of `node`, if both ends have got through the greeting.

@@ -128,6 +128,15 @@ fn a_sibling_carries_messages_for_its_shards_in_order() {
 }
 
 #[test]
+fn no_message_is_lost_while_the_sibling_is_held_up() {
+    let mut all = with_siblings(&[(0, 3), (1, 3)]);
+    (0..5_000).for_each(|_| all.post("one of many"));
+    all.exchange_parcels(1);
+    let sent = message(SENDER, RECEIVER, "one of many");
+    all.run_until(|all| all.received[3].iter().filter(|it| **it == sent).count() == 5_000);
+}
+
+#[test]
 fn a_message_takes_its_own_connection_while_that_is_new_or_the_sibling_has_none() {
     let mut all = with_siblings(&[(0, 3)]);
     all.networks[0].post(Instant::now(), SENDER, RECEIVER, "early".into());
