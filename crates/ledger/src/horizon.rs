@@ -52,6 +52,11 @@ impl Horizon {
         self.milestones.first().map_or(self.forgotten, |milestone| milestone.event)
     }
 
+    /// Whether the event after this one has been given its time to be forgotten.
+    pub fn is_closing_in_on(&self, event: u64) -> bool {
+        self.milestones.last().is_some_and(|milestone| event < milestone.event)
+    }
+
     /// The latest date of any ID decided, outliers apart.
     pub fn youngest_ms(&self) -> u64 {
         self.youngest_ms

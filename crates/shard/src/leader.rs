@@ -315,7 +315,10 @@ impl Leader {
                 check_wallets(cx.books, wallet.as_slice())?;
                 self.transfers.retention().note_reader(cx.now, cx.books.horizon(), after.event);
                 let permit = self.commons.budgets.admit(caller, Class::Feed, 0)?;
-                let reader = self.subscriptions.open(cx.now, after, wallet, limit);
+                let mut reader = self.subscriptions.open(cx.now, after, wallet, limit);
+                if cx.books.horizon().is_closing_in_on(after.event) {
+                    reader.hurry(cx.now);
+                }
                 if reader.is_a_page_behind(cx.books) {
                     self.reads.add(permit, Task::Feed(reader));
                 } else {

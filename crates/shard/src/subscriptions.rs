@@ -58,6 +58,11 @@ impl Reader {
         books.last_event().saturating_sub(self.cursor.event) >= self.items_max as u64
     }
 
+    /// Has it answered without waiting for news, because it needs a later cursor.
+    pub fn hurry(&mut self, now: Instant) {
+        self.until = now;
+    }
+
     pub fn is_at_end(&self, books: &Books) -> bool {
         self.cursor.event >= books.last_event()
     }

@@ -18,7 +18,10 @@ use futures::{
     stream::{self, BoxStream, SelectAll},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{sync::OwnedSemaphorePermit, time::Interval};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep_until},
+};
 use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
 use tollgate_wire::FeedItem;
 use utoipa::{IntoParams, ToSchema};
@@ -35,6 +38,8 @@ use crate::{
 
 /// How often the cursor is repeated, which also shows that the stream is alive.
 const HEARTBEAT: Duration = Duration::from_secs(10);
+/// The least time for which shards' progress is gathered into one cursor.
+const GATHERING_MIN: Duration = Duration::from_millis(10);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -82,7 +87,7 @@ enum Marker {
 ///
 /// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`,
 /// that of `term` a `NewTerm`, and that of `frozen` or `unfrozen` a `Freeze`.
-/// `cursor` comes first and then every 10 s, `stalled` says that a
+/// `cursor` comes first and then at least every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Subscription),
@@ -110,7 +115,8 @@ pub async fn events(
     let reader = Reader {
         feeds: stream::select_all(feeds),
         cursor,
-        heartbeat: heartbeat(),
+        opened_at: Instant::now(),
+        cursor_due: Instant::now() + HEARTBEAT,
         wallet,
         types,
         _room: room,
@@ -126,16 +132,11 @@ pub async fn events(
     Ok((headers, Sse::new(messages)))
 }
 
-fn heartbeat() -> Interval {
-    let mut interval = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
-    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    interval
-}
-
 struct Reader {
     feeds: SelectAll<BoxStream<'static, (ShardId, FeedUpdate)>>,
     cursor: StreamCursor,
-    heartbeat: Interval,
+    opened_at: Instant,
+    cursor_due: Instant,
     wallet: Option<WalletId>,
     types: Types,
     _room: OwnedSemaphorePermit,
@@ -155,10 +156,19 @@ impl Reader {
             tokio::task::consume_budget().await;
             let (shard, news) = tokio::select! {
                 news = self.feeds.next() => news?,
-                _ = self.heartbeat.tick() => return Some(self.cursor_message()),
+                () = sleep_until(self.cursor_due) => {
+                    self.cursor_due = Instant::now() + HEARTBEAT;
+                    return Some(self.cursor_message());
+                }
             };
+            let before = self.cursor.place(shard).event;
             if let Some(message) = self.tell(shard, news) {
                 return Some(message);
+            }
+            if self.cursor.place(shard).event > before {
+                // So a reader keeps the progress of at least half of its stay, however short that is.
+                let wait = self.opened_at.elapsed().max(GATHERING_MIN);
+                self.cursor_due = self.cursor_due.min(Instant::now() + wait);
             }
         }
     }

@@ -13,6 +13,7 @@ mod legs;
 mod new_streams;
 mod operations;
 mod outage;
+mod quiet_readers;
 mod references;
 mod refunds;
 mod retention;
