@@ -13,12 +13,14 @@ WITNESS_LIMIT_S = 15
 
 async def witness(api, gateway, wallet):
     """Holds a quiet stream open to one gateway, to notice even a restart that no call ran into."""
+    # A stream without a cursor is refused while its shard is away, which would pass for a restart.
+    resumed = ""
     while True:
         with contextlib.suppress(*LOST):
-            path = f"/v1/events?wallet={wallet}"
+            path = f"/v1/events?wallet={wallet}{resumed}"
             async with api.gateways[gateway].events(path, api.headers(), WITNESS_LIMIT_S) as messages:
-                async for _ in messages:
-                    pass
+                async for cursor, event in messages:
+                    resumed = "" if "code" in event else f"&cursor={cursor}"
         api.record.write("hung_up", gateway=gateway)
         await asyncio.sleep(0.05)
 
