@@ -90,6 +90,8 @@ export const wallet = z.object({
   /** The part of `final` that only captures of its holds can spend. */
   held: exact,
   frozen: z.boolean(),
+  /** Rises with each request to freeze or unfreeze it. */
+  freeze_version: count.default(0),
   /** What it holds. Null is the default asset. */
   asset: text.nullable(),
 });

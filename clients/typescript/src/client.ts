@@ -319,16 +319,21 @@ export class Client {
     return this.#call({ ...read, method: "POST", path: `${read.path}/void`, matches }, options);
   }
 
-  /** Stops a wallet from paying, or lets it pay again. This needs the `admin` scope. */
+  /**
+   * Stops a wallet from paying, or lets it pay again. This needs the `admin` scope. It fails with
+   * `conflict` if it would undo a change that was made during the call.
+   */
   async setFrozen(id: Whole, frozen: boolean, options?: CallOptions): Promise<Wallet> {
+    const deadline = this.#deadline(options);
+    const read: Call<Wallet> = { ...aboutWallet(id), method: "GET", answer: answers.wallet };
+    const { freeze_version } = await this.#router.call(read, deadline);
     const call: Call<Wallet> = {
-      ...aboutWallet(id),
+      ...read,
       method: "PATCH",
-      body: JSON.stringify({ frozen }),
-      answer: answers.wallet,
+      body: JSON.stringify(freeze_version ? { frozen, freeze_version } : { frozen }),
       matches: (wallet) => wallet.id === BigInt(id) && wallet.frozen === frozen,
     };
-    return this.#call(call, options);
+    return this.#router.call(call, deadline);
   }
 
   /**

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
-use tollgate_wire::{Balance, Refusal, Reply, Request};
+use tollgate_wire::{Balance, Freeze, Refusal, Reply, Request};
 
 use crate::{Client, Effect, Error, ErrorKind, Outcome};
 
@@ -27,8 +27,7 @@ impl Client {
     /// Reads a hold, linearizably. An ID that is no authorisation's is refused as `NotFound`.
     pub async fn hold(&self, id: TransferId) -> Result<Outcome, Error> {
         let outcome = Some(self.lookup(id, None, Tier::Instant).await?);
-        let not_found = Error { kind: ErrorKind::Refused(Refusal::NotFound), effect: Effect::None };
-        outcome.filter(|outcome| outcome.transfer.is_hold()).ok_or(not_found)
+        outcome.filter(|outcome| outcome.transfer.is_hold()).ok_or(refused(Refusal::NotFound))
     }
 
     /// Ends a hold, and releases what it has left. If it has ended already, the outcome says how.
@@ -40,12 +39,44 @@ impl Client {
     }
 
     /// Freezes a wallet or unfreezes it, and gives it as it then is. A closed one stays as it was.
+    ///
+    /// It is refused as `StaleFreeze` if it would undo a change that was made during the call.
     pub async fn set_frozen(&self, wallet: WalletId, frozen: bool) -> Result<Balance, Error> {
-        match self.ask(self.shard_of(wallet), Request::Freeze(wallet, frozen)).await? {
+        let version = self.freeze_version(wallet).await?;
+        self.send_freeze(wallet, Freeze { frozen, version }).await
+    }
+
+    /// The same, for a caller that has read the wallet's [`freeze_version`](Balance::freeze_version).
+    pub async fn set_frozen_after(
+        &self,
+        wallet: WalletId,
+        frozen: bool,
+        version: u64,
+    ) -> Result<Balance, Error> {
+        // A leader that speaks only version 17 would hang up on a number that it has not given out.
+        if version > 0 {
+            let present = self.freeze_version(wallet).await?;
+            if version > present {
+                return Err(refused(Refusal::StaleFreeze(present)));
+            }
+        }
+        self.send_freeze(wallet, Freeze { frozen, version }).await
+    }
+
+    async fn freeze_version(&self, wallet: WalletId) -> Result<u64, Error> {
+        Ok(self.balance(wallet).await?.map_or(0, |balance| balance.freeze_version))
+    }
+
+    async fn send_freeze(&self, wallet: WalletId, freeze: Freeze) -> Result<Balance, Error> {
+        match self.ask(self.shard_of(wallet), Request::Freeze(wallet, freeze)).await? {
             Reply::Balances(mut balances) => {
                 balances.pop().flatten().ok_or_else(Error::wrong_reply)
             }
             _ => Err(Error::wrong_reply()),
         }
     }
+}
+
+fn refused(refusal: Refusal) -> Error {
+    Error { kind: ErrorKind::Refused(refusal), effect: Effect::None }
 }

@@ -11,7 +11,7 @@ use std::{
     borrow::Borrow,
     hash::{Hash, Hasher},
     mem::take,
-    ops::Bound,
+    ops::{Bound, RangeInclusive},
     sync::Arc,
     thread,
 };
@@ -81,6 +81,8 @@ pub(crate) struct Restraints {
     held: Trie<WalletId, Amount>,
     /// The number of each frozen wallet, behind its hash.
     frozen: OrdSet<(u64, u64)>,
+    /// Each [freeze version](crate::Books::freeze_version) that is not 0, under the same kind of key.
+    freeze_versions: OrdMap<(u64, u64), u64>,
 }
 
 /// A frozen copy is the last owner of every node that has been written since. Freeing those one by one
@@ -102,6 +104,9 @@ impl Restraints {
         keyed.seed = xxh3_64(secret);
         self.holds_by_expiry(None).for_each(|hold| keyed.insert(hold.clone()));
         self.frozen().for_each(|id| keyed.set_frozen(id, true));
+        for (id, version) in (0..BUCKETS).flat_map(|bucket| self.freeze_versions_beside(bucket)) {
+            keyed.set_freeze_version(id, version);
+        }
         keyed
     }
 
@@ -202,9 +207,25 @@ impl Restraints {
 
     /// The frozen wallets that are listed on the page of this bucket.
     pub fn frozen_beside(&self, bucket: usize) -> impl Iterator<Item = WalletId> {
-        let first = (bucket as u64) << BUCKET_SHIFT;
-        let last = first | ((1 << BUCKET_SHIFT) - 1);
-        self.frozen.range((first, 0)..=(last, u64::MAX)).filter_map(|&(_, id)| WalletId::new(id))
+        self.frozen.range(wallet_keys(bucket)).filter_map(|&(_, id)| WalletId::new(id))
+    }
+
+    #[inline]
+    pub fn freeze_version(&self, id: WalletId) -> u64 {
+        if self.freeze_versions.is_empty() {
+            return 0;
+        }
+        self.freeze_versions.get(&(self.hash(&id), id.get())).copied().unwrap_or(0)
+    }
+
+    pub fn set_freeze_version(&mut self, id: WalletId, version: u64) {
+        self.freeze_versions.insert((self.hash(&id), id.get()), version);
+    }
+
+    /// The freeze versions that are listed on the page of this bucket.
+    pub fn freeze_versions_beside(&self, bucket: usize) -> impl Iterator<Item = (WalletId, u64)> {
+        let entries = self.freeze_versions.range(wallet_keys(bucket));
+        entries.filter_map(|(&(_, id), &version)| Some((WalletId::new(id)?, version)))
     }
 
     fn bucket_of(&self, id: &TransferId) -> usize {
@@ -214,4 +235,11 @@ impl Restraints {
     fn hash(&self, name: &impl serde::Serialize) -> u64 {
         with_encoding(name, |bytes| xxh3_64_with_seed(bytes, self.seed))
     }
+}
+
+/// The keys, each a wallet's hash and number, that belong on the page of this bucket.
+fn wallet_keys(bucket: usize) -> RangeInclusive<(u64, u64)> {
+    let first = (bucket as u64) << BUCKET_SHIFT;
+    let last = first | ((1 << BUCKET_SHIFT) - 1);
+    (first, 0)..=(last, u64::MAX)
 }

@@ -11,13 +11,14 @@ use crate::{
     Caller, Context, Haste, Session,
     budgets::{Class, Permit},
     commons::Commons,
+    request::PATIENCE,
     scheduler::{Cost, ITEM_COST},
     tokens::{check_grant, describe_grant},
 };
 
 /// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
 const OPENING_BYTES: usize = 64;
-/// How many changes may wait to be asked for again. One that is forgotten starts over.
+/// How many changes may wait to be asked for again. Any more are refused.
 const ASKED_MAX: usize = 1_024;
 /// The record of an act is cut to this, since the books keep many in one page.
 const ACT_BYTES_MAX: usize = 512;
@@ -34,7 +35,7 @@ pub(crate) struct Admin {
     /// for if it is an `Open`.
     requests: VecDeque<(Permit, Option<Opening>)>,
     /// What has been asked for once since the last change was proposed.
-    asked: VecDeque<(Session, Request)>,
+    asked: VecDeque<(Instant, (Session, Request))>,
     /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
     is_moving: bool,
     mover: Option<Caller>,
@@ -83,7 +84,7 @@ impl Admin {
         changes: Vec<(String, Option<u64>)>,
     ) -> Result<(), Refusal> {
         let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
-        self.admit_change(caller.session, Request::Set(changes.clone()))?;
+        self.admit_change(now, caller.session, Request::Set(changes.clone()))?;
         self.begin(permit, None);
         self.record(now, commons, caller, describe_set(&changes));
         commons.proposer.push_urgent(Op::Set(changes));
@@ -142,18 +143,24 @@ impl Admin {
     /// arrive, long after the command has ended. So a change must be asked for twice on one connection,
     /// in one term, with no other change in between. The first time, the client is told to ask again,
     /// which it does only if it still waits for that sending. Each wallet's freezes count by themselves.
-    pub fn admit_change(&mut self, session: Session, change: Request) -> Result<(), Refusal> {
+    pub fn admit_change(
+        &mut self,
+        now: Instant,
+        session: Session,
+        change: Request,
+    ) -> Result<(), Refusal> {
         let request = (session, change);
-        if self.asked.contains(&request) {
+        if self.asked.iter().any(|(_, asked)| *asked == request) {
             let wallet =
                 |it: &Request| if let Request::Freeze(id, _) = *it { Some(id) } else { None };
-            self.asked.retain(|(_, other)| wallet(other) != wallet(&request.1));
+            self.asked.retain(|(_, (_, other))| wallet(other) != wallet(&request.1));
             return Ok(());
         }
         if self.asked.len() == ASKED_MAX {
-            self.asked.pop_front();
+            // Forgetting one whose caller is still about to ask again would let a burst starve itself.
+            self.asked.pop_front_if(|(at, _)| *at + PATIENCE <= now).ok_or(Refusal::Overloaded)?;
         }
-        self.asked.push_back(request);
+        self.asked.push_back((now, request));
         Err(Refusal::Undecided)
     }
 

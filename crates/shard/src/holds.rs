@@ -6,10 +6,11 @@ use std::{collections::BTreeMap, time::Instant};
 
 use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
-use tollgate_wire::{Answer, Refusal, Reply};
+use tollgate_wire::{Answer, Freeze, Refusal, Reply};
 
 use crate::{
-    Caller, Context, budgets::Permit, commons::Commons, reads::read_balance, transfers::Transfers,
+    Caller, Context, budgets::Permit, commons::Commons, reads::read_balance, request::PATIENCE,
+    transfers::Transfers,
 };
 
 #[derive(Default)]
@@ -86,6 +87,28 @@ impl HoldRequests {
         let permits = self.voids.into_values().flatten().chain(self.freezes.into_values());
         permits.map(|permit| permit.caller)
     }
+}
+
+/// Fails unless a freeze or an unfreeze of this open wallet can be proposed now.
+pub(crate) fn prepare_freeze(
+    cx: &Context,
+    speculation: &mut Speculation,
+    wallet: WalletId,
+    Freeze { frozen, version }: Freeze,
+) -> Result<(), Refusal> {
+    if speculation.is_freezing(wallet) {
+        return Err(Refusal::Undecided);
+    }
+    // A request for the present state undoes nothing, so a resend succeeds. It is still logged and
+    // counted, which stops any opposite request that is on its way.
+    let present = cx.books.freeze_version(wallet);
+    if version != present && frozen != cx.books.is_frozen(wallet) {
+        return Err(Refusal::StaleFreeze(present));
+    }
+    if frozen && speculation.drain_for_freeze(wallet, cx.now + PATIENCE) {
+        return Err(Refusal::Undecided);
+    }
+    Ok(())
 }
 
 /// The answer to a void that has found nothing to end.

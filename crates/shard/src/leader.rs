@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
     ANTICIPATED_MAX, Archive, Asset, Batch, Books, Grant, Op, ShardId, Term, TokenHash,
-    TokenLimits, Transfer, WalletId,
+    TokenLimits, Transfer, VERSION_18, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
@@ -25,7 +25,7 @@ use crate::{
     commons::Commons,
     cuts::{self, Cuts},
     handover::Handover,
-    holds::HoldRequests,
+    holds::{self, HoldRequests},
     peer::{
         Disagreement, Frame, LinkMessage, Peers,
         message::{FundingItem, Item, OfferItem, RefundItem},
@@ -379,7 +379,7 @@ impl Leader {
 
     /// Fails unless this is the second time of [asking](Request::is_asked_twice).
     pub fn admit_change(&mut self, caller: Caller, change: Request) -> Result<(), Refusal> {
-        self.admin.admit_change(caller.session, change)
+        self.admin.admit_change(self.polled_at, caller.session, change)
     }
 
     /// Proposes the cluster file `next`, in which one of this shard's seats has moved, or has a joiner.
@@ -772,12 +772,12 @@ impl Leader {
             Request::Freeze(id, _) if admin::is_closed(books, &self.commons.speculation, id)? => {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);
             }
-            Request::Freeze(id, _) if self.commons.speculation.is_freezing(id) => {
-                return Err(Refusal::Undecided);
-            }
-            Request::Freeze(id, frozen) => {
-                self.admit_change(permit.caller, request)?;
-                self.holds.freeze(cx.now, &mut self.commons, permit, id, frozen);
+            Request::Freeze(id, freeze) => {
+                holds::prepare_freeze(cx, &mut self.commons.speculation, id, freeze)?;
+                if books.version() < VERSION_18 {
+                    self.admit_change(permit.caller, request)?;
+                }
+                self.holds.freeze(cx.now, &mut self.commons, permit, id, freeze.frozen);
             }
             read => return self.reads.begin(cx, &self.commons.speculation, permit, read, cost),
         }
@@ -801,7 +801,7 @@ impl Leader {
         self.commons.unwind(cx);
         self.commons.speculation.set_clock(cx.now, wall_ms);
         self.commons.speculation.expire_holds(cx.now, cx.books);
-        self.commons.speculation.resume_freezes();
+        self.commons.speculation.end_abandoned_drains(cx.now);
         self.commons.collect(cx.now);
         self.transfers.review_waiting(cx, &mut self.commons, &mut self.roll, &self.settings);
         if planted::bug("read-without-barrier") {

@@ -2,9 +2,9 @@
 //!
 //! A dependent debit has been acknowledged, and is not in the log yet. The books would refuse it after a
 //! freeze. So the wallet first takes no new debits, and its freeze is proposed once each dependent one has
-//! been proposed or reverted. That takes at most as long as a lot is shown.
+//! been proposed or reverted. Its caller keeps asking meanwhile. If it gives up, the wallet pays again.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Instant};
 
 use tollgate_ledger::{Books, Op, TokenId, WalletId};
 
@@ -15,37 +15,42 @@ pub(crate) type Freezes = BTreeMap<WalletId, Freeze>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Freeze {
-    /// The wallet will be frozen, for this token, once it has no dependent debits.
-    Draining(TokenId),
+    /// The wallet takes no debits until then, because a freeze is waiting for its dependent ones.
+    Draining(Instant),
     /// Whether it is frozen, once everything proposed has committed.
     Decided(bool),
 }
 
 impl Speculation {
-    /// Whether a wallet is being frozen or unfrozen.
+    /// Whether a wallet's freeze or unfreeze has been proposed, and has not committed.
     pub fn is_freezing(&self, id: WalletId) -> bool {
-        self.freezes.contains_key(&id)
+        matches!(self.freezes.get(&id), Some(Freeze::Decided(_)))
     }
 
-    /// Begins to freeze or unfreeze an open wallet, for which neither is [under way](Self::is_freezing).
-    pub fn freeze(&mut self, id: WalletId, frozen: bool, by: TokenId) {
-        let has_dependents = self.overlays.get(id).is_some_and(|overlay| overlay.dependent > 0);
-        if frozen && has_dependents && !planted::bug("freeze-without-draining") {
-            self.freezes.insert(id, Freeze::Draining(by));
-        } else {
-            self.freezes.insert(id, Freeze::Decided(frozen));
-            self.effects.act_for(by);
-            self.effects.ops.push(Op::Freeze(id, frozen));
+    /// Says whether dependent debits keep a wallet from being frozen. If so, it takes no more `until` then.
+    pub fn drain_for_freeze(&mut self, id: WalletId, until: Instant) -> bool {
+        let has_dependents = self.overlays.get(id).is_some_and(|overlay| overlay.dependent > 0)
+            && !planted::bug("freeze-without-draining");
+        if has_dependents {
+            self.freezes.insert(id, Freeze::Draining(until));
         }
+        has_dependents
     }
 
-    /// Proposes the freezes that no longer have to wait.
-    pub fn resume_freezes(&mut self) {
-        let draining = self.freezes.iter().filter_map(|(&id, it)| match *it {
-            Freeze::Draining(by) => Some((id, by)),
-            Freeze::Decided(_) => None,
+    /// Proposes to unfreeze an open wallet, or to freeze one that is [drained](Self::drain_for_freeze).
+    /// Neither may be [under way](Self::is_freezing).
+    pub fn freeze(&mut self, id: WalletId, frozen: bool, by: TokenId) {
+        self.freezes.insert(id, Freeze::Decided(frozen));
+        self.effects.act_for(by);
+        self.effects.ops.push(Op::Freeze(id, frozen));
+    }
+
+    /// Lets the wallets pay again whose freezes nobody asks for any more.
+    pub fn end_abandoned_drains(&mut self, now: Instant) {
+        self.freezes.retain(|_, freeze| match *freeze {
+            Freeze::Draining(until) => now < until,
+            Freeze::Decided(_) => true,
         });
-        Vec::from_iter(draining).into_iter().for_each(|(id, by)| self.freeze(id, true, by));
     }
 
     #[inline]

@@ -342,7 +342,7 @@ impl Speculation {
     pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
         let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
-            && !self.is_freezing(id)
+            && !self.freezes.contains_key(&id)
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
             && !books.has_escrow(id, |peer| others.reported(peer));
         if closable {

@@ -10,6 +10,7 @@ pub mod cores;
 pub mod descriptors;
 pub mod durable;
 pub mod frame;
+mod freeze;
 mod hint;
 mod outage;
 mod reach;
@@ -33,6 +34,7 @@ pub use cluster::{
     ASIDE, BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, LogEnd, LoopId, Machine, Node,
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
+pub use freeze::Freeze;
 pub use hint::Hint;
 pub use outage::{Outage, Presence};
 pub use reach::limits_flaw;

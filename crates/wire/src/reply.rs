@@ -110,7 +110,7 @@ impl From<Status> for Answer {
 }
 
 /// A wallet, as its leader sees it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
     /// The committed balance.
     pub r#final: Amount,
@@ -126,6 +126,8 @@ pub struct Balance {
     pub held: Amount,
     /// Whether the wallet is frozen.
     pub frozen: bool,
+    /// Its [count of freezes and unfreezes](tollgate_ledger::Books::freeze_version).
+    pub freeze_version: u64,
     pub asset: Asset,
 }
 
@@ -322,4 +324,10 @@ pub enum Refusal {
         "that time is older than the retention, so its events and balances are no longer known"
     )]
     ForgottenTime,
+    /// With the wallet's present [`Balance::freeze_version`].
+    #[error(
+        "this request does not name the wallet's latest freeze or unfreeze, and would undo it; \
+         if you mean to, ask again, over HTTP with \"freeze_version\": {0}"
+    )]
+    StaleFreeze(u64),
 }

@@ -94,8 +94,7 @@ class Calls:
 
     async def wallet(self, id: int) -> Wallet:
         """A wallet's balances."""
-        request = Request("GET", wallet_path(id), matching.is_for_wallet, id, wallet=id)
-        return Wallet.from_json(await self._sender.call(request))
+        return await self._wallet(id)
 
     async def balance_at(self, id: int, at_ms: int) -> PastBalance:
         """A wallet's final balance at the end of a Unix millisecond."""
@@ -285,10 +284,16 @@ class Calls:
         return Hold.from_json(await self._sender.call(request))
 
     async def set_frozen(self, id: int, frozen: bool) -> Wallet:
-        """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope."""
-        is_answered_by, body = partial(matching.is_for_freeze, id), {"frozen": frozen}
-        request = Request("PATCH", wallet_path(id), is_answered_by, body, id)
-        return Wallet.from_json(await self._sender.call(request))
+        """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope.
+
+        It raises `conflict` if it would undo a change that was made during the call.
+        """
+        deadline = Deadline(self._sender.deadline_s)
+        body: Json = {"frozen": frozen}
+        if version := (await self._wallet(id, deadline)).freeze_version:
+            body["freeze_version"] = version
+        request = Request("PATCH", wallet_path(id), partial(matching.is_for_freeze, id), body, id)
+        return Wallet.from_json(await self._sender.call(request, deadline))
 
     async def status(self) -> Json:
         """Every shard's state, as `GET /v1/status` gives it."""
@@ -300,6 +305,10 @@ class Calls:
         This needs the `admin` scope. A sum above 2^53-1 is a string, so read each with `int`.
         """
         return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
+
+    async def _wallet(self, id: int, deadline: Deadline | None = None) -> Wallet:
+        request = Request("GET", wallet_path(id), matching.is_for_wallet, id, wallet=id)
+        return Wallet.from_json(await self._sender.call(request, deadline))
 
     async def _submit(
         self, path: str, wallet: int, body: Json, deadline: Deadline | None = None

@@ -221,6 +221,8 @@ class Wallet:
     frozen: bool = False
     asset: str | None = None
     """What it holds. None is the default asset."""
+    freeze_version: int = 0
+    """Rises with each request to freeze or unfreeze it."""
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
@@ -233,6 +235,7 @@ class Wallet:
             "closed": json["closed"],
             "held": int(json["held"]),
             "frozen": json["frozen"],
+            "freeze_version": json.get("freeze_version", 0),
             "asset": json.get("asset"),
         }
         return _new(cls, fields)

@@ -38,11 +38,13 @@ impl Gateway {
             "audit" => vec![post("checkpoints")],
             "void" => vec![(Method::POST, format!("holds/{id}/void"), String::new())],
             "close" => vec![(Method::DELETE, format!("wallets/{id}"), String::new())],
-            "freeze" => vec![(
-                Method::PATCH,
-                format!("wallets/{id}"),
-                json!({"frozen": call["frozen"]}).to_string(),
-            )],
+            "freeze" => {
+                let path = format!("wallets/{id}");
+                let read = self.send(Method::GET, &path, String::new()).await?.bytes().await?;
+                let version = &serde_json::from_slice::<Value>(&read)?["freeze_version"];
+                let change = json!({"frozen": call["frozen"], "freeze_version": version});
+                vec![(Method::PATCH, path, change.to_string())]
+            }
             "lookup" => vec![get(format!("transfers/{id}?wait=safe"))],
             "hold" => vec![get(format!("holds/{id}"))],
             "wallet" => vec![get(format!("wallets/{id}"))],

@@ -136,8 +136,9 @@ async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
 }
 
 fn describe(wallet: WalletId, balance: &Balance) -> String {
-    let Balance { r#final: total, reserved, pending, depends_on, closed, held, frozen, asset } =
-        balance;
+    let Balance {
+        r#final: total, reserved, pending, depends_on, closed, held, frozen, asset, ..
+    } = balance;
     let total = asset.with_amount(total);
     if *closed {
         return format!("wallet {wallet}  closed");

@@ -51,7 +51,7 @@ pub enum Code {
     UnknownPath,
     /// The path does not take this method.
     MethodNotAllowed,
-    /// The ID belongs to a transfer with another payee, amount or reference.
+    /// The ID belongs to a transfer with another payee, amount or reference, or `freeze_version` is old.
     Conflict,
     /// The wallet has a balance, or transfers under way.
     WalletNotEmpty,
@@ -247,7 +247,7 @@ impl From<Refusal> for Problem {
             Refusal::Overloaded | Refusal::CheckpointGone(_) => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,
             Refusal::FundsReserved => Code::FundsReserved,
-            Refusal::Conflict => Code::Conflict,
+            Refusal::Conflict | Refusal::StaleFreeze(_) => Code::Conflict,
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
             Refusal::WalletLimit(_) => Code::WalletLimit,

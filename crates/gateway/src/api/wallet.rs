@@ -71,6 +71,9 @@ pub struct Closed {
 pub struct WalletChange {
     /// A frozen wallet can be paid. Its payments, redemptions, holds and captures are rejected.
     pub frozen: bool,
+    /// The wallet's `freeze_version`, as you have just read it. Keep it the same when you resend.
+    #[serde(default)]
+    pub freeze_version: u64,
 }
 
 /// A wallet, now.
@@ -93,6 +96,10 @@ pub struct Wallet {
     pub held: Sum,
     /// Whether it is frozen.
     pub frozen: bool,
+    /// Rises with each request to freeze or unfreeze it. The next such request must name it.
+    #[serde(default)]
+    #[schema(required)]
+    pub freeze_version: u64,
     /// What it holds. Null for the default asset.
     #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
     pub asset: Option<Text<Asset>>,
@@ -148,6 +155,7 @@ impl Wallet {
             closed: balance.closed,
             held: balance.held.into(),
             frozen: balance.frozen,
+            freeze_version: balance.freeze_version,
             asset: balance.asset.named().map(Text),
         }
     }

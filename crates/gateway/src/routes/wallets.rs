@@ -158,16 +158,17 @@ pub async fn wallets(
 /// Freeze a wallet, or unfreeze it
 ///
 /// Answers once that is committed. Payments that had been acknowledged go ahead first, so a freeze
-/// reverts none. Needs the `admin` scope.
+/// reverts none. A request that would change the wallet gets `conflict` unless it names the wallet's
+/// present `freeze_version`, so a late one cannot undo a later one. Needs the `admin` scope.
 #[utoipa::path(patch, path = "/v1/wallets/{id}", tag = "wallets", request_body = WalletChange,
     params(("id" = Positive, Path, description = "The wallet's number")),
     responses((status = 200, description = "The wallet, as it now is", body = Wallet)))]
 pub async fn change(
     Caller(client): Caller,
     Path(id): Path<Positive>,
-    Body(WalletChange { frozen }): Body<WalletChange>,
+    Body(WalletChange { frozen, freeze_version }): Body<WalletChange>,
 ) -> Result<Json<Wallet>, Problem> {
-    let balance = client.set_frozen(id.into(), frozen).await?;
+    let balance = client.set_frozen_after(id.into(), frozen, freeze_version).await?;
     if balance.closed {
         return Err(Problem::new(Code::WalletClosed, format_args!("wallet {} is closed", id.0)));
     }

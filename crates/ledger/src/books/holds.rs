@@ -74,6 +74,13 @@ impl Books {
             && self.restraints.is_frozen(id)
     }
 
+    /// How many freezes and unfreezes a wallet has had since version 18, even if they changed nothing.
+    /// A request names this number, so that a late one cannot undo those that came after it.
+    #[inline]
+    pub fn freeze_version(&self, id: WalletId) -> u64 {
+        self.restraints.freeze_version(id)
+    }
+
     /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.
     #[inline]
     pub(super) fn check_restraints(&self, transfer: &Transfer) -> Result<Option<Hold>, Breach> {
@@ -171,6 +178,9 @@ impl Books {
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         self.open_wallet(id)?;
+        if self.version() >= VERSION_18 {
+            self.restraints.set_freeze_version(id, self.freeze_version(id) + 1);
+        }
         if self.is_frozen(id) != frozen {
             self.restraints.set_frozen(id, frozen);
             let restrained = frozen || !self.restraints.held(id).is_zero();

@@ -59,6 +59,7 @@ mod tag {
     pub const HOLDS: Tag = 66;
     pub const FROZEN: Tag = 67;
     pub const WALLET_COLUMNS: Tag = 68;
+    pub const FREEZE_VERSIONS: Tag = 69;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -90,6 +91,7 @@ pub(super) struct Share {
     pub receipts: Vec<(ShardId, Escrowed)>,
     pub holds: Vec<Hold>,
     pub frozen: Vec<WalletId>,
+    pub freeze_versions: Vec<(WalletId, u64)>,
 }
 
 impl Books {
@@ -121,6 +123,7 @@ impl Books {
         page.put_each(tag::RECEIPTS, self.receipts_beside(bucket));
         page.put_each(tag::HOLDS, self.restraints.holds_beside(bucket));
         page.put_each(tag::FROZEN, self.restraints.frozen_beside(bucket));
+        page.put_each(tag::FREEZE_VERSIONS, self.restraints.freeze_versions_beside(bucket));
         page
     }
 
@@ -223,6 +226,7 @@ fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
         receipts: page.take_each(tag::RECEIPTS)?,
         holds: page.take_each(tag::HOLDS)?,
         frozen: page.take_each(tag::FROZEN)?,
+        freeze_versions: page.take_each(tag::FREEZE_VERSIONS)?,
     };
     page.finish().map(|()| share)
 }
@@ -289,9 +293,12 @@ impl Binder {
             share = read_share(page)?;
             share.wallets.iter().for_each(|&(id, wallet)| self.wallets.put(id, wallet));
         }
-        let Share { wallets: _, receipts, holds, frozen } = share;
+        let Share { wallets: _, receipts, holds, frozen, freeze_versions } = share;
         holds.into_iter().for_each(|hold| self.restraints.insert(hold));
         frozen.into_iter().for_each(|id| self.restraints.set_frozen(id, true));
+        for (id, version) in freeze_versions {
+            self.restraints.set_freeze_version(id, version);
+        }
         for (peer, escrowed) in receipts {
             let channel = self.front.channels.get_mut(usize::from(peer));
             channel.ok_or(BadPage::Malformed)?.outbox.push_back(escrowed);

@@ -51,6 +51,18 @@ fn there_is_no_checkpoint_after_the_last_number() {
 }
 
 #[test]
+fn a_burst_of_changes_that_are_asked_twice_makes_progress() {
+    lead(&Op::Cut(1), |leader, _| {
+        let freeze = tollgate_wire::Freeze { frozen: true, version: 0 };
+        let mut left = Vec::from_iter((1..=2_000).filter_map(WalletId::new));
+        for _ in 0..4 {
+            left.retain(|&id| leader.admit_change(caller(0), Request::Freeze(id, freeze)).is_err());
+        }
+        assert_eq!(left.len(), 0);
+    });
+}
+
+#[test]
 fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         for request in 0..100_000 {

@@ -100,6 +100,7 @@ pub(crate) fn read_balance(
         closed: wallet.closed,
         held,
         frozen,
+        freeze_version: books.freeze_version(id),
         asset: wallet.asset,
     })
 }

@@ -99,6 +99,10 @@ impl Holds {
 }
 
 impl Oracle {
+    pub fn freeze_version(&self, wallet: WalletId) -> u64 {
+        self.truth.books_of(wallet).freeze_version(wallet)
+    }
+
     /// Follows an op that the books have just applied.
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
         let (tick, holds) = (self.tick, &mut self.truth.holds);
@@ -193,9 +197,9 @@ impl Oracle {
                 let mut pairs = wallets.iter().zip(balances);
                 pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))
             }
-            (&Request::Freeze(id, frozen), Ok(Reply::Balances(balances))) => {
+            (&Request::Freeze(id, freeze), Ok(Reply::Balances(balances))) => {
                 let balance = balances[0].as_ref();
-                let is_done = balance.is_some_and(|it| it.frozen == frozen || it.closed);
+                let is_done = balance.is_some_and(|it| it.frozen == freeze.frozen || it.closed);
                 ensure!(is_done, "freeze", "{request:?} gave {balance:?}");
                 self.check_restraint(asked, id, balance)
             }

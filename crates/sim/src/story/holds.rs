@@ -47,7 +47,7 @@ pub fn play(stage: &mut Stage, words: &[&str]) -> Option<String> {
         }
         [verb @ ("freeze" | "unfreeze"), name] => {
             let wallet = stage.wallet(name);
-            stage.order(wallet, Request::Freeze(wallet, verb == "freeze"))
+            stage.order(wallet, stage.world.freeze_request(wallet, verb == "freeze"))
         }
         _ => return None,
     };

@@ -54,6 +54,7 @@ impl Workload {
     }
 
     pub(super) fn freeze(&mut self, world: &mut World, wallet: WalletId, frozen: bool) {
-        self.ask(world, world.shard_of(wallet), Request::Freeze(wallet, frozen), Purpose::Errand);
+        let request = world.freeze_request(wallet, frozen);
+        self.ask(world, world.shard_of(wallet), request, Purpose::Errand);
     }
 }

@@ -88,6 +88,27 @@ async fn many_wallets_are_frozen_at_once_but_only_open_ones() {
 }
 
 #[tokio::test]
+async fn a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
+    let patch = async |body| http.send(&format!("PATCH /v1/wallets/{alice}"), body).await;
+    for frozen in [true, false] {
+        let version = dev.client.set_frozen(alice, frozen).await.unwrap().freeze_version;
+        // The later request changes nothing, and is sent twice.
+        for _ in 0..2 {
+            patch(json!({"frozen": frozen, "freeze_version": version})).await.ok();
+        }
+        for named in [version, u64::MAX] {
+            patch(json!({"frozen": !frozen, "freeze_version": named}))
+                .await
+                .problem(409, "conflict");
+        }
+        patch(json!({"frozen": !frozen})).await.problem(409, "conflict");
+        assert_eq!(dev.client.balance(alice).await.unwrap().unwrap().frozen, frozen);
+    }
+}
+
+#[tokio::test]
 async fn the_commands_hold_and_freeze_and_both_outlive_a_restore() {
     let (dev, kept) = (Dev::start(2, 3).await, TempDir::new().unwrap());
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100).await);
