@@ -84,7 +84,8 @@ def one_price_is_held_or_spent_once_and_stays_frozen_through_a_restore(it):
     for buyer, capture in races:
         path = f"/v1/wallets/{buyer}"
         expect(settle(it, it.payment(buyer, bank, 1)), reason="payer_frozen")
-        expect(it.insist("PATCH", path, {"frozen": False}), held=PRICE * bool(capture))
+        unfreeze = {"frozen": False, "freeze_version": it.insist("GET", path)["freeze_version"]}
+        expect(it.insist("PATCH", path, unfreeze), held=PRICE * bool(capture))
         expect(settle(it, it.payment(buyer, bank, FUNDS - PRICE + 1)), reason="insufficient_funds")
         expect(settle(it, it.payment(buyer, bank, FUNDS - PRICE)), status="completed")
         if capture:

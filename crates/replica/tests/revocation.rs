@@ -239,7 +239,7 @@ fn requests() -> Vec<Request> {
         Request::OpenAs(vec![wallet(5)], "EUR".parse().unwrap()),
         Request::Close(wallet(3)),
         Request::Void(id("cart")),
-        Request::Freeze(wallet(1), true),
+        Request::Freeze(wallet(1), tollgate_wire::Freeze { frozen: true, version: 0 }),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
         Request::Statement(

@@ -137,15 +137,35 @@ fn a_dependent_debit_and_a_freeze_that_waits_keep_their_tokens() {
     speculation.show(now, &books, 1, Offer { attempt, transfer: funding.clone(), depth: 1 });
     let mode = Mode { instant: true, by: shop, ..Mode::default() };
     speculation.submit(now, &books, &Linked, &payment("2:b", "4", 50), mode);
-    speculation.freeze("2".parse().unwrap(), true, operator);
+    assert!(speculation.drain_for_freeze("2".parse().unwrap(), now));
     let issue = Transfer::new("4:c".parse().unwrap(), Kind::Issue, Amount(1));
     speculation.submit(now, &books, &Linked, &issue, Mode { by: mint, ..Mode::default() });
     speculation.credit(now, &books, (1, 1), first_receipt(funding, Some(attempt)));
-    speculation.resume_freezes();
+    assert!(!speculation.drain_for_freeze("2".parse().unwrap(), now));
+    speculation.freeze("2".parse().unwrap(), true, operator);
 
     let (mut ops, mut archive) = (Vec::new(), MemoryArchive::default());
     speculation.drain_ops(&mut ops);
     ops.iter().for_each(|op| books.apply(op, 0, &mut archive).unwrap());
     let tokens = Vec::from_iter(archive.read(1, 9).iter().map(|event| event.by));
     assert_eq!(tokens, [mint, TokenId::default(), shop, operator]);
+}
+
+#[test]
+fn a_freeze_that_was_given_up_is_never_proposed() {
+    let ((mut books, mut speculation), now) = (shard(), Instant::now());
+    let (attempt, funding) = (Attempt { term: 1, number: 1 }, payment("1:a", "2", 50));
+    speculation.show(now, &books, 1, Offer { attempt, transfer: funding.clone(), depth: 1 });
+    let (wallet, mode) = ("2".parse().unwrap(), Mode { instant: true, ..Mode::default() });
+    speculation.submit(now, &books, &Linked, &payment("2:b", "4", 30), mode);
+    assert!(speculation.drain_for_freeze(wallet, now));
+    speculation.credit(now, &books, (1, 1), first_receipt(funding, Some(attempt)));
+    speculation.end_abandoned_drains(now);
+    speculation.submit(now, &books, &Linked, &payment("2:c", "4", 20), mode);
+
+    let (mut ops, mut archive) = (Vec::new(), MemoryArchive::default());
+    speculation.drain_ops(&mut ops);
+    ops.iter().for_each(|op| books.apply(op, 0, &mut archive).unwrap());
+    assert!(!books.is_frozen(wallet));
+    assert_eq!(books.wallet(wallet).unwrap().balance, Amount(0));
 }
