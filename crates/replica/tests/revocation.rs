@@ -355,17 +355,23 @@ fn a_payment_that_waits_for_money_is_dropped_when_its_token_is_revoked() {
     assert_eq!(shard.answer(theft).ok(), None);
 }
 
+/// Gives many tokens these scopes, and asks again where the leader says so.
+fn fill(shard: &mut Shard, names: std::ops::Range<u32>, session: Session, scopes: &[Scope]) {
+    let leader = shard.leader();
+    for chunk in Vec::from_iter(names.map(|name| grant(&name.to_string(), scopes))).chunks(500) {
+        let sent = Vec::from_iter(chunk.iter().map(|it| shard.send(leader, session, it.clone())));
+        for (mut number, request) in sent.into_iter().zip(chunk) {
+            if shard.answer(number) == Err(Refusal::Undecided) {
+                number = shard.send(leader, session, request.clone());
+            }
+            assert_eq!(shard.answer(number), Ok(Reply::Done));
+        }
+        shard.answers.clear();
+    }
+}
+
 #[test]
 fn a_full_list_of_tokens_neither_shields_the_root_token_nor_stays_full() {
-    let fill = |shard: &mut Shard, names: std::ops::Range<u32>, session, scopes: &[Scope]| {
-        let leader = shard.leader();
-        for chunk in Vec::from_iter(names).chunks(500) {
-            let send = |name: &u32| shard.send(leader, session, grant(&name.to_string(), scopes));
-            let last = chunk.iter().map(send).max().unwrap();
-            assert_eq!(shard.answer(last), Ok(Reply::Done));
-            shard.answers.clear();
-        }
-    };
     let mut shard = Shard::start();
     fill(&mut shard, 1..10_000, THIEF, &[Scope::Read]);
     assert!(matches!(shard.ask(THIEF, grant("new", &[Scope::Read])), Err(Refusal::Invalid(_))));
