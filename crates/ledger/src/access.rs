@@ -176,10 +176,13 @@ impl<'a> FromIterator<&'a Grant> for TokenNames {
 impl Books {
     /// The listed token with this ID.
     pub fn grant_of(&self, id: TokenId) -> Option<&Grant> {
-        let mut lowest = TokenHash::default();
-        lowest[..6].copy_from_slice(&id.to_bytes());
-        let (hash, grant) = self.front.grants.range(lowest..).next()?;
-        (TokenId::of(hash) == id).then_some(grant)
+        by_id(&self.front.grants, id)
+    }
+
+    /// From when the token with this ID is refused, in Unix time.
+    #[inline]
+    pub fn token_expiry_ms(&self, id: TokenId) -> Option<u64> {
+        by_id(&self.front.token_limits, id)?.expires_at_ms
     }
 
     /// The names of those of these tokens that are listed.
@@ -205,4 +208,12 @@ impl Books {
         }
         admin_acts.push_back(AdminAct { at_ms: *clock_ms, by: *requester, what: what.into() });
     }
+}
+
+#[inline]
+fn by_id<T>(tokens: &BTreeMap<TokenHash, T>, id: TokenId) -> Option<&T> {
+    let mut lowest = TokenHash::default();
+    lowest[..6].copy_from_slice(&id.to_bytes());
+    let (hash, value) = tokens.range(lowest..).next()?;
+    (TokenId::of(hash) == id).then_some(value)
 }

@@ -565,3 +565,24 @@ fn no_transfer_in_a_block_has_the_rights_of_an_earlier_one() {
     let (forbidden, unknown) = (Refusal::Forbidden(Scope::Issue), Refusal::Unauthenticated);
     assert_eq!(refusals, [None, None, Some(forbidden), None, Some(unknown)]);
 }
+
+/// Bug 366. By the time that a token's first grant arrives, it has been revoked and forgotten.
+#[test]
+fn a_grant_that_was_held_up_does_not_bring_a_forgotten_token_back() {
+    const GIVEN_UP: Session = 3;
+    for had_asked_once in [false, true] {
+        let mut shard = Shard::start();
+        fill(&mut shard, 1..9_999, OPERATOR, &[Scope::Read]);
+        let (leader, now, late) = (shard.leader(), shard.now, grant("shop", &Scope::ALL));
+        shard.replicas[leader].handle_call(now, GIVEN_UP, Call::Token(Some("operator".into())));
+        if had_asked_once {
+            shard.send(leader, GIVEN_UP, late.clone());
+        }
+        for name in ["shop", "another"] {
+            assert_eq!(shard.ask(OPERATOR, grant(name, &[])), Ok(Reply::Done));
+        }
+        shard.send(leader, GIVEN_UP, late);
+        shard.run(1);
+        assert_eq!(shard.replicas[leader].books().grants().get(&Token::from("shop").hash()), None);
+    }
+}

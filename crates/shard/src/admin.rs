@@ -13,7 +13,7 @@ use crate::{
     commons::Commons,
     request::PATIENCE,
     scheduler::{Cost, ITEM_COST},
-    tokens::{check_grant, describe_grant},
+    tokens::{check_grant, could_undo, describe_grant},
 };
 
 /// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
@@ -113,7 +113,15 @@ impl Admin {
         root: TokenHash,
     ) -> Result<(), Refusal> {
         let grant = check_grant(cx.books, grant, limits.as_ref(), root)?;
-        self.begin(commons.budgets.admit(caller, Class::Admin, 0)?, None);
+        let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
+        let change =
+            Request::GrantWithin((grant.clone(), limits.clone().unwrap_or_default()).into());
+        if could_undo(cx.books, &grant, root) {
+            self.admit_change(cx.now, caller.session, change)?;
+        } else {
+            self.forget_askings_about(&change);
+        }
+        self.begin(permit, None);
         self.record(cx.now, commons, caller, describe_grant(&grant));
         commons
             .tokens
@@ -137,12 +145,12 @@ impl Admin {
         cx.answer(permit.caller, Ok(reply));
     }
 
-    /// Keeps a change of settings, of joiner or of a freeze that was held up from undoing a later one.
+    /// Keeps a change of settings, of joiner, of a token or of a freeze that was held up from undoing a later one.
     ///
     /// A client sends a request again if its first sending goes unanswered, and that sending may still
     /// arrive, long after the command has ended. So a change must be asked for twice on one connection,
     /// in one term, with no other change in between. The first time, the client is told to ask again,
-    /// which it does only if it still waits for that sending. Each wallet's freezes count by themselves.
+    /// which it does only if it still waits for that sending. Each wallet and each token counts by itself.
     pub fn admit_change(
         &mut self,
         now: Instant,
@@ -151,9 +159,7 @@ impl Admin {
     ) -> Result<(), Refusal> {
         let request = (session, change);
         if self.asked.iter().any(|(_, asked)| *asked == request) {
-            let wallet =
-                |it: &Request| if let Request::Freeze(id, _) = *it { Some(id) } else { None };
-            self.asked.retain(|(_, (_, other))| wallet(other) != wallet(&request.1));
+            self.forget_askings_about(&request.1);
             return Ok(());
         }
         if self.asked.len() == ASKED_MAX {
@@ -162,6 +168,17 @@ impl Admin {
         }
         self.asked.push_back((now, request));
         Err(Refusal::Undecided)
+    }
+
+    /// Makes all who would change the same thing as `change` start over.
+    #[expect(clippy::wildcard_enum_match_arm, reason = "the rest change the whole shard")]
+    fn forget_askings_about(&mut self, change: &Request) {
+        let subject = |it: &Request| match it {
+            Request::Freeze(wallet, _) => (Some(*wallet), None),
+            Request::GrantWithin(rights) => (None, Some(rights.0.token)),
+            _ => (None, None),
+        };
+        self.asked.retain(|(_, (_, other))| subject(other) != subject(change));
     }
 
     /// The op that records the cluster file `next`, in which one of this shard's seats has moved, or

@@ -91,7 +91,7 @@ impl Leader {
             proposer: Proposer::new(now, settings),
             read_index: ReadIndex::default(),
             budgets: Budgets::default(),
-            tokens: Tokens::default(),
+            tokens: Tokens::new(now, wall_ms),
         };
         commons.speculation.set_clock(now, wall_ms);
         Self {
@@ -397,9 +397,9 @@ impl Leader {
         Ok(())
     }
 
-    /// Fails if the caller's token is being revoked.
-    pub fn check_unrevoked(&self, caller: Caller) -> Result<(), Refusal> {
-        self.commons.tokens.check_unrevoked(caller)
+    /// Fails if the caller's token has expired or is being revoked.
+    pub fn check_token(&self, cx: &Context, caller: Caller) -> Result<(), Refusal> {
+        self.commons.tokens.check_token(cx, caller)
     }
 
     /// Holds a request back until a read index has shown that its token was valid.
@@ -438,7 +438,7 @@ impl Leader {
     }
 
     pub fn serve_or_refuse(&mut self, cx: &mut Context, caller: Caller, request: Request) {
-        let result = self.check_unrevoked(caller).and_then(|()| self.serve(cx, caller, request));
+        let result = self.check_token(cx, caller).and_then(|()| self.serve(cx, caller, request));
         if let Err(refusal) = result {
             cx.answer(caller, Err(refusal));
         }
@@ -699,7 +699,7 @@ impl Leader {
         Step { permit, task, events }: Step,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
-        self.commons.tokens.check_unrevoked(permit.caller)?;
+        self.commons.tokens.check_token(cx, permit.caller)?;
         match task {
             Task::Request(request) => self.first_step(cx, sums, permit, request, cost),
             Task::Confirmed(request) => {
@@ -797,6 +797,7 @@ impl Leader {
     ) -> bool {
         self.polled_at = cx.now;
         self.wall_ms = wall_ms;
+        self.commons.tokens.set_clock(cx.now, wall_ms);
         self.transfers.set_clock(wall_ms);
         self.commons.unwind(cx);
         self.commons.speculation.set_clock(cx.now, wall_ms);

@@ -1,8 +1,8 @@
-//! Keeping a token that has been revoked from doing anything more.
+//! Keeping a token that has been revoked, or has expired, from doing anything more.
 //!
 //! A token is checked when its request arrives, and that leaves two gaps. The books may be those of
 //! a leader that has been replaced, so some requests are first confirmed by a read index. And the
-//! revocation may come while a request waits, so one that has waited is checked again.
+//! token may end while a request waits, so one that has waited is checked again.
 
 use std::{
     collections::VecDeque,
@@ -21,25 +21,39 @@ const GRANT_NAME_BYTES_MAX: usize = 128;
 /// How long a leader remembers a revocation once it has made very many. The books remember longer.
 const REVOCATION_LIFE: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
 pub(crate) struct Tokens {
     /// Those whose revocations this leader has proposed, and when.
     revoked: HashMap<TokenId, Instant>,
     /// Requests whose read indexes have passed. The replica takes them all after each poll.
     confirmed: VecDeque<(Caller, Request)>,
+    /// When the last poll was, and the shard's time then.
+    clock: (Instant, u64),
 }
 
 impl Tokens {
+    pub fn new(now: Instant, wall_ms: u64) -> Self {
+        Self { revoked: HashMap::default(), confirmed: VecDeque::new(), clock: (now, wall_ms) }
+    }
+
+    pub fn set_clock(&mut self, now: Instant, wall_ms: u64) {
+        self.clock = (now, wall_ms);
+    }
+
     pub fn trim(&mut self, now: Instant) {
         if self.revoked.len() > GRANTS_MAX {
             self.revoked.retain(|_, at| now < *at + REVOCATION_LIFE);
         }
     }
 
-    /// Fails if the caller's token is being revoked, so that nothing of that token follows its
-    /// revocation in the log. The client asks again, and is then judged by the books.
-    pub fn check_unrevoked(&self, caller: Caller) -> Result<(), Refusal> {
-        if self.revoked.contains_key(&caller.token) { Err(Refusal::Undecided) } else { Ok(()) }
+    /// Fails if the caller's token has expired or is being revoked, so that nothing of that token
+    /// follows its end in the log. The client asks again, and is then judged by the books.
+    #[inline]
+    pub fn check_token(&self, cx: &Context, caller: Caller) -> Result<(), Refusal> {
+        let (polled_at, wall_ms) = self.clock;
+        let has_passed = |end_ms| end_ms <= wall_ms + (cx.now - polled_at).as_millis() as u64;
+        let has_ended = self.revoked.contains_key(&caller.token)
+            || cx.books.token_expiry_ms(caller.token).is_some_and(has_passed);
+        if has_ended { Err(Refusal::Undecided) } else { Ok(()) }
     }
 
     /// Keeps a request whose token is now known to have been valid.
@@ -110,6 +124,14 @@ pub(crate) fn describe_grant(Grant { token, name, scopes }: &Grant) -> String {
     } else {
         format!("grant {} to token {id} {name}", scopes.join(","))
     }
+}
+
+/// Whether a grant would undo a later one, or a revocation that has been forgotten, if it were late.
+pub(crate) fn could_undo(books: &Books, grant: &Grant, root: TokenHash) -> bool {
+    // A list that has been trimmed is never shorter than this again.
+    let may_forget = books.grants().len() >= GRANTS_MAX - 1;
+    let is_known = grant.token == root || books.grants().contains_key(&grant.token);
+    !grant.scopes.is_empty() && (may_forget || is_known)
 }
 
 fn needs_room(books: &Books, grant: &Grant) -> bool {

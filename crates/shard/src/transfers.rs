@@ -172,7 +172,7 @@ impl Transfers {
         commons: &mut Commons,
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
-        if let Err(refusal) = commons.tokens.check_unrevoked(submission.sender.caller) {
+        if let Err(refusal) = commons.tokens.check_token(cx, submission.sender.caller) {
             return Ok(Decision::Refused(refusal));
         }
         let Submission { transfer, sender, .. } = &*submission;

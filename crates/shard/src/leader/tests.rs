@@ -688,3 +688,34 @@ fn submit(
 fn review_waiting(leader: &mut Leader, cx: &mut Context) {
     leader.transfers.review_waiting(cx, &mut leader.commons, &mut leader.roll, &leader.settings);
 }
+
+/// Bug 366.
+#[test]
+fn requests_that_wait_across_their_tokens_expiry_are_dropped() {
+    let limits = TokenLimits { expires_at_ms: Some(100), ..TokenLimits::default() };
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let [payer, payee] = ["2", "4"].map(|it| it.parse::<WalletId>().unwrap());
+    let open = Op::Open(vec![payer, payee]);
+    for op in [Op::Begin(1, [0; 32], 0), Op::Limit([7; 32], limits.into()), open] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    let transfer = Transfer::new("2:a".parse().unwrap(), Kind::Payment(payee), Amount(1));
+    for request in [
+        Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after: Vec::new() },
+        Request::Feed { after: Some(Default::default()), wallet: None, limit: 10 },
+        Request::Balances(vec![payer]),
+    ] {
+        leader.serve(cx, Caller { token: TokenId::of(&[7; 32]), ..caller(0) }, request).unwrap();
+    }
+    assert_eq!(cx.responses.len(), 0);
+
+    cx.now += Duration::from_secs(2);
+    leader.handle_read_index(cx, u64::MAX);
+    leader.transfers.review_waiting(cx, &mut leader.commons, &mut leader.roll, &leader.settings);
+    leader.serve_reads(cx, &None::<Cut>);
+    let answers = Vec::from_iter(cx.responses.iter().map(|(_, it, _)| it.result.clone()));
+    assert_eq!(answers, vec![Err(Refusal::Undecided); 3]);
+}

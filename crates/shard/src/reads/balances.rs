@@ -76,7 +76,7 @@ pub(super) fn answer_singles(
         let balance = read_balance(cx.books, speculation, id, depends_on_max(1));
         scheduler
             .spend(ITEM_COST + ID_BYTES * balance.as_ref().map_or(0, |it| it.depends_on.len()));
-        let is_allowed = tokens.check_unrevoked(permit.caller);
+        let is_allowed = tokens.check_token(cx, permit.caller);
         cx.answer(permit.caller, is_allowed.map(|()| Reply::Balances(vec![balance])));
     }
     reads.for_each(|(permit, id)| scheduler.add(permit, Task::balance(id)));
