@@ -13,4 +13,4 @@ WORKDIR /var/lib/tollgate
 ENV TOLLGATE_LOG_TO_STDOUT=true
 EXPOSE 7400
 ENTRYPOINT ["tollgate"]
-CMD ["up", "--found-if-new", "--cluster=/etc/tollgate/cluster.toml", "--dir=/var/lib/tollgate", "--json-logs"]
+CMD ["up", "--cluster=/etc/tollgate/cluster.toml", "--dir=/var/lib/tollgate", "--json-logs"]

@@ -63,7 +63,7 @@ spec:
       initContainers:
         # The server gets this machine's keys, and no other's.
         - name: unpack
-          image: tollgate:0.1.0
+          image: &image tollgate:0.1.0
           command: [tar, --extract, --file=/bundle/machines.tar, --directory=/etc/tollgate]
           args: [cluster.toml, secrets/ca.pem, secrets/machines/$(TOLLGATE_MACHINE)]
           env:
@@ -79,9 +79,19 @@ spec:
           volumeMounts:
             - {name: bundle, mountPath: /bundle, readOnly: true}
             - {name: config, mountPath: /etc/tollgate}
+        # A new cluster's pods wait here for `tollgate found`.
+        - name: await-founding
+          image: *image
+          command: [tollgate, await-founding]
+          args: [--cluster=/etc/tollgate/cluster.toml, --dir=/var/lib/tollgate]
+          env: [*machine]
+          securityContext: *unprivileged
+          volumeMounts:
+            - {name: config, mountPath: /etc/tollgate, readOnly: true}
+            - {name: data, mountPath: /var/lib/tollgate}
       containers:
         - name: tollgate
-          image: tollgate:0.1.0
+          image: *image
           env:
             - *machine
             - {name: TOLLGATE_CA, value: /etc/tollgate/secrets/ca.pem}

@@ -1,5 +1,7 @@
 # One start command, and containers
 
+[Bug 343](bugs/bug-343-founded-again-on-the-first-day.md) has since taken founding out of the start command.
+
 ## The problem
 
 A machine's first start needed `--found`, and no later start could have it. A pod template or a unit file has one command line, so founding was a ceremony by hand.

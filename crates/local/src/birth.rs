@@ -5,13 +5,12 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
 use tollgate_ledger::Versions;
 use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, durable, tls::Secrets};
-use uuid::{Uuid, Version};
+use uuid::Uuid;
 
 /// The first revision of a new cluster, open to all until it is [`secure`]d. It is not checked.
 pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -> Cluster {
@@ -28,13 +27,6 @@ pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -
         machines,
         shards,
     }
-}
-
-/// When [`cluster`] made it. Earlier releases gave IDs that have no date.
-pub fn time_of(cluster: &Cluster) -> Option<SystemTime> {
-    let id = Uuid::try_parse(&cluster.id).ok();
-    let id = id.filter(|id| id.get_version() == Some(Version::SortRand))?;
-    Some(UNIX_EPOCH + Duration::from_secs(id.get_timestamp()?.to_unix().0))
 }
 
 /// Turns on TLS and tokens, and writes the certificates and the root token to `secrets`.

@@ -1,77 +1,45 @@
-//! `tollgate found`: formats a new cluster's replicas on one machine.
+//! `tollgate found` and `tollgate await-founding`.
 //!
-//! A machine that was first started without `--found` can still be founded, because its replicas
-//! have promised nothing. A folder that has been used is never touched.
-//!
-//! It is a command so that a supervisor needs nothing of a replica but its binary.
+//! No machine can tell a new cluster from one whose disks are all lost or not mounted. So founding is
+//! the operator's act, and nothing that runs at every boot does it.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use tollgate_local::{Folder, Layout, read_cluster};
-use tollgate_storage::{FolderState, in_parallel};
-use tollgate_wire::{Cluster, ServerId};
+use anyhow::Result;
+use tokio::time::sleep;
+use tollgate_local::Supervisor;
 
-use crate::exit::Exit;
+use super::place::Place;
+use crate::{exit::Exit, output::println};
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// The cluster file
-    #[arg(long, value_name = "FILE")]
-    cluster: PathBuf,
-    /// This machine's name in it
-    #[arg(long)]
-    machine: String,
-    /// The machine's folder
-    #[arg(long)]
-    dir: PathBuf,
-    /// Give each replica a folder of its own
-    #[arg(long)]
-    process_per_replica: bool,
-}
+const POLL: Duration = Duration::from_secs(1);
 
-pub fn run(args: Args) -> Result<Exit> {
-    let (cluster, folder) = (read_cluster(&args.cluster)?, Folder::new(args.dir));
-    let layout = folder.layout(args.process_per_replica)?;
-    let mut states = Vec::new();
-    for server in layout.servers(&cluster, &args.machine) {
-        let state = tollgate_storage::inspect(&folder.server(&cluster, &server));
-        let state = state.with_context(|| server.to_string())?;
-        states.push((server, state));
-    }
-    let has_run = states.iter().any(|&(_, state)| match state {
-        FolderState::Used => true,
-        // A shared server has no neighbour to show that it has lost its data, but its machine does.
-        FolderState::Empty => layout == Layout::Shared && folder.has_run(),
-        FolderState::Unfounded | FolderState::Founded => false,
-    });
-    states.retain(|(_, state)| match state {
-        // Beside folders that have been used, an empty one has been lost. Its peers must fill it.
-        FolderState::Empty => !has_run,
-        FolderState::Unfounded => true,
-        FolderState::Founded | FolderState::Used => false,
-    });
-    ensure!(
-        !has_run || !states.is_empty(),
-        "{} has run this cluster before; start it without --found",
-        folder.path().display()
-    );
-    let servers: Vec<_> = states.into_iter().map(|(server, _)| server).collect();
-    in_parallel(&servers, |server| {
-        let dir = folder.server(&cluster, server);
-        found(&dir, &cluster, server)
-            .with_context(|| format!("cannot found {server} in {}", dir.display()))
-    })?;
+pub async fn run(place: Place) -> Result<Exit> {
+    let (launch, cluster) = place.read()?;
+    Supervisor::open(launch, cluster).await?.found().await?;
+    println!("{} is founded. Start this machine with `tollgate up`.", place.dir.display());
     Ok(Exit::Done)
 }
 
-fn found(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<()> {
-    let saved_cluster = Folder::new(dir).cluster_file();
-    if tollgate_storage::clear_unfounded(dir)? && saved_cluster.exists() {
-        fs::remove_file(saved_cluster)?;
+/// Holds a machine back until its folder is founded, or its peers have something to fill it with.
+/// A first start waits for silent machines, so no shard begins before all of them are founded.
+pub async fn wait(place: Place) -> Result<Exit> {
+    let (launch, cluster) = place.read()?;
+    if launch.folder.has_run() {
+        return Ok(Exit::Done);
     }
-    Ok(tollgate_storage::found(dir, cluster, server)?)
+    println!("This folder is empty. If the whole cluster is new, run `tollgate found` here.");
+    let wait = async {
+        while !launch.folder.cluster_file().exists() && !launch.has_begun(&cluster).await? {
+            sleep(POLL).await;
+        }
+        // A `found` in the same container would be killed with this, before it had given its exit code.
+        sleep(POLL).await;
+        Ok(Exit::Done)
+    };
+    let stop = crate::signals::stop()?;
+    tokio::select! {
+        exit = wait => exit,
+        () = stop => Ok(Exit::NotNow),
+    }
 }

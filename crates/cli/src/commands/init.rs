@@ -122,13 +122,17 @@ fn explain(cluster: &Cluster, out: &Folder) {
         counted(cluster.seat_count(), "replica"),
         counted(cluster.machines.len() as u64, "machine"),
     );
-    let start = match cluster.restored_from {
-        None => "tollgate up --machine NAME --found-if-new",
-        Some(_) => "tollgate restore BACKUP --machine NAME\n  tollgate up --machine NAME",
+    let flags = if cluster.root_token_hash.is_some() { "" } else { " --insecure" };
+    let first = match cluster.restored_from {
+        None => format!(
+            "found --machine NAME{flags}   # once; never put this or --found in a boot script"
+        ),
+        Some(_) => "restore BACKUP --machine NAME".into(),
     };
+    let start = format!("tollgate {first}\n  tollgate up --machine NAME{flags}");
     if cluster.root_token_hash.is_none() {
         println!("Copy it to each machine, and start each with:\n");
-        println!("  {start} --insecure");
+        println!("  {start}");
         return;
     }
     let secrets = out.secrets();

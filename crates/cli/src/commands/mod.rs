@@ -8,6 +8,7 @@ mod dev;
 mod drill;
 mod export;
 mod fault;
+mod format;
 mod found;
 mod gateway;
 mod hold;
@@ -15,6 +16,7 @@ mod init;
 mod lookup;
 mod lost;
 mod payroll;
+mod place;
 mod ready;
 mod relocate;
 mod restore;
@@ -54,6 +56,11 @@ pub enum Command {
     Dev(dev::Args),
     /// Write the cluster file and secrets for a list of machines
     Init(init::Args),
+    /// Prepare this machine's folder for a new cluster's first start. Do it once, and never at boot,
+    /// for a machine that has lost its disk, or for one that joins later
+    Found(place::Place),
+    /// Wait until this machine's folder is founded, or the cluster has run and can fill it
+    AwaitFounding(place::Place),
     /// Run this machine's replicas and gateway, and restart any that crash
     Up(up::Args),
 
@@ -143,9 +150,9 @@ pub enum Command {
     Replica(server::ReplicaArgs),
     /// Run one gateway. `dev` and `up` do this for you
     Gateway(gateway::Args),
-    /// Format a new cluster's replicas on one machine. `dev` and `up --found` do this for you
+    /// Format a new cluster's replicas on one machine. `dev` and `found` do this for you
     #[command(hide = true)]
-    Found(found::Args),
+    Format(format::Args),
 }
 
 impl Command {
@@ -157,6 +164,8 @@ impl Command {
         match self {
             Self::Dev(args) => light(dev::run(args)),
             Self::Init(args) => init::run(args),
+            Self::Found(place) => light(found::run(place)),
+            Self::AwaitFounding(place) => light(found::wait(place)),
             Self::Up(args) => light(up::run(args)),
             Self::Wallet(args) => light(wallet::run(args)),
             Self::Issue(args) => light(transfer::issue(args)),
@@ -197,7 +206,7 @@ impl Command {
             Self::Server(args) => server::run_server(args),
             Self::Replica(args) => server::run_replica(args),
             Self::Gateway(args) => light(gateway::run(args)),
-            Self::Found(args) => found::run(args),
+            Self::Format(args) => format::run(args),
         }
     }
 }
