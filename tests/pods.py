@@ -7,11 +7,12 @@ Commands, variables, mounts, users and probes come from that file and the Docker
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import tempfile
 from contextlib import ExitStack
-from itertools import count
+from itertools import chain, count
 from pathlib import Path
 
 import yaml
@@ -20,8 +21,12 @@ from conftest import BINARY, PATIENCE_S, ROOT
 MANIFEST = ROOT / "deploy/kubernetes.yml"
 *_, STATEFUL_SET = yaml.safe_load_all(MANIFEST.read_text())
 SPEC = STATEFUL_SET["spec"]["template"]["spec"]
-(CONTAINER,) = SPEC["containers"]
+(CONTAINER,), INITS = SPEC["containers"], SPEC["initContainers"]
 IMAGE = dict(re.findall(r"^([A-Z]+) (.*)", (ROOT / "Dockerfile").read_text(), re.M))
+
+
+def children(pid: int) -> list[int]:
+    return [int(it) for it in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
 class Namespace:
@@ -77,6 +82,7 @@ class Pod:
         self.host = f"{self.name}.{STATEFUL_SET['spec']['serviceName']}.ledger.svc.cluster.local"
         folder.mkdir()
         self.stdout, self.stderr = folder / "stdout", folder / "stderr"
+        self.init_log = folder / "init"
         self.node_memory = Path(site.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.node_memory.chmod(0o1777)
         self.volumes = {"data": self.empty_volume()}
@@ -97,26 +103,42 @@ class Pod:
             else:
                 source = self.site.secret if "secret" in volume else self.empty_volume()
             self.volumes[volume["name"]] = source
-        for init in SPEC["initContainers"]:
-            subprocess.run(self._in_container(init, init["command"] + init["args"]), check=True)
+        unpack, wait = (self._in_container(it, it["command"] + it["args"]) for it in INITS)
+        subprocess.run(unpack, check=True)
         command = json.loads(IMAGE["ENTRYPOINT"]) + CONTAINER.get("args", json.loads(IMAGE["CMD"]))
+        main = self._in_container(CONTAINER, command)
+        script = f'{shlex.join(wait)} > "$0" && exec {shlex.join(main)}'
+        self.init_log.write_text("")
         with self.stdout.open("a") as stdout, self.stderr.open("a") as stderr:
-            command = self._in_container(CONTAINER, command)
+            command = ["sh", "-c", script, self.init_log]
             self.process = subprocess.Popen(command, stdout=stdout, stderr=stderr)
+
+    def awaits_founding(self) -> bool:
+        is_running = self.process.poll() is None
+        return is_running and self._is_in_init() and "empty" in self.init_log.read_text()
+
+    def _is_in_init(self) -> bool:
+        return Path(f"/proc/{self.process.pid}/comm").read_text() == "sh\n"
+
+    def lose_mark(self) -> None:
+        (mark,) = (path for path in self.node_memory.rglob("*") if path.is_file())
+        mark.unlink()
 
     def delete(self, how=signal.SIGTERM):
         """Signals the container's first process, and gives its exit code."""
         if not self.process:
             return None
+        sandboxes = children(self.process.pid) if self._is_in_init() else [self.process.pid]
         process, self.process = self.process, None
-        for pid in Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split():
-            os.kill(int(pid), how)
+        for pid in chain.from_iterable(map(children, sandboxes)):
+            os.kill(pid, how)
         code = process.wait(SPEC["terminationGracePeriodSeconds"])
         self.network.close()
         return code
 
-    def exec(self, *command):
-        command = self._in_container(CONTAINER, command)
+    def exec(self, *command, container=CONTAINER["name"]):
+        (container,) = (it for it in (*INITS, CONTAINER) if it["name"] == container)
+        command = self._in_container(container, command)
         return subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
 
     def is_ready(self):
@@ -149,4 +171,5 @@ class Pod:
         user = SPEC["securityContext"]
         words += ["setpriv", f"--reuid={user['runAsUser']}", f"--regid={user['runAsGroup']}"]
         words += ["--clear-groups", "--no-new-privs", "--inh-caps=-all", "--bounding-set=-all"]
-        return words + [re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], word) for word in command]
+        command = [re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], word) for word in command]
+        return [str(word) for word in words + command]

@@ -8,7 +8,9 @@ import time
 
 import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, SETTINGS
-from pods import IMAGE, MANIFEST, SPEC, Site
+from pods import IMAGE, MANIFEST, SPEC, Pod, Site
+
+GUIDE = (ROOT / "docs/containers.md").read_text()
 
 
 def until(condition):
@@ -16,6 +18,14 @@ def until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.2)
+
+
+def create_and_found(pod: Pod) -> None:
+    pod.create()
+    until(pod.awaits_founding)
+    container, command = re.findall(r"--container (\S+) -- (tollgate found .*)", GUIDE)[0]
+    ran = pod.exec(*command.split(), container=container)
+    assert ran.returncode == 0, ran
 
 
 def test_the_linters_find_no_fault():
@@ -29,8 +39,7 @@ def site(tmp_path):
     """The pods of a cluster that was made by the guide's commands. None runs yet."""
     if subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
         pytest.skip("namespaces need root")
-    guide = (ROOT / "docs/containers.md").read_text()
-    init, pack = re.search(r"^(tollgate init .*)\n(tar .*)", guide, re.M).groups()
+    init, pack = re.search(r"^(tollgate init .*)\n(tar .*)", GUIDE, re.M).groups()
     settings = " ".join(f"--set={setting}" for setting in SETTINGS)
     script = f"{BINARY.parent}/{init} --shards=4 {settings}; {pack}"
     script += "; install -D -m 644 machines.tar secret/machines.tar"
@@ -63,10 +72,10 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
         assert tollgate("wallet show 2")["final"] == len(keys)
 
     for pod in pods[:-1]:
-        pod.create()
+        create_and_found(pod)
     until(pods[0].is_live)
     assert not pods[0].is_ready()
-    pods[-1].create()
+    create_and_found(pods[-1])
     until(lambda: all(pod.is_ready() for pod in pods))
     tollgate("wallet open 1 2")
     tollgate("issue --to 1 --amount 1000 --key in")
@@ -93,8 +102,7 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     for pod in pods:
         pod.delete(signal.SIGKILL)
     for pod in pods:
-        (mark,) = pod.node_memory.iterdir()
-        mark.unlink()
+        pod.lose_mark()
         pod.create()
     pay()
     assert tollgate("audit")["final"] == 1000
@@ -104,8 +112,15 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
         lines = [json.loads(line) for line in pod.stdout.read_text().splitlines()]
         sources = {line["target"].split("::")[0] for line in lines}
         assert sources >= {"tollgate", "tollgate_server", "tollgate_gateway"}
-        assert sum("founding it" in line["message"] for line in lines) == 1
         assert not pod.stderr.read_text() and not any((pod.volumes["data"] / "logs").iterdir())
+
+    for pod in pods:
+        pod.volumes["data"] = pod.empty_volume()
+        pod.lose_mark()
+        pod.create()
+    until(lambda: all(pod.awaits_founding() for pod in pods))
+    time.sleep(4)
+    assert all(pod.awaits_founding() and not any(pod.volumes["data"].iterdir()) for pod in pods)
 
 
 # The test restarts the pods when this says so, and then lets it go on.
@@ -121,15 +136,14 @@ esac
 def test_the_guides_rotation_keeps_the_pods_serving(site, tmp_path):
     token, pods = (tmp_path / "secrets/root.token").read_text().strip(), site.pods
     for pod in pods:
-        pod.create()
+        create_and_found(pod)
     until(lambda: all(pod.is_ready() for pod in pods))
     tollgate = ["env", f"TOLLGATE_TOKEN={token}", "tollgate"]
     pods[0].exec(*tollgate, "wallet", "open", "1").check_returncode()
 
     (tmp_path / "kubectl").write_text(KUBECTL)
     (tmp_path / "kubectl").chmod(0o755)
-    guide = (ROOT / "docs/containers.md").read_text()
-    script = re.search(r"^tollgate cert rotate .*?'\n```", guide, re.M | re.S)[0].rstrip("`")
+    script = re.search(r"^tollgate cert rotate .*?'\n```", GUIDE, re.M | re.S)[0].rstrip("`")
     command = ["bash", "-c", f"PATH={tmp_path}:{BINARY.parent}:$PATH; {script}"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     restarts = 0

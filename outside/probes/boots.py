@@ -1,4 +1,4 @@
-"""What a container's start brings: one command for every boot, a change of the files' group, and health checks."""
+"""What a container's start brings: a founding, a change of the files' group, and health checks."""
 
 import os
 import shutil
@@ -29,9 +29,9 @@ def empty_disks_begin_nothing_while_an_old_one_is_down(it):
     for up in emptied:
         lose_disk_and_mark(it, up)
     for up in emptied:
-        up.command.append("--found-if-new")
+        place = f"--cluster={it.cluster.folder}/cluster.toml", f"--dir={it.cluster.folder / up.machine}"
+        assert it.run("found", f"--machine={up.machine}", *place, *it.cluster.layout) == 0, "it was not founded"
         up.start()
-    until(lambda: all("founding it" in up.log.read_text() for up in emptied), "they took the cluster for new")
     until(lambda: it.is_listening(0), "the gateway had started")
     expect_waiting(it, wallet)
     survivor.start()

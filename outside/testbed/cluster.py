@@ -96,7 +96,7 @@ class Cluster:
         retention = f"retention_hours = {seconds / 3600}\n" if seconds else ""
         path.write_text(text.replace("[settings]\n", f"[settings]\n{retention}"))
         for machine in self.file["machines"]:
-            self._on_machine(machine["name"], self.folder / machine["name"], "found")
+            self._on_machine(machine["name"], self.folder / machine["name"], "format")
         # A dev cluster keeps the shared servers of all its machines side by side in one folder.
         for server in self.servers if self.shared else []:
             every = server.folder.rename(server.folder.with_name("every"))
@@ -120,7 +120,7 @@ class Cluster:
     def format(self, server):
         """Gives a server whose folder is missing the one that `up --found` would make on an empty machine."""
         blank = self.folder / "blank"
-        self._on_machine(server.machine, blank, "found")
+        self._on_machine(server.machine, blank, "format")
         (blank / server.folder.relative_to(self.folder / server.machine)).rename(server.folder)
         shutil.rmtree(blank)
 

@@ -480,7 +480,7 @@ async fn a_cursor_expires_if_its_shard_was_founded_again_and_has_the_same_term()
     dev.forget_mark(node);
     let machine = &dev.cluster().machines[0].name;
     let found =
-        format!("found --cluster cluster.toml --machine {machine} --dir . --process-per-replica");
+        format!("format --cluster cluster.toml --machine {machine} --dir . --process-per-replica");
     dev.run(&found).await.says(0, "");
     dev.resume(node).await;
     for _ in 0..5 {

@@ -1,27 +1,35 @@
-//! `up --found-if-new`, given on every boot, and `ready`.
+//! `found`, the start command of every boot, and `ready`.
 
 use std::{fs, time::Duration};
 
 use rustix::process::Signal;
 use tokio::time::sleep;
-use tollgate_local::{Layout, write_cluster};
-use tollgate_wire::Cluster;
+use tollgate_local::Layout;
 
 use super::{ALL, MACHINES, NONE, Shared, Site};
 use crate::harness::{Ran, in_both_layouts, until};
 
 impl Site {
-    /// Starts a machine, and gives what it says of its empty folder.
-    async fn boot_empty(&mut self, name: &'static str) -> String {
+    fn found_line(&self, name: &str) -> String {
+        let layout = if self.shared.contains(&name) { "" } else { "--process-per-replica" };
+        format!("found --machine {name} --dir {name} {layout}")
+    }
+
+    /// Starts a machine as the boot scripts of version 17 do.
+    fn boot(&mut self, name: &'static str) {
         self.up(name, "--found-if-new");
-        self.machines.get_mut(name).unwrap().prints("the folder is new").await
+    }
+
+    async fn found_and_boot(&mut self, name: &'static str) {
+        self.run(&self.found_line(name)).await.says(0, "is founded");
+        self.boot(name);
     }
 
     /// A new cluster, in which wallet 1 has paid 30 of its 100 to wallet 2.
     async fn booted(shared: Shared) -> Self {
         let mut site = Self::init(shared).await;
         for name in MACHINES {
-            assert!(site.boot_empty(name).await.contains("founding"));
+            site.found_and_boot(name).await;
         }
         site.healthy().await;
         site.run("wallet open 1 2").await.says(0, "");
@@ -68,22 +76,22 @@ impl Site {
     }
 }
 
-in_both_layouts!(one_command_founds_restarts_and_refills_a_machine, NONE, ALL);
-async fn one_command_founds_restarts_and_refills_a_machine(shared: Shared) {
+in_both_layouts!(one_command_restarts_and_refills_a_machine, NONE, ALL);
+async fn one_command_restarts_and_refills_a_machine(shared: Shared) {
     let mut site = Site::booted(shared).await;
     for name in MACHINES {
         site.stop(name, Signal::KILL).await;
         site.lose_marks(name);
     }
     site.run("ready --machine a --dir a").await.says(3, "a is not ready");
-    MACHINES.into_iter().for_each(|name| site.up(name, "--found-if-new"));
+    MACHINES.into_iter().for_each(|name| site.boot(name));
     site.assert_paid_once().await;
 
     // Each disk in turn is lost, with no other wait than an orchestrator's.
     for name in MACHINES {
         site.lose_disk(name).await;
         site.lose_marks(name);
-        assert!(site.boot_empty(name).await.contains("the cluster has run before"));
+        site.boot(name);
         let ready = async || site.run(&format!("ready --machine {name} --dir {name}")).await;
         until(ready, |ran| ran.code == Some(0)).await;
     }
@@ -99,10 +107,10 @@ async fn empty_disks_begin_nothing_beside_a_survivor_whether_it_is_up_or_down(sh
         site.lose_marks(name);
     }
     for name in ["a", "b"] {
-        assert!(site.boot_empty(name).await.contains("founding"));
+        site.found_and_boot(name).await;
     }
     site.assert_nothing_serves().await;
-    site.up("c", "--found-if-new");
+    site.boot("c");
     site.assert_nothing_serves().await;
 }
 
@@ -114,39 +122,20 @@ async fn a_disk_that_is_founded_while_all_others_are_down_is_refilled_when_they_
         site.stop(name, Signal::KILL).await;
     }
     MACHINES.into_iter().for_each(|name| site.lose_marks(name));
-    assert!(site.boot_empty("a").await.contains("founding"));
-    ["b", "c"].into_iter().for_each(|name| site.up(name, "--found-if-new"));
+    site.found_and_boot("a").await;
+    ["b", "c"].into_iter().for_each(|name| site.boot(name));
     site.assert_paid_once().await;
 }
 
 #[tokio::test]
-async fn machines_that_have_all_lost_their_folders_do_not_begin_afresh() {
+async fn machines_that_all_reboot_onto_empty_folders_do_not_begin_afresh() {
     let mut site = Site::booted(ALL).await;
     for name in MACHINES {
         site.lose_disk(name).await;
+        site.lose_marks(name);
     }
     for name in MACHINES {
-        assert!(site.boot_empty(name).await.contains("on another folder"));
+        site.boot(name);
     }
     site.assert_nothing_serves().await;
-}
-
-#[tokio::test]
-async fn a_cluster_file_that_is_over_a_day_old_is_founded_only_on_an_operators_word() {
-    let mut site = Site::init(ALL).await;
-    let (path, cluster) = (site.scratch.path().to_owned(), site.cluster());
-    let born_25_hours_earlier = u128::from_str_radix(&cluster.id, 16).unwrap() - (90_000_000 << 80);
-    let mut old = Cluster { id: format!("{born_25_hours_earlier:032x}"), ..cluster };
-    fs::remove_dir_all(path.join("secrets")).unwrap();
-    tollgate_local::birth::secure(&mut old, &path.join("secrets")).unwrap();
-    write_cluster(&path.join("cluster.toml"), &old).unwrap();
-    for name in MACHINES {
-        assert!(site.boot_empty(name).await.contains("over a day ago"));
-    }
-    site.assert_nothing_serves().await;
-    for name in MACHINES {
-        site.stop(name, Signal::TERM).await;
-    }
-    MACHINES.into_iter().for_each(|name| site.up(name, "--found"));
-    site.healthy().await;
 }
