@@ -11,7 +11,7 @@ use std::{
 };
 
 use tollgate_consensus::{Disk, Entry, Position, Read};
-use tollgate_ledger::{Archive, Books, Event, Version, Versions};
+use tollgate_ledger::{Archive, Books, Event, VERSION_18, Version, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
@@ -213,6 +213,9 @@ impl<A: Archive> Store<A> {
 fn raise_format(files: &dyn Files, of: &Identity, log: &SharedLog, to: Version) -> io::Result<()> {
     if of.raise_format(files, to)? {
         log.mark().follow(files.stamp(SERVER)?)?;
+    }
+    if to >= VERSION_18 {
+        log.tie_frames();
     }
     Ok(())
 }

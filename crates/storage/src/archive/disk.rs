@@ -23,6 +23,8 @@ use crate::{
 };
 
 pub(super) const EVENT_TABLES: &str = "events/tables";
+pub(super) const DATED_FOLDER: &str = "index";
+pub(super) const UNDATED_FOLDER: &str = "undated";
 pub(super) const RUN_TABLES: &str = "index/tables";
 pub(super) const SETTLED_TABLES: &str = "index/settled";
 pub(super) const MIXED: &str = "the archive's index has files of another";
@@ -123,6 +125,10 @@ impl Disk {
         Ok(bytes)
     }
 
+    pub fn clear_cache(&self) {
+        self.cache.retain(|&(archive, ..), _| archive != self.archive);
+    }
+
     /// Verifies a piece that ends with its checksum, and gives the rest.
     pub fn unseal<'a>(&self, name: Name, piece: u64, sealed: &'a [u8]) -> Result<&'a [u8]> {
         match sealed.split_last_chunk() {
@@ -160,7 +166,8 @@ pub(super) fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> 
     file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
-/// It depends on the piece's place, so a write that went astray is noticed too.
+/// It depends on the piece's place within the archive. Other archives have the same places, so each kind
+/// of table must also tie its pieces to its own.
 pub(super) fn checksum(name: Name, piece: u64, bytes: &[u8]) -> Checksum {
     let place = match name {
         Name::Head => [0, 0, 0, piece],

@@ -234,7 +234,12 @@ impl Events {
         let copied = head.copied.filter(|&(number, _)| number <= last);
         *head = Head { last, anchor, offsets, partial, origins, copied, ..*head };
         self.has_life.store(false, SeqCst);
-        self.disk.cache.retain(|&(archive, ..), _| archive != self.disk.archive);
+        self.disk.clear_cache();
+        self.replace_head(head)
+    }
+
+    /// Makes `head` the durable head.
+    pub fn replace_head(&self, head: &Head) -> Result<()> {
         self.save(head, &mut self.pacing.rests(1))
     }
 
@@ -324,6 +329,12 @@ impl Events {
 }
 
 impl Head {
+    /// The head of the same events with an empty index.
+    pub fn without_index(mut self) -> Self {
+        self.origins.settled = Lives::default();
+        Self { anchor: 0, dated_writes: 0, undated_writes: 0, ..self }
+    }
+
     fn piece(&self, place: u64) -> u64 {
         u64::from(self.first_piece) + place
     }

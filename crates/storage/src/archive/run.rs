@@ -11,8 +11,11 @@
 //! entries   the fingerprint and the event's number, six bytes each
 //! ```
 //!
-//! Numbers are little-endian. Each checksum is seeded with the place of its bytes, so a write that
-//! went astray is noticed too.
+//! Numbers are little-endian. Each checksum is seeded with the file's name and the place of its bytes.
+//!
+//! Other shards have files of the same name. So each filter also has a *watermark*: a few bits that follow
+//! from the index's secret and the record's place. It ties the record to the header, and the record has the
+//! checksum of its entries. To `288e0d4b`, which must be able to read the file, they are the bits of other keys.
 
 use std::{
     fs::File,
@@ -25,7 +28,7 @@ use std::{
     },
 };
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     disk::{self, classify},
@@ -34,10 +37,12 @@ use super::{
 };
 use crate::error::{Result, damaged};
 
-/// On average. That leaves 12.8 bits of filter for each, and about one mistake in 300.
+/// On average. That leaves 12.8 bits of filter for each, and about one mistake in 230.
 const BUCKET_KEYS: u64 = 80;
 const FILTER_BYTES: usize = 128;
 const FILTER_PROBES: u32 = 6;
+/// A watermark is the bits of so many made-up keys. Another filter has them all about once in 10^13.
+const WATERMARK_KEYS: u64 = 6;
 const HEADER_BYTES: usize = size_of::<Secret>() + 2 * 8;
 const RECORD_BYTES: usize = FILTER_BYTES + 4 * 8;
 const ENTRY_BYTES: usize = 12;
@@ -74,6 +79,8 @@ pub(super) struct Run {
     /// The archive's writes of undated keys are counted from 0. It holds those of these.
     pub writes: Range<u64>,
     pub entries: u64,
+    /// The ID of its index.
+    index: u64,
     path: PathBuf,
     /// Unset until [`keep_open`](Self::keep_open). Each read opens the file for itself meanwhile.
     file: OnceLock<File>,
@@ -97,11 +104,19 @@ impl Run {
     }
 
     pub fn open(dir: &Path, writes: Range<u64>) -> Result<(Self, Secret)> {
-        let (mut run, mut header) = (Self::new(dir, writes, 0), [0; HEADER_BYTES]);
+        let (mut run, mut header) = (Self::new(dir, writes, 0, 0), [0; HEADER_BYTES]);
         File::open(&run.path).and_then(|it| it.read_exact_at(&mut header, 0)).map_err(classify)?;
         let (secret, entries) = run.unseal(&header, 0)?.split_first_chunk().expect("it fits");
         run.entries = word(entries, 0);
+        run.index = index_id(secret);
         Ok((run, *secret))
+    }
+
+    /// Whether it has watermarks. Those of earlier releases have none, and are [made again](super::reindex).
+    pub fn is_tied(&self) -> Result<bool> {
+        let mut record = [0; RECORD_BYTES];
+        self.read_at(&mut record, record_at(0))?;
+        Ok(self.has_watermark(self.unseal(&record, record_at(0))?, 0))
     }
 
     /// Adds the numbers of the events whose keys have this fingerprint.
@@ -157,11 +172,12 @@ impl Run {
         self.is_obsolete.store(true, Relaxed);
     }
 
-    fn new(dir: &Path, writes: Range<u64>, entries: u64) -> Self {
+    fn new(dir: &Path, writes: Range<u64>, entries: u64, index: u64) -> Self {
         let path = dir.join(format!("{}-{}", writes.start, writes.end));
         Self {
             writes,
             entries,
+            index,
             path,
             file: OnceLock::new(),
             records: Vec::new(),
@@ -182,6 +198,7 @@ impl Run {
             let (end, mut filter) = (self.lowest_of(bucket + 1), [0; FILTER_BYTES]);
             let (record_start, entries_start, entries) = (records.len(), bytes.len(), rest);
             let count = entries.partition_point(|entry| entry.fingerprint() < end);
+            self.watermark(bucket).for_each(|(byte, bit)| filter[byte] |= bit);
             for entry in &entries[..count] {
                 filter_bits(entry.fingerprint()).for_each(|(byte, bit)| filter[byte] |= bit);
                 bytes.extend_from_slice(&entry.0.to_le_bytes()[..ENTRY_BYTES]);
@@ -198,8 +215,22 @@ impl Run {
 
     fn extent(&self, record: &[u8; RECORD_BYTES], bucket: u64) -> Result<Extent> {
         let words = &self.unseal(record, record_at(bucket))?[FILTER_BYTES..];
+        if !self.has_watermark(record, bucket) {
+            return damaged(format!("{} holds a record of another index", self.path.display()));
+        }
         let (first, count) = (word(words, 0), word(words, 1));
         Ok(Extent { entries: first..first + count, checksum: word(words, 2) })
+    }
+
+    fn watermark(&self, bucket: u64) -> impl Iterator<Item = (usize, u8)> {
+        (0..WATERMARK_KEYS).flat_map(move |key| {
+            let key = [self.index, key].map(u64::to_le_bytes);
+            filter_bits(self.checksum(key.as_flattened(), record_at(bucket)))
+        })
+    }
+
+    fn has_watermark(&self, record: &[u8], bucket: u64) -> bool {
+        self.watermark(bucket).all(|(byte, bit)| record[byte] & bit != 0)
     }
 
     /// Adds the entries of consecutive buckets, and says how many bytes they take.
@@ -279,7 +310,7 @@ impl Draft {
         entries: u64,
         (rests, kept_bytes_max): (Rests, usize),
     ) -> Result<Self> {
-        let mut run = Run::new(dir, writes, entries);
+        let mut run = Run::new(dir, writes, entries, index_id(secret));
         let records_bytes = run.buckets() as usize * RECORD_BYTES;
         let keeps_records = records_bytes <= kept_bytes_max;
         run.records.reserve_exact(if keeps_records { records_bytes } else { 0 });
@@ -371,6 +402,11 @@ impl Drop for Run {
             let _ = crate::disposal::remove_file(&self.path);
         }
     }
+}
+
+/// Tells the index with this secret from any other.
+pub(super) fn index_id(secret: &Secret) -> u64 {
+    xxh3_64(secret)
 }
 
 fn record_at(bucket: u64) -> u64 {

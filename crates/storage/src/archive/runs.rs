@@ -23,13 +23,11 @@ use std::{
     },
 };
 
-use xxhash_rust::xxh3::xxh3_64;
-
 use super::{
     disk::{MIXED, make_folder, sync_folder},
     key::Secret,
     published::Published,
-    run::{Draft, Entry, Reader, Run, take_below},
+    run::{Draft, Entry, Reader, Run, index_id, take_below},
     write_chunks::{COMPACTION_LEISURE, Pacing, Rests},
 };
 use crate::error::{Result, damaged};
@@ -119,7 +117,12 @@ impl Runs {
 
     /// Tells this index from any other, once it has a run.
     pub fn id(&self) -> u64 {
-        xxh3_64(&self.secret)
+        index_id(&self.secret)
+    }
+
+    /// Whether every record is tied to this index.
+    pub fn is_tied(&self) -> Result<bool> {
+        self.runs.get().iter().try_fold(true, |all, run| Ok(all && run.is_tied()?))
     }
 
     fn writes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! A file of dated keys in order, each with the number of its event: a B-tree that is written once.
 //!
 //! ```text
-//! page     its level, entries, zeros, a checksum
+//! page     its level, entries, at least one zero, the table's ID, a checksum
 //! entry    the length of the key's rest, how much it shares with the key before, the rest, a number
 //! footer   the last page, which holds a `Summary`
 //! ```
@@ -9,6 +9,9 @@
 //! Leaves have level 0. An entry of any other page has the last key of a child and the child's
 //! place in the file. A page is written when it is full, so the leaves are in order, and neither
 //! writing nor reading takes memory that depends on the size of the table.
+//!
+//! The checksum ties a page to its file's name and its place there. Other shards have files of the same name,
+//! and so may this one have had. So the random ID ties the page to its footer, which names the index.
 
 use std::{cmp::Ordering, mem, ops::Range, path::PathBuf};
 
@@ -18,13 +21,15 @@ use tollgate_ledger::plain::{self, Reader};
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Disk, Name, unreadable},
     key::DatedKey,
-    lives::OTHER_LIFE,
     write_chunks::Rests,
 };
 use crate::error::{Result, damaged};
 
-const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 2 << 10 };
+pub(super) const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 2 << 10 };
 const BODY_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
+type TableId = [u8; 8];
+/// Where the ID is in a page. `288e0d4b` reads only as far as the zero before it.
+const ID_AT: usize = BODY_BYTES - size_of::<TableId>();
 /// The most that an entry takes besides its key: two lengths and a number.
 const BESIDE_KEY_BYTES: usize = 2 + 10;
 /// The footer has this in the place of a page's number, which is not known before it is read.
@@ -48,6 +53,17 @@ pub(super) struct Summary {
     pub high: Vec<u8>,
     /// Of the runs, only the oldest has any.
     pub settled: Settled,
+    /// None in a table of an earlier release, which is [made again](super::reindex).
+    pub id: Option<TableId>,
+}
+
+impl Summary {
+    /// Fills the rest of one of the table's pages, as far as its checksum.
+    fn complete(&self, page: &mut Vec<u8>) {
+        assert!(page.len() < ID_AT, "a zero ends what a page holds");
+        page.resize(ID_AT, 0);
+        page.extend(self.id.expect("a new table has one"));
+    }
 }
 
 /// The numbers of the [settled tables](super::dated), and the highest key that was ever settled.
@@ -73,13 +89,6 @@ impl Table {
         Ok(Self { name, summary: postcard::from_bytes(&footer).map_err(unreadable)? })
     }
 
-    /// Fails if its file has been replaced since its footer was cached.
-    pub fn check_footer(&self, disk: &Disk) -> Result<()> {
-        let footer = disk.read_end(self.name, PAGE_BYTES)?;
-        let found = postcard::from_bytes(disk.unseal(self.name, FOOTER, &footer)?);
-        if found.as_ref() == Ok(&self.summary) { Ok(()) } else { damaged(OTHER_LIFE) }
-    }
-
     pub fn get(&self, disk: &Disk, key: &[u8]) -> Result<Option<u64>> {
         if key < &self.summary.low[..] || key > &self.summary.high[..] {
             return Ok(None);
@@ -87,6 +96,7 @@ impl Table {
         let mut number = self.summary.pages - 1;
         loop {
             let page = disk.cached(self.name, number, || self.read(disk, number..number + 1))?;
+            self.check_id(disk, &page)?;
             let (mut rest, mut entry) = (&page[1..], Entry::default());
             let order = loop {
                 if !entry.advance(&mut rest) {
@@ -112,9 +122,22 @@ impl Table {
         let numbers = piece * VERIFIED_PAGES..(pages + 1).min((piece + 1) * VERIFIED_PAGES);
         let bytes = self.read(disk, numbers.clone())?;
         for (number, page) in numbers.zip(bytes.chunks(PAGE_BYTES)) {
-            disk.unseal(self.name, if number == pages { FOOTER } else { number }, page)?;
+            self.unseal(disk, if number == pages { FOOTER } else { number }, page)?;
         }
         Ok((first + piece, bytes.len() as u64))
+    }
+
+    /// Verifies a page, and gives it without its checksum.
+    fn unseal<'a>(&self, disk: &Disk, number: u64, sealed: &'a [u8]) -> Result<&'a [u8]> {
+        let page = disk.unseal(self.name, number, sealed)?;
+        self.check_id(disk, page).map(|()| page)
+    }
+
+    fn check_id(&self, disk: &Disk, page: &[u8]) -> Result<()> {
+        if page.last_chunk() == self.summary.id.as_ref() {
+            return Ok(());
+        }
+        damaged(format!("{} holds a page of another table", disk.path(self.name).display()))
     }
 
     fn read(&self, disk: &Disk, pages: Range<u64>) -> Result<Vec<u8>> {
@@ -171,7 +194,7 @@ impl Cursor {
                 self.chunk =
                     self.table.read(disk, number..self.pages.end.min(number + CHUNK_PAGES))?;
             }
-            let page = disk.unseal(self.table.name, number, &self.chunk[start..][..PAGE_BYTES])?;
+            let page = self.table.unseal(disk, number, &self.chunk[start..][..PAGE_BYTES])?;
             self.left = if page[0] == 0 { start + 1..start + BODY_BYTES } else { 0..0 };
         }
     }
@@ -199,7 +222,10 @@ impl Builder {
         Ok(Self {
             path,
             file,
-            table: Table { name, summary: Summary { index, ..Summary::default() } },
+            table: Table {
+                name,
+                summary: Summary { index, id: Some(rand::random()), ..Summary::default() },
+            },
             levels: Vec::new(),
         })
     }
@@ -226,8 +252,8 @@ impl Builder {
             }
         }
         self.table.summary = Summary { high, settled, ..self.table.summary };
-        let mut footer = [0; BODY_BYTES];
-        postcard::to_slice(&self.table.summary, &mut footer).expect("a summary fits");
+        let mut footer = postcard::to_stdvec(&self.table.summary).expect("it is plain data");
+        self.table.summary.complete(&mut footer);
         self.file.push(FOOTER, &footer, rests)?;
         self.file.sync()?;
         disk::publish(&self.path)?;
@@ -244,7 +270,7 @@ impl Builder {
         if level == self.levels.len() {
             self.levels.push(Page::default());
         }
-        if self.levels[level].bytes.len() + key.len() + BESIDE_KEY_BYTES > BODY_BYTES {
+        if self.levels[level].bytes.len() + key.len() + BESIDE_KEY_BYTES >= ID_AT {
             let (last, page) = self.write_page(level, rests)?;
             self.push_at(level + 1, &last, page, rests)?;
         }
@@ -263,7 +289,7 @@ impl Builder {
     /// Gives the page's last key and its place.
     fn write_page(&mut self, level: usize, rests: &mut Rests) -> Result<(DatedKey, u64)> {
         let (page, number) = (&mut self.levels[level], self.table.summary.pages);
-        page.bytes.resize(BODY_BYTES, 0);
+        self.table.summary.complete(&mut page.bytes);
         self.file.push(number, &page.bytes, rests)?;
         page.bytes.clear();
         self.table.summary.pages += 1;

@@ -136,7 +136,7 @@ impl SharedLog {
 
         let (name, mut batches) = (segment_name(segment), Vec::new());
         let file = self.files.read(&name)?.unwrap_or_default();
-        let scanned = frame::scan(segment, &file, |start, payload| {
+        let scanned = frame::scan(&self.seal, segment, &file, |start, payload| {
             items(payload).all(|item| {
                 let Some((item, range)) = item else { return false };
                 if let Item::Batch(batch) = item

@@ -12,8 +12,9 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::seal::Seal;
 use crate::files::SECTOR_BYTES;
 
 /// A checksum (4 bytes), the frame's offset (4), and the length with [`LAST`] (2).
@@ -26,13 +27,8 @@ fn align(offset: usize) -> usize {
     if room > HEADER_BYTES { offset } else { offset + room }
 }
 
-/// Seeded with the place, so that a sector written to the wrong one is noticed.
-fn checksum(segment: u64, offset: usize, bytes: &[u8]) -> [u8; 4] {
-    (xxh3_64_with_seed(bytes, segment.rotate_left(32) ^ offset as u64) as u32).to_le_bytes()
-}
-
 /// Replaces `out` with the bytes to write at `end`, the end of the segment's last frame.
-pub(super) fn encode(segment: u64, end: usize, mut payload: &[u8], out: &mut Vec<u8>) {
+pub(super) fn encode(seal: &Seal, segment: u64, end: usize, mut payload: &[u8], out: &mut Vec<u8>) {
     out.clear();
     let start = u32::try_from(align(end)).expect("a segment is far below 4 GiB");
     while !payload.is_empty() {
@@ -47,7 +43,7 @@ pub(super) fn encode(segment: u64, end: usize, mut payload: &[u8], out: &mut Vec
         out.extend_from_slice(&start.to_le_bytes());
         out.extend_from_slice(&length.to_le_bytes());
         out.extend_from_slice(piece);
-        let checksum = checksum(segment, offset, &out[at + 4..]);
+        let checksum = seal.checksum((segment, offset), &out[at + 4..]);
         out[at..at + 4].copy_from_slice(&checksum);
     }
 }
@@ -94,12 +90,13 @@ impl Place {
 
     /// Replaces `out` with its bytes, given the file from the start of its first sector. It fails if
     /// a checksum does.
-    pub fn extract(&self, sectors: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    pub fn extract(&self, seal: &Seal, sectors: &[u8], out: &mut Vec<u8>) -> Option<()> {
         out.clear();
         let (base, wanted) = (self.sectors().start, self.bytes as usize);
         let mut offset = base;
         while out.len() < wanted {
-            let piece = Fragment::read(self.segment, offset, sectors.get(offset - base..)?)?.piece;
+            let piece =
+                Fragment::read(seal, self.segment, offset, sectors.get(offset - base..)?)?.piece;
             let skipped = (self.offset as usize).saturating_sub(offset + HEADER_BYTES);
             out.extend_from_slice(piece.get(skipped..).unwrap_or_default());
             offset = align(offset + HEADER_BYTES + piece.len());
@@ -138,7 +135,9 @@ pub(super) struct Tail {
 }
 
 /// Gives the offset and the payload of each whole frame to `take`, which says whether it made sense.
+/// `seal` learns which frame is the first that is tied to the log.
 pub(super) fn scan(
+    seal: &Seal,
     segment: u64,
     file: &[u8],
     mut take: impl FnMut(usize, &[u8]) -> bool,
@@ -148,7 +147,15 @@ pub(super) fn scan(
         let mut offset = number * SECTOR_BYTES;
         while *rest != [0; SECTOR_BYTES][..rest.len()] {
             let start = align(tail.last.end);
-            let fragment = Fragment::read(segment, offset, rest).filter(|it| it.start == start);
+            let mut fragment = Fragment::read(seal, segment, offset, rest);
+            if fragment.is_none()
+                && payload.is_empty()
+                && Fragment::read(&seal.all_tied(), segment, offset, rest).is_some()
+            {
+                seal.tie_from((segment, start));
+                fragment = Fragment::read(seal, segment, offset, rest);
+            }
+            let fragment = fragment.filter(|it| it.start == start);
             let Fragment { piece, last, .. } = fragment.ok_or(BadBytes(offset))?;
             torn |= offset != align(tail.torn_end);
             offset += HEADER_BYTES + piece.len();
@@ -172,7 +179,7 @@ struct Fragment<'a> {
 }
 
 impl<'a> Fragment<'a> {
-    fn read(segment: u64, offset: usize, bytes: &'a [u8]) -> Option<Self> {
+    fn read(seal: &Seal, segment: u64, offset: usize, bytes: &'a [u8]) -> Option<Self> {
         let (expected, covered) = bytes.split_first_chunk()?;
         let (start, rest) = covered.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
@@ -180,7 +187,7 @@ impl<'a> Fragment<'a> {
         let piece = rest.get(..usize::from(length & !LAST))?;
         let covered = &covered[..HEADER_BYTES - 4 + piece.len()];
         let fragment = Self { start, last: length & LAST != 0, piece };
-        (checksum(segment, offset, covered) == *expected).then_some(fragment)
+        (seal.checksum((segment, offset), covered) == *expected).then_some(fragment)
     }
 }
 
@@ -192,9 +199,9 @@ pub(crate) fn forge(segment: u64, file: &[u8], change: impl Fn(&mut [u8])) -> Ve
         payload = each.to_vec();
         true
     };
-    let last = scan(segment, &file, keep).unwrap().last;
+    let last = scan(&Seal::default(), segment, &file, keep).unwrap().last;
     change(&mut payload);
-    encode(segment, last.start, &payload, &mut frame);
+    encode(&Seal::default(), segment, last.start, &payload, &mut frame);
     file[last].copy_from_slice(&frame);
     file
 }
@@ -207,7 +214,7 @@ mod tests {
     fn segment(lengths: &[usize]) -> (Vec<u8>, Vec<usize>) {
         let (mut file, mut ends, mut frame) = (Vec::new(), Vec::new(), Vec::new());
         for &length in lengths {
-            encode(1, file.len(), &vec![0; length], &mut frame);
+            encode(&Seal::default(), 1, file.len(), &vec![0; length], &mut frame);
             file.extend(&frame);
             ends.push(file.len());
         }
@@ -221,7 +228,7 @@ mod tests {
             lengths.push(payload.len());
             true
         };
-        scan(1, file, take).map(|_| lengths)
+        scan(&Seal::default(), 1, file, take).map(|_| lengths)
     }
 
     #[test]
@@ -236,11 +243,14 @@ mod tests {
         let payload: Vec<_> = (0..1_200).map(|at| (at % 251) as u8).collect();
         for first in 480..520 {
             let ((mut file, ends), mut out) = (segment(&[first]), Vec::new());
-            encode(1, ends[0], &payload, &mut out);
+            encode(&Seal::default(), 1, ends[0], &payload, &mut out);
             file[ends[0]..][..out.len()].copy_from_slice(&out);
             for range in (0..600).flat_map(|start| [1, 502, 600].map(|it| start..start + it)) {
                 let place = Place::new(1, ends[0], range.clone());
-                assert_eq!(place.extract(&file[place.sectors()], &mut out), Some(()));
+                assert_eq!(
+                    place.extract(&Seal::default(), &file[place.sectors()], &mut out),
+                    Some(())
+                );
                 assert_eq!(out, payload[range]);
             }
         }

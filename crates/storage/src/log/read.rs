@@ -15,6 +15,7 @@ use super::{
     frame::{self, BadBytes, FrameId, Place, Tail},
     index::{Group, Index, LiveBatch},
     item::{self, Evidence, GroupId, Item, State},
+    seal::Seal,
     segment::{Head, Segment, segment_name, segment_number},
 };
 use crate::{
@@ -33,6 +34,7 @@ const INDEX_MAX: u64 = u64::MAX / 2;
 #[derive(Default)]
 pub(crate) struct Contents {
     pub(super) index: Index,
+    pub(super) seal: Seal,
     groups: BTreeMap<GroupId, FoundGroup>,
     /// Whether a group or a segment has been removed.
     has_forgotten: bool,
@@ -81,10 +83,10 @@ pub(crate) fn read(files: &dyn Files) -> Result<Contents> {
     if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
         return damaged(format!("{} is missing", segment_name(pair[0] + 1)));
     }
-    let mut contents = Contents::default();
+    let (mut contents, seal) = (Contents::default(), Seal::of(files)?);
     for &number in &numbers {
         let file = files.read(&segment_name(number))?.unwrap_or_default();
-        if let Err(flaw) = contents.add_segment(number, &file) {
+        if let Err(flaw) = contents.add_segment(&seal, number, &file) {
             return damaged(format!("{} {flaw}", segment_name(number)));
         }
         // A segment is given its full length before the next is created. One that is shorter may
@@ -102,7 +104,7 @@ pub(crate) fn read(files: &dyn Files) -> Result<Contents> {
     for (id, found) in mem::take(&mut contents.groups) {
         found.into_group().into_iter().for_each(|group| contents.index.insert(id, group));
     }
-    Ok(contents)
+    Ok(Contents { seal, ..contents })
 }
 
 impl Contents {
@@ -135,11 +137,11 @@ impl Contents {
         Ok(files.stamp(&segment_name(*number))?.backdated)
     }
 
-    fn add_segment(&mut self, number: u64, file: &[u8]) -> Result<(), String> {
+    fn add_segment(&mut self, seal: &Seal, number: u64, file: &[u8]) -> Result<(), String> {
         let mut latest = None;
         let take =
             |start, payload: &[u8]| self.add_frame(number, start, payload, &mut latest).is_some();
-        let Tail { last, torn_end } = frame::scan(number, file, take)
+        let Tail { last, torn_end } = frame::scan(seal, number, file, take)
             .map_err(|BadBytes(offset)| format!("is unreadable at byte {offset}"))?;
         if torn_end > 0 && file.len() < torn_end + SECTOR_BYTES {
             return Err("has been cut short".into());
@@ -229,6 +231,7 @@ impl FoundGroup {
 /// Gives `take` the records of `batches`, in order. Their checksums are verified again.
 pub(super) fn read_records(
     files: &dyn Files,
+    seal: &Seal,
     batches: &[LiveBatch],
     take: &mut dyn FnMut(Record),
 ) -> Result<()> {
@@ -247,7 +250,8 @@ pub(super) fn read_records(
             reader.read_at(first.start as u64, &mut sectors).map_err(classify)?;
             for LiveBatch { place, .. } in near {
                 let own = &sectors[place.sectors().start - first.start..];
-                let decoded = place.extract(own, &mut bytes).and_then(|()| decode(&bytes, take));
+                let decoded =
+                    place.extract(seal, own, &mut bytes).and_then(|()| decode(&bytes, take));
                 decoded.ok_or_else(unreadable)?;
             }
         }

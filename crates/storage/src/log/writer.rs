@@ -15,6 +15,7 @@ use std::{
 use super::{
     frame,
     read::{Active, Contents, Repair},
+    seal::Seal,
     segment::{Head, Segment, segment_name},
 };
 use crate::{
@@ -88,8 +89,8 @@ impl Writer {
     }
 
     /// Writes one frame, and syncs it.
-    pub fn write_frame(&mut self, payload: &[u8]) -> io::Result<()> {
-        frame::encode(self.active.number, self.end, payload, &mut self.frame);
+    pub fn write_frame(&mut self, seal: &Seal, payload: &[u8]) -> io::Result<()> {
+        frame::encode(seal, self.active.number, self.end, payload, &mut self.frame);
         self.active.make_room(self.end + self.frame.len())?;
         self.active.file.write_at(self.end as u64, &self.frame)?;
         self.end += self.frame.len();

@@ -12,6 +12,7 @@ mod marks;
 mod mutations;
 mod shared;
 mod shared_crashes;
+mod stray_writes;
 mod sweep;
 mod upgrades;
 
