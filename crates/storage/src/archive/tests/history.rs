@@ -386,7 +386,7 @@ struct Crashes {
     /// The synced bytes of each inode, and the synced names in each folder. Holding the files open
     /// keeps their inodes from being used again.
     contents: HashMap<u64, (File, Vec<u8>)>,
-    names: HashMap<PathBuf, Vec<(PathBuf, File)>>,
+    names: HashMap<u64, (File, Vec<(PathBuf, File)>)>,
     /// The last event that was said to be durable.
     promised: u64,
     tried: usize,
@@ -399,12 +399,14 @@ struct Crashes {
 pub(in crate::archive) fn note_sync(path: &Path, is_synced: bool) {
     // It is taken, so that the stores which are opened here stage no crashes of their own.
     let Some(mut crashes) = CRASHES.take() else { return };
-    if is_synced && path.is_dir() {
-        crashes.names.insert(path.into(), names_in(path));
-    } else if is_synced {
+    if is_synced {
         let file = File::open(path).unwrap();
         let inode = file.metadata().unwrap().ino();
-        crashes.contents.insert(inode, (file, fs::read(path).unwrap()));
+        if path.is_dir() {
+            crashes.names.insert(inode, (file, names_in(path)));
+        } else {
+            crashes.contents.insert(inode, (file, fs::read(path).unwrap()));
+        }
     }
     if crashes.kill_at.is_none() {
         for kept in [(true, true), (true, false), (false, true), (false, false)] {
@@ -440,12 +442,24 @@ impl Crashes {
     }
 
     fn copy(&self, from: &Path, to: &Path, keeps_names: &dyn Fn(&Path) -> bool, keeps_bytes: bool) {
+        self.copy_folder((from, fs::metadata(from).unwrap().ino()), to, keeps_names, keeps_bytes);
+    }
+
+    /// A folder's synced names go with its inode, since it may have been renamed or replaced.
+    fn copy_folder(
+        &self,
+        (from, inode): (&Path, u64),
+        to: &Path,
+        keeps_names: &dyn Fn(&Path) -> bool,
+        keeps_bytes: bool,
+    ) {
         let live = keeps_names(from).then(|| names_in(from));
-        for (path, file) in live.as_ref().or(self.names.get(from)).into_iter().flatten() {
+        let synced = self.names.get(&inode).map(|(_, names)| names);
+        for (path, file) in live.as_ref().or(synced).into_iter().flatten() {
             let (copy, metadata) = (to.join(path.file_name().unwrap()), file.metadata().unwrap());
             if metadata.is_dir() {
                 fs::create_dir(&copy).unwrap();
-                self.copy(path, &copy, keeps_names, keeps_bytes);
+                self.copy_folder((path, metadata.ino()), &copy, keeps_names, keeps_bytes);
             } else if keeps_bytes {
                 let mut bytes = vec![0; metadata.len() as usize];
                 file.read_exact_at(&mut bytes, 0).unwrap();
