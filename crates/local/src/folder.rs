@@ -5,7 +5,7 @@
 //! failed-start-1/  what `dev` has found of a first start that was interrupted
 //! lock             held by the supervisor that uses the folder
 //! logs/            one file for each process
-//! machine          the name of the machine that has run here
+//! machine          the name of the machine that has run here, and again in machine.copy
 //! server/          the data of the shared server. A dev cluster has `server/m0/` and so on
 //! replicas/2.0/    or else, with a process for each replica, the data of shard 2, seat 0
 //! secrets/         on a secure dev cluster: certificates and the root token
@@ -145,10 +145,10 @@ impl Folder {
 
     /// Fails if another machine has run here. Its replicas' data would lie unused beside empty ones.
     pub(crate) fn check_machine(&self, name: &str) -> Result<()> {
-        let saved = fs::read_to_string(self.machine_file()).unwrap_or_default();
-        let saved = saved.trim_end_matches('\n');
+        let saved = self.machine_files().map(|file| fs::read_to_string(file).unwrap_or_default());
+        let [saved, copy] = saved.each_ref().map(|text| text.trim_end_matches('\n'));
         ensure!(
-            saved.is_empty() || saved == name,
+            saved.is_empty() || saved == name || copy == name,
             "{} holds the data of machine {saved}, not of {name}; check --machine and --dir",
             self.0.display(),
         );
@@ -157,7 +157,12 @@ impl Folder {
 
     /// Records which machine runs here.
     pub(crate) fn save_machine(&self, name: &str) -> Result<()> {
-        write_whole(&self.machine_file(), &format!("{name}\n"))
+        self.machine_files().iter().try_for_each(|file| write_whole(file, &format!("{name}\n")))
+    }
+
+    /// `288e0d4b` would take a checksum for a part of the name. So it is kept twice, and either copy will do.
+    fn machine_files(&self) -> [PathBuf; 2] {
+        [self.machine_file(), self.0.join("machine.copy")]
     }
 
     fn machine_file(&self) -> PathBuf {
@@ -217,7 +222,7 @@ pub fn write_cluster(path: &Path, cluster: &Cluster) -> Result<()> {
 }
 
 /// Leaves a file that is right already alone, which spares an ordinary start two syncs.
-fn write_whole(path: &Path, text: &str) -> Result<()> {
+pub(crate) fn write_whole(path: &Path, text: &str) -> Result<()> {
     if fs::read_to_string(path).is_ok_and(|saved| saved == text) {
         return Ok(());
     }

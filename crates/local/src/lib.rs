@@ -15,6 +15,7 @@ mod layout;
 mod leftovers;
 mod newcomers;
 mod outage;
+mod own_copy;
 pub mod placement;
 mod ports;
 mod process;

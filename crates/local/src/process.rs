@@ -11,6 +11,7 @@ use std::{
     os::fd::AsFd,
     path::{Path, PathBuf},
     process::Stdio,
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::spawner::SUPERVISOR_VARIABLE;
+use crate::{own_copy::OwnCopy, spawner::SUPERVISOR_VARIABLE};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -41,6 +42,7 @@ pub(crate) struct Recipe {
     pub name: String,
     pub binary: PathBuf,
     pub arguments: Vec<OsString>,
+    pub cluster_file: Arc<OwnCopy>,
     pub log: PathBuf,
     /// Whether its output goes to our standard output, instead of to `log`.
     pub log_to_stdout: bool,
@@ -255,6 +257,7 @@ impl Recipe {
     }
 
     fn spawn(&self) -> io::Result<Child> {
+        self.cluster_file.repair().map_err(io::Error::other)?;
         let log = if self.log_to_stdout {
             io::stdout().as_fd().try_clone_to_owned()?
         } else {
@@ -334,6 +337,7 @@ mod tests {
     fn shell(spawner: &Spawner, dir: &Path, script: &str) -> Process {
         let (name, binary, log) = ("shell".into(), "sh".into(), dir.join("log"));
         spawner.adopt(Recipe {
+            cluster_file: Arc::default(),
             name,
             binary,
             arguments: vec!["-c".into(), script.into()],

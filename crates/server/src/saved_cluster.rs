@@ -44,19 +44,21 @@ impl SavedCluster {
     /// A damaged file is passed over, since peers know better.
     pub fn read(dir: &Path) -> Self {
         let path = dir.join("cluster.toml");
-        let saved = fs::read(&path).ok().and_then(|bytes| {
-            let saved = String::from_utf8_lossy(&bytes).parse::<Cluster>();
-            saved.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
-        });
-        let saved = saved.map(Arc::new);
-        Self { path, latest: Mutex::new(saved.clone()), on_disk: Mutex::new(saved) }
+        let saved = read_if_sound(&path).map(Arc::new);
+        // The file of an earlier release has no checksum, so the first flush writes it again.
+        let is_sealed =
+            |it: &Arc<Cluster>| fs::read_to_string(&path).is_ok_and(|text| text == it.sealed());
+        let on_disk = Mutex::new(saved.clone().filter(is_sealed));
+        Self { path, latest: Mutex::new(saved), on_disk }
     }
 
     /// What a server on `machine` goes by when it is started with `given`. A folder of another
     /// cluster is for storage to refuse.
     pub fn combine(&self, given: &Cluster, machine: &str) -> Result<Cluster> {
         match self.latest().filter(|saved| saved.id == given.id) {
-            Some(saved) => Ok(saved.restarted_with(given, machine)?),
+            Some(saved) => saved
+                .restarted_with(given, machine)
+                .with_context(|| format!("compared with {}", self.path.display())),
             None => Ok(given.clone()),
         }
     }
@@ -89,7 +91,7 @@ impl SavedCluster {
     fn write(&self, cluster: &Cluster) -> io::Result<()> {
         let draft = self.path.with_extension("toml.new");
         let mut file = File::create(&draft)?;
-        file.write_all(cluster.to_string().as_bytes())?;
+        file.write_all(cluster.sealed().as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, &self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()
@@ -158,13 +160,11 @@ pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
     let newcomer_path = Introduction::path_beside(&path);
     let (mut cluster_seen, mut newcomer_seen) = (None, modified(&newcomer_path));
     let mut look = move || {
-        let cluster = read_if_changed(&path, &mut cluster_seen).and_then(|text| {
-            let cluster = text.parse::<Cluster>();
-            cluster.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
-        });
+        let cluster = has_changed(&path, &mut cluster_seen).then(|| read_if_sound(&path)).flatten();
         // One that is read while it is being written is written again, for as long as it is news.
-        let newcomer = read_if_changed(&newcomer_path, &mut newcomer_seen)
-            .and_then(|text| text.parse::<Introduction>().ok());
+        let newcomer = has_changed(&newcomer_path, &mut newcomer_seen)
+            .then(|| fs::read_to_string(&newcomer_path))
+            .and_then(|text| text.ok()?.parse::<Introduction>().ok());
         loops.iter().all(|notifier| {
             let cluster = cluster.clone().map(|it| Event::Cluster(it.into()));
             let newcomer = newcomer.clone().map(|it| Event::Newcomer(it.into()));
@@ -179,9 +179,14 @@ pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
     thread::Builder::new().name("watch".into()).spawn(watch).map(drop)
 }
 
-fn read_if_changed(path: &Path, seen: &mut Option<SystemTime>) -> Option<String> {
-    let before = std::mem::replace(seen, modified(path));
-    (before != *seen).then(|| fs::read_to_string(path).ok())?
+fn read_if_sound(path: &Path) -> Option<Cluster> {
+    Cluster::read_sealed(path)
+        .inspect_err(|error| warn!(%error, "ignoring {}", path.display()))
+        .ok()?
+}
+
+fn has_changed(path: &Path, seen: &mut Option<SystemTime>) -> bool {
+    std::mem::replace(seen, modified(path)) != *seen
 }
 
 fn modified(path: &Path) -> Option<SystemTime> {

@@ -4,6 +4,7 @@ mod bounds;
 mod joining;
 mod loop_id;
 mod merge;
+mod sealed;
 mod seats;
 mod server_id;
 mod stored;

@@ -5,6 +5,7 @@
 
 mod boots;
 mod company;
+mod damaged_files;
 mod gateways;
 mod growth;
 mod lost;

@@ -1,0 +1,38 @@
+//! Bug 342: a flipped bit in a file that a machine keeps for itself is repaired.
+
+use super::*;
+
+#[tokio::test]
+async fn flipped_bits_in_a_machines_own_files_are_repaired() {
+    let (mut site, load) = Site::found(ALL).await;
+    let folder = site.scratch.path().join("a");
+    let flip = |name: &str, after: &str| {
+        let sound = fs::read_to_string(folder.join(name)).unwrap();
+        let mut bytes = sound.clone().into_bytes();
+        bytes[sound.find(after).unwrap() + after.len()] ^= 1;
+        fs::write(folder.join(name), bytes).unwrap();
+    };
+    let (copies, version) = (["cluster.toml", "server/cluster.toml"], site.cluster().first_version);
+    let are_sound = async || {
+        copies.iter().all(|name| {
+            read_cluster(&folder.join(name)).is_ok_and(|it| it.first_version == version)
+        })
+    };
+
+    site.stop("a", Signal::TERM).await;
+    flip("machine", "");
+    copies.iter().for_each(|name| flip(name, "first_version = 1"));
+    site.up("a", "");
+    site.healthy().await;
+    assert!(are_sound().await);
+    assert_eq!(fs::read_to_string(folder.join("machine")).unwrap(), "a\n");
+
+    // A server that crashes is not started with a damaged copy.
+    flip(copies[0], "first_version = 1");
+    let is_server = |(_, line): &(u32, String)| line.contains("server --machine a");
+    let (server, _) = processes_in(site.scratch.path()).into_iter().find(is_server).unwrap();
+    kill_process(Pid::from_raw(server as i32).unwrap(), Signal::KILL).unwrap();
+    until(are_sound, |&are_sound| are_sound).await;
+    site.healthy().await;
+    load.finish().await;
+}
