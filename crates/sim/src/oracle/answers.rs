@@ -45,6 +45,9 @@ impl Oracle {
         let caller = (session, response.request);
         let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
         let (shard, asked) = (holder.node.shard, question.asked);
+        if let Some((transfer, _)) = question.submission() {
+            self.arrivals.answered(transfer.id.wallet, caller);
+        }
         if let Request::CopyAndMove(_) = question.request {
             self.check_answer_about_joiner(caller, &response.result)?;
         }

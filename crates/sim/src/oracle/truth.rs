@@ -392,6 +392,9 @@ impl Oracle {
         }
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
+        if let Op::Post(transfer, _) = op {
+            self.check_order((shard, at.term), transfer)?;
+        }
         self.note_op(shard, at, op)?;
         self.follow_holds(shard, op)?;
         self.follow_refunds(shard, op)?;
