@@ -34,7 +34,7 @@ pub(crate) const NOTICES_MAX: usize = 32_768;
 pub(crate) const NOTICE_BYTES: usize = 128;
 /// What those and all the classes come to.
 const TOTAL_BYTES: usize =
-    (285 << 20) + IN_FLIGHT_MAX * IN_FLIGHT_BYTES + NOTICES_MAX * NOTICE_BYTES;
+    (293 << 20) + IN_FLIGHT_MAX * IN_FLIGHT_BYTES + NOTICES_MAX * NOTICE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Class {
@@ -64,6 +64,8 @@ pub(crate) enum Class {
     UnfundedPayment,
     /// One that has its money, and waits for a window or a cap.
     ThrottledPayment,
+    /// The place in its line of one that has been told to try again.
+    KeptPlace,
 }
 
 impl Class {
@@ -74,7 +76,7 @@ impl Class {
             // One wallet can have a whole batch waiting.
             Self::FundedPayment | Self::PaymentAfterFunding => 40 << 20,
             Self::UnfundedPayment => 32 << 20,
-            Self::ThrottledPayment => 8 << 20,
+            Self::ThrottledPayment | Self::KeptPlace => 8 << 20,
             Self::History => 16 << 20,
             // Lookups that wait for one transfer are all answered in the turn that decides it.
             Self::Lookup | Self::Wallets => 8 << 20,

@@ -96,12 +96,12 @@ impl Transfers {
 
     /// Whether any has yet to be decided.
     pub fn is_any_waiting(&self) -> bool {
-        !self.admission.is_empty()
+        self.admission.is_any_waiting()
     }
 
     /// Whether any of this payer's has.
     pub fn has_line(&self, payer: WalletId) -> bool {
-        self.admission.has_line(payer)
+        self.admission.has_waiters(payer)
     }
 
     pub fn next_wake(&self, polled_at: Instant) -> Option<Instant> {
@@ -152,7 +152,11 @@ impl Transfers {
     /// Decides a new transfer, refuses it, or makes it wait.
     #[inline(always)]
     fn admit(&mut self, cx: &mut Context, commons: &mut Commons, mut submission: Submission) {
-        let (class, bytes) = match self.decide(cx, commons, &mut submission) {
+        let tried = match self.admission.kept_delay(&submission.transfer) {
+            Some(delay) => Err(delay),
+            None => self.decide(cx, commons, &mut submission),
+        };
+        let (class, bytes) = match tried {
             Ok(decision) => return self.conclude(cx, commons, submission, decision),
             Err(delay) => delay.needs(&submission),
         };
@@ -359,7 +363,7 @@ impl Transfers {
     ) {
         if self.refunds.has_work() {
             for wallet in self.refunds.poll(cx, &self.inflight, &mut commons.peers) {
-                if self.admission.has_line(wallet) {
+                if self.admission.has_waiters(wallet) {
                     self.admission.wake(cx.now, wallet);
                 }
             }
@@ -372,7 +376,8 @@ impl Transfers {
         roll.poll_over().for_each(|wallet| self.admission.wake(now, wallet));
         while let Some(mut waiter) = self.admission.next_due(now, review, &commons.speculation) {
             let tried = self.decide(cx, commons, &mut waiter.submission);
-            let settled = self.admission.settle(now, review, &commons.peers, waiter, tried);
+            let Commons { peers, budgets, .. } = commons;
+            let settled = self.admission.settle(now, review, peers, budgets, waiter, tried);
             if let Some((submission, decision)) = settled {
                 self.conclude(cx, commons, submission, decision);
             }

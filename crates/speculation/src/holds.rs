@@ -148,6 +148,19 @@ impl Speculation {
         }
     }
 
+    /// Whether the hold with this ID would still have what is `reserved` of it after `capture`.
+    pub(crate) fn leaves_in_hold(
+        &self,
+        books: &Books,
+        id: &TransferId,
+        capture: &Transfer,
+        reserved: Amount,
+    ) -> bool {
+        let keeps = capture.capture().is_some_and(|it| it.keep);
+        reserved.is_zero()
+            || keeps && reserved <= self.holds.remaining(books, id).beyond(capture.amount)
+    }
+
     /// Whether the shard has as many holds as it may. Those that are about to end still count.
     pub(crate) fn is_full_of_holds(&self, books: &Books) -> bool {
         books.hold_count() + self.holds.authorizing >= self.limits.holds_max

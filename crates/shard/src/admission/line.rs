@@ -1,14 +1,14 @@
 //! One wallet's waiting transfers in order of arrival, and the money that they reserve.
 //!
-//! Each reserves its amount if the wallet's expected money, less the reservations before it, covers that.
-//! One that could not be paid anyway reserves nothing, so an overdraft holds up nobody. Reservations come
-//! out of final funds, because pending value may be withdrawn. A later transfer waits until final
-//! funds cover every reservation, and may then take only what is left.
+//! Each reserves its whole amount, even if it looks like an overdraft: until its roll call is over,
+//! nobody here knows what other shards have acknowledged to its wallet. Reservations come out of final
+//! funds, because pending value may be withdrawn. A later transfer waits until final funds cover every
+//! reservation, and may then take only what is left. A capture reserves from its hold in the same way.
 //!
-//! So a later transfer can overtake one that reserves nothing. Its sender may count on money that
-//! the earlier one's roll call has missed, so that one is not rejected for want of what it took.
+//! A transfer that is told to try again keeps its place and its reservation for a while, so that a
+//! prompt resend finds its money.
 //!
-//! A review visits every waiter once. On a long line it takes several steps, in different turns of
+//! A review visits every place once. On a long line it takes several steps, in different turns of
 //! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
 
 use std::{
@@ -16,64 +16,80 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, TransferId};
+use foldhash::HashMap;
+use tollgate_ledger::{Amount, Transfer, TransferId};
 
-use super::{fundings::Fundings, waiter::Waiter};
+use super::{
+    fundings::Fundings,
+    reservations::Reservations,
+    waiter::{Delay, Waiter},
+};
+use crate::budgets::Permit;
 
 /// A review visits the whole line, so the pause after it grows with the line's length.
 const PAUSE_EACH: Duration = Duration::from_micros(20);
 const PAUSE_MAX: Duration = Duration::from_millis(20);
 
 pub(super) struct Line {
-    /// The front of the line: those that the review under way has visited, and that wait on.
-    visited: VecDeque<Waiter>,
+    /// The front of the line: the places that the review under way has visited. Their numbers rise
+    /// along the whole line.
+    visited: VecDeque<(u64, Place)>,
     /// The rest of the line, and how many of them that review has yet to visit.
-    rest: VecDeque<Waiter>,
+    rest: VecDeque<(u64, Place)>,
     unvisited: usize,
-    /// During a step of a review, the line seems to end at the waiter that is being visited.
+    /// The number of the last place, and of the one that is being visited.
+    last: u64,
+    visiting: u64,
+    /// During a step of a review, the line seems to end at the place that is being visited.
     is_in_step: bool,
-    /// The reservations of the first so many waiters.
-    reservations: Reservations,
-    /// What the wallet's transfers have taken since the line formed, and the part of it that waiters
-    /// have taken in this review. Those were ahead of all that it has yet to visit.
-    taken: u128,
-    taken_in_review: u128,
-    /// The [`Waiter::taken_before`] of the one that is being visited.
-    taken_before_visit: u128,
+    reserved_by_all: Reservations,
+    reserved_by_visited: Reservations,
+    /// The number of the place that is kept for each refused transfer.
+    kept: HashMap<Transfer, u64>,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
     pub has_news: bool,
+    /// Whether a place has been given up in this review, so that all behind it are due.
+    pub has_moved: bool,
     /// When it is on the agenda.
     pub due: Option<Instant>,
     pub paused_until: Instant,
 }
 
-/// A sum of reservations, with the range of expected money for which it holds. Payments that leave the
-/// reservations alone stay within that range, so they do not cost a walk along the line each.
-struct Reservations {
-    counted: usize,
-    total: u128,
-    holds_from: u128,
-    holds_below: u128,
+enum Place {
+    Taken(Waiter),
+    Kept(Kept),
 }
 
-impl Reservations {
-    const NONE: Self = Self { counted: 0, total: 0, holds_from: 0, holds_below: u128::MAX };
+/// What is left in the line of a transfer that has been refused, and may be sent again.
+pub(super) struct Kept {
+    pub transfer: Transfer,
+    /// What it was waiting for, and since when it has had the place.
+    pub delay: Delay,
+    pub placed_at: Instant,
+    pub until: Instant,
+    pub _permit: Permit,
+}
 
-    fn count(&mut self, waiter: &Waiter, expected: u128) {
-        let transfer = &waiter.submission.transfer;
-        let with_it = self.total + u128::from(transfer.amount.0);
-        self.counted += 1;
-        if transfer.capture().is_some() {
-            // Its hold has the money.
-            return;
+impl Place {
+    fn transfer(&self) -> &Transfer {
+        match self {
+            Self::Taken(waiter) => &waiter.submission.transfer,
+            Self::Kept(kept) => &kept.transfer,
         }
-        if waiter.unanswered {
-            self.total = with_it;
-        } else if with_it <= expected {
-            (self.total, self.holds_from) = (with_it, with_it);
-        } else {
-            self.holds_below = self.holds_below.min(with_it);
+    }
+
+    fn due(&self) -> Instant {
+        match self {
+            Self::Taken(waiter) => waiter.retry_at,
+            Self::Kept(kept) => kept.until,
+        }
+    }
+
+    fn into_waiter(self) -> Option<Waiter> {
+        match self {
+            Self::Taken(waiter) => Some(waiter),
+            Self::Kept(_) => None,
         }
     }
 }
@@ -84,92 +100,133 @@ impl Line {
             visited: VecDeque::with_capacity(1),
             rest: VecDeque::with_capacity(1),
             unvisited: 0,
+            last: 0,
+            visiting: 0,
             is_in_step: false,
-            reservations: Reservations::NONE,
-            taken: 0,
-            taken_in_review: 0,
-            taken_before_visit: 0,
+            reserved_by_all: Reservations::default(),
+            reserved_by_visited: Reservations::default(),
+            kept: HashMap::default(),
             fundings: Fundings::default(),
             has_news: false,
+            has_moved: false,
             due: None,
             paused_until: now,
         }
     }
 
+    /// Whether any transfer in it has yet to be answered.
+    pub fn has_waiters(&self) -> bool {
+        self.visited.len() + self.rest.len() > self.kept.len()
+    }
+
+    /// Gives a transfer the place that is kept for it, or else the last.
     pub fn join(&mut self, mut waiter: Waiter) {
-        waiter.taken_before = self.taken;
-        self.push(waiter);
-    }
-
-    /// A transfer from this wallet has been accepted.
-    pub fn note_taken(&mut self, amount: Amount) {
-        self.taken += u128::from(amount.0);
-    }
-
-    /// That transfer was the waiter that is being visited.
-    pub fn note_taken_in_turn(&mut self, amount: Amount) {
-        self.taken_in_review += u128::from(amount.0);
-    }
-
-    /// What later transfers have taken while the one that is being visited has waited.
-    pub fn overtaken_by(&self) -> Amount {
-        let taken = if self.is_in_step { self.taken - self.taken_before_visit } else { 0 };
-        Amount(u64::try_from(taken).unwrap_or(u64::MAX))
+        let transfer = &waiter.submission.transfer;
+        let Some(number) = self.kept.remove(transfer) else { return self.push(waiter) };
+        let place = self.place(number, transfer);
+        if let Place::Kept(kept) = place {
+            waiter.placed_at = kept.placed_at;
+        }
+        *place = Place::Taken(waiter);
     }
 
     pub fn push(&mut self, waiter: Waiter) {
-        if self.is_in_step { &mut self.visited } else { &mut self.rest }.push_back(waiter);
+        self.push_place(Place::Taken(waiter));
+    }
+
+    /// Keeps the place that is being visited.
+    pub fn keep(&mut self, kept: Kept) {
+        self.kept.insert(kept.transfer.clone(), self.visiting);
+        self.push_place(Place::Kept(kept));
+    }
+
+    /// What this transfer was waiting for, if a place is kept for it.
+    pub fn kept_delay(&mut self, transfer: &Transfer) -> Option<Delay> {
+        match self.place(*self.kept.get(transfer)?, transfer) {
+            Place::Kept(kept) => Some(kept.delay),
+            Place::Taken(_) => None,
+        }
+    }
+
+    fn push_place(&mut self, place: Place) {
+        self.reserved_by_all.add(place.transfer());
+        if self.is_in_step {
+            self.reserved_by_visited.add(place.transfer());
+            self.visited.push_back((self.visiting, place));
+        } else {
+            self.last += 1;
+            self.rest.push_back((self.last, place));
+        }
+    }
+
+    /// Several share a number if different transfers were sent under one ID, and refused in turn.
+    fn place(&mut self, number: u64, transfer: &Transfer) -> &mut Place {
+        let mut places = [&mut self.visited, &mut self.rest].into_iter().flat_map(|places| {
+            let first = places.partition_point(|(it, _)| *it < number);
+            places.range_mut(first..).map(|(_, place)| place)
+        });
+        places.find(|place| place.transfer() == transfer).expect("a kept place is in the line")
     }
 
     pub fn remove(&mut self, id: &TransferId) -> Option<Waiter> {
-        let is_it = |waiter: &Waiter| waiter.submission.transfer.id == *id;
-        self.reservations = Reservations::NONE;
-        if let Some(place) = self.visited.iter().position(is_it) {
-            return self.visited.remove(place);
-        }
-        let place = self.rest.iter().position(is_it)?;
-        self.unvisited -= usize::from(place < self.unvisited);
-        self.rest.remove(place)
+        let is_it = |(_, place): &(u64, Place)| {
+            matches!(place, Place::Taken(_)) && place.transfer().id == *id
+        };
+        let place = if let Some(index) = self.visited.iter().position(is_it) {
+            let (_, place) = self.visited.remove(index)?;
+            self.reserved_by_visited.remove(place.transfer());
+            place
+        } else {
+            let index = self.rest.iter().position(is_it)?;
+            self.unvisited -= usize::from(index < self.unvisited);
+            self.rest.remove(index)?.1
+        };
+        self.reserved_by_all.remove(place.transfer());
+        place.into_waiter()
     }
 
-    /// The sum of the reservations, given the wallet's `expected` money.
-    pub fn reserved(&mut self, expected: Amount) -> Amount {
-        let expected = u128::from(expected.0);
-        if !(self.reservations.holds_from..self.reservations.holds_below).contains(&expected) {
-            self.reservations = Reservations::NONE;
-        }
-        let rest = self.rest.range(..if self.is_in_step { 0 } else { self.rest.len() });
-        for waiter in self.visited.iter().chain(rest).skip(self.reservations.counted) {
-            self.reservations.count(waiter, expected);
-        }
+    /// What those ahead of `transfer` reserve of the money that it would draw on.
+    pub fn reserved(&self, transfer: &Transfer) -> Amount {
         if planted::bug("no-claims") {
             return Amount::ZERO;
         }
-        Amount(u64::try_from(self.reservations.total).unwrap_or(u64::MAX))
+        let ahead = if self.is_in_step { &self.reserved_by_visited } else { &self.reserved_by_all };
+        ahead.against(transfer)
     }
 
     /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.
-    pub fn begin_step(&mut self, now: Instant) {
+    pub fn begin_step(&mut self) {
         if self.unvisited == 0 && self.visited.is_empty() {
             self.unvisited = self.rest.len();
-            self.taken_in_review = 0;
-            if std::mem::take(&mut self.has_news) {
-                self.rest.iter_mut().for_each(|waiter| waiter.retry_at = now);
-            }
+            self.has_moved = std::mem::take(&mut self.has_news);
         }
         self.is_in_step = true;
-        self.reservations = Reservations::NONE;
     }
 
-    pub fn visit(&mut self) -> Option<Waiter> {
-        self.unvisited = self.unvisited.checked_sub(1)?;
-        let mut waiter = self.rest.pop_front()?;
-        waiter.taken_before += self.taken_in_review;
-        self.taken_before_visit = waiter.taken_before;
-        Some(waiter)
+    pub fn has_unvisited(&self) -> bool {
+        self.unvisited > 0
     }
 
-    /// Says when the next step is wanted, unless nobody waits any more.
+    /// Visits the next place, and takes out its waiter if that is due.
+    pub fn visit(&mut self, now: Instant) -> Option<Waiter> {
+        self.unvisited -= 1;
+        let (number, place) = self.rest.pop_front().expect("the unvisited are in the line");
+        self.visiting = number;
+        self.reserved_by_all.remove(place.transfer());
+        match place {
+            Place::Taken(waiter) if self.has_moved || waiter.retry_at <= now => {
+                return Some(waiter);
+            }
+            Place::Kept(kept) if kept.until <= now => {
+                self.kept.remove(&kept.transfer);
+                self.has_moved = true;
+            }
+            Place::Taken(_) | Place::Kept(_) => self.push_place(place),
+        }
+        None
+    }
+
+    /// Says when the next step is wanted, unless the line is empty.
     pub fn end_step(&mut self, now: Instant) -> Option<Instant> {
         self.is_in_step = false;
         if self.unvisited > 0 {
@@ -177,12 +234,13 @@ impl Line {
         }
         self.visited.append(&mut self.rest);
         std::mem::swap(&mut self.visited, &mut self.rest);
+        self.reserved_by_visited = Reservations::default();
         self.paused_until = now + PAUSE_MAX.min(PAUSE_EACH * self.rest.len() as u32);
-        let retry_at = self.rest.iter().map(|waiter| waiter.retry_at).min()?;
-        Some(if self.has_news { now } else { retry_at })
+        let due = self.rest.iter().map(|(_, place)| place.due()).min()?;
+        Some(if self.has_news { now } else { due })
     }
 
     pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
-        self.visited.into_iter().chain(self.rest)
+        self.visited.into_iter().chain(self.rest).filter_map(|(_, place)| place.into_waiter())
     }
 }

@@ -8,11 +8,13 @@
 //! | module | its one job |
 //! |---|---|
 //! | `waiter` | One waiting transfer, and when to give up on it |
-//! | `line` | One wallet's waiting transfers in order, and the money that they reserve |
+//! | `line` | One wallet's waiting transfers in order |
+//! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
 
 mod fundings;
 mod line;
+mod reservations;
 mod waiter;
 
 use std::{
@@ -21,7 +23,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Account, Amount, Posting, Tier, TransferId, WalletId};
+use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings};
 
@@ -33,7 +35,7 @@ use self::{
 };
 use crate::{
     Caller, Context,
-    budgets::Permit,
+    budgets::{Budgets, Permit},
     peer::{Peers, message::FundingQuery},
     request::peers_paid,
     roll::Progress,
@@ -108,7 +110,7 @@ impl Admission {
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
         let Submission { transfer, downgrade, sender, .. } = submission;
-        let mut mode = self.mode(cx, speculation, peers, transfer.id.wallet);
+        let mut mode = self.mode(speculation, transfer);
         mode.by = sender.caller.token;
         let dependents = speculation.dependent_count();
         let verdict = loop {
@@ -121,9 +123,6 @@ impl Admission {
             cx.counters.downgraded[cap as usize] += 1;
         };
         if let Verdict::Tentative(_) | Verdict::Posted = verdict {
-            if let Some(line) = self.lines.get_mut(&transfer.id.wallet) {
-                line.note_taken(transfer.amount);
-            }
             for posting in transfer.postings() {
                 self.note_payment(cx.now, &transfer.id, posting);
             }
@@ -154,34 +153,28 @@ impl Admission {
         }
     }
 
-    /// What the transfers that wait in `wallet`'s line mean for the one behind them.
-    fn mode(
-        &mut self,
-        cx: &Context,
-        speculation: &Speculation,
-        peers: &Peers,
-        wallet: WalletId,
-    ) -> Mode {
-        let Some(line) = self.lines.get_mut(&wallet) else { return Mode::default() };
-        let mut coming = line.fundings.coming();
-        let mut expected = speculation.available(cx.books, wallet).saturating_add(coming);
-        for (source, amount) in speculation.unshown(wallet) {
-            coming = coming.saturating_add(amount);
-            // An absent shard's offer may still come true, but not within anybody's wait.
-            if !peers.is_absent(cx.now, source) {
-                expected = expected.saturating_add(amount);
-            }
-        }
-        let coming = coming.saturating_add(line.overtaken_by());
-        Mode { coming, reserved_by_line: line.reserved(expected), ..Mode::default() }
+    /// What the transfers that wait ahead of this one mean for it.
+    fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
+        let wallet = transfer.id.wallet;
+        let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
+        let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
+        let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
+        Mode { coming, reserved_by_line: line.reserved(transfer), ..Mode::default() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.lines.is_empty()
+    pub fn is_any_waiting(&self) -> bool {
+        self.lines.values().any(Line::has_waiters)
     }
 
-    pub fn has_line(&self, wallet: WalletId) -> bool {
-        self.lines.contains_key(&wallet)
+    pub fn has_waiters(&self, wallet: WalletId) -> bool {
+        self.lines.get(&wallet).is_some_and(Line::has_waiters)
+    }
+
+    /// What this transfer was waiting for, if its place is kept. It must then [join](Self::join) the
+    /// line to be tried there.
+    #[inline]
+    pub fn kept_delay(&mut self, transfer: &Transfer) -> Option<Delay> {
+        self.lines.get_mut(&transfer.id.wallet)?.kept_delay(transfer)
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
@@ -195,7 +188,7 @@ impl Admission {
         callers
     }
 
-    /// Puts a transfer at the end of its wallet's line.
+    /// Puts a transfer in its wallet's line.
     pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
         let wallet = submission.transfer.id.wallet;
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
@@ -254,18 +247,18 @@ impl Admission {
             let Some(wallet) = review.wallet else {
                 let &(_, wallet) =
                     self.agenda.first().filter(|(due, _)| has_time && *due <= now)?;
-                self.line(wallet).begin_step(now);
+                self.line(wallet).begin_step();
                 review.wallet = Some(wallet);
                 continue;
             };
-            if has_time && let Some(waiter) = self.line(wallet).visit() {
-                review.visited += 1 + waiter.submission.after.len();
-                if waiter.retry_at <= now {
-                    return Some(waiter);
-                }
-                self.line(wallet).push(waiter);
-            } else {
+            if !has_time || !self.line(wallet).has_unvisited() {
                 self.end_step(now, review, speculation);
+                continue;
+            }
+            review.visited += 1;
+            if let Some(waiter) = self.line(wallet).visit(now) {
+                review.visited += waiter.submission.after.len();
+                return Some(waiter);
             }
         }
     }
@@ -277,15 +270,12 @@ impl Admission {
         now: Instant,
         review: &mut Review,
         peers: &Peers,
+        budgets: &mut Budgets,
         mut waiter: Waiter,
         tried: Result<Decision, Delay>,
     ) -> Option<(Submission, Decision)> {
         let wallet = waiter.submission.transfer.id.wallet;
         let decision = match tried {
-            Ok(decision @ (Decision::Tentative(_) | Decision::Posted)) => {
-                self.line(wallet).note_taken_in_turn(waiter.submission.transfer.amount);
-                decision
-            }
             Ok(decision) => decision,
             Err(delay) => {
                 let prospect = self.prospect(now, &waiter.submission, peers);
@@ -296,16 +286,27 @@ impl Admission {
                     review.short.push(wallet);
                 }
                 match course {
-                    Course::Refuse(refusal) => Decision::Refused(refusal),
+                    Course::Refuse(refusal) => {
+                        if let Some(kept) =
+                            waiter.keep_place(now, delay, &refusal, review.funds_wait, budgets)
+                        {
+                            self.line(wallet).keep(kept);
+                        }
+                        Decision::Refused(refusal)
+                    }
                     Course::Reject => Decision::Unfunded,
                     Course::Wait => {
-                        review.awaits_lots |= delay == Delay::Blocked(Obstacle::PendingFunds);
+                        review.awaits_lots |= matches!(
+                            delay,
+                            Delay::Blocked(Obstacle::PendingFunds | Obstacle::Turn)
+                        );
                         self.line(wallet).push(waiter);
                         return None;
                     }
                 }
             }
         };
+        self.line(wallet).has_moved = true;
         Some((self.leave(waiter), decision))
     }
 

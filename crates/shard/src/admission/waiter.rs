@@ -3,8 +3,7 @@
 //! A rejection is recorded for good, so it takes evidence and never a timeout. A transfer is
 //! rejected for lack of funds only if all of these hold:
 //!
-//! - Its wallet's final, pending and expected money together do not cover it, even with what later
-//!   transfers have taken while it waited.
+//! - Its wallet's final, pending and expected money together do not cover it.
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
 //!
@@ -17,9 +16,9 @@ use tollgate_ledger::ShardId;
 use tollgate_speculation::{Cap, Obstacle};
 use tollgate_wire::Refusal;
 
-use super::fundings::Prospect;
+use super::{fundings::Prospect, line::Kept};
 use crate::{
-    budgets::{Class, Permit},
+    budgets::{Budgets, Class, Permit},
     peer::Peers,
     request::NAME_BYTES,
     roll::Progress,
@@ -53,7 +52,13 @@ impl Delay {
                 Class::UnfundedPayment
             }
             Self::Blocked(Obstacle::Shortfall) | Self::Payment(_) => Class::PaymentAfterFunding,
-            Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => Class::FundedPayment,
+            // If the captures before it have been refused for want of room, so must it be.
+            Self::Blocked(Obstacle::Turn) if submission.transfer.capture().is_some() => {
+                Class::ThrottledPayment
+            }
+            Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds | Obstacle::Turn) => {
+                Class::FundedPayment
+            }
             Self::Blocked(Obstacle::Window) | Self::Capped(_) => Class::ThrottledPayment,
         };
         let details = submission.transfer.details.heap_bytes();
@@ -67,10 +72,8 @@ pub(crate) struct Waiter {
     _permit: Permit,
     /// When it is next tried, unless its wallet has news before.
     pub(super) retry_at: Instant,
-    /// Whether it names a funding whose shard has not answered yet, which may bring any amount.
-    pub(super) unanswered: bool,
-    /// How much of all that its line has seen taken was taken by earlier transfers.
-    pub(super) taken_before: u128,
+    /// When it got its place in the line, which may have been kept since an earlier sending.
+    pub(super) placed_at: Instant,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
 }
@@ -86,15 +89,36 @@ pub(super) enum Course {
 
 impl Waiter {
     pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
-        let unanswered = !submission.after.is_empty();
-        Self {
-            submission,
-            _permit: permit,
-            retry_at: now,
-            unanswered,
-            taken_before: 0,
-            roll_call: None,
+        Self { submission, _permit: permit, retry_at: now, placed_at: now, roll_call: None }
+    }
+
+    /// What stays in the line now that it is refused after this `delay`. `wait` is `funds_wait_ms`.
+    pub(super) fn keep_place(
+        &self,
+        now: Instant,
+        delay: Delay,
+        refusal: &Refusal,
+        wait: Duration,
+        budgets: &mut Budgets,
+    ) -> Option<Kept> {
+        let is_shard_away = matches!(refusal, Refusal::FundsPending(Some(_)));
+        let until = match delay {
+            // If one kept place could lead to the next, a busy wallet might never pay again.
+            Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) => return None,
+            // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
+            Delay::Blocked(Obstacle::Shortfall) | Delay::Payment(_) => self.placed_at + wait,
+            Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
+            Delay::Blocked(_) => now + wait,
+        };
+        if until <= now {
+            return None;
         }
+        let Submission { transfer, sender, .. } = &self.submission;
+        let (_, bytes) = delay.needs(&self.submission);
+        let _permit = budgets
+            .admit_payment(sender.caller, transfer.id.wallet, Class::KeptPlace, bytes)
+            .ok()?;
+        Some(Kept { transfer: transfer.clone(), delay, placed_at: self.placed_at, until, _permit })
     }
 
     pub(super) fn needs_roll_call(&self) -> bool {
@@ -112,11 +136,10 @@ impl Waiter {
         peers: &Peers,
     ) -> Course {
         let since = self.submission.sender.since;
-        self.unanswered = prospect == Prospect::Unanswered;
         self.retry_at = now + ((now - since) / RETRY_SHARE).clamp(RETRY_MIN, RETRY_MAX);
 
         let refusal = match delay {
-            Delay::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds) => {
+            Delay::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds | Obstacle::Turn) => {
                 let short = delay == Delay::Blocked(Obstacle::Shortfall);
                 return self.wait_for_money(now, short, prospect, wait, roll, peers);
             }

@@ -38,6 +38,26 @@ stories! {
         heal
         authorise bob 80 for 60000ms as 1  => active, 80 left
     "
+    a_final_capture_waits_for_the_earlier_ones: "
+        set window 1
+        fund alice 100
+        fund bob 1
+        open carol beside alice
+        authorise alice 60 for 60000ms     => active, 60 left
+        stall alice towards bob for 150ms
+        capture alice:1 bob 10 fast keep   => debited
+        begin to capture alice:1 bob 40 fast keep
+        capture alice:1 carol 10 safe      => completed
+        lookup alice:1                     => captured, 0 released
+    "
+    a_capture_waits_for_its_authorisation: "
+        fund alice 100
+        fund bob 1
+        slow disks of alice by 100ms
+        pay alice bob 80 instant           => tentative
+        begin to authorise bob 80 for 60000ms
+        capture bob:1 alice 80 safe        => completed
+    "
     of_two_uncommitted_captures_the_second_sees_the_first: "
         fund alice 100
         fund bob 1

@@ -66,6 +66,27 @@ stories! {
         pay bob carol 5 instant                 => rejected, insufficient_funds
         status bob:1                            => completed
     "
+    and_so_does_one_that_it_has_not_named: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        stall alice towards bob for 150ms
+        pay alice bob 100 fast                  => debited
+        send bob carol 600 safe
+        pay bob carol 5 instant                 => rejected, insufficient_funds
+        status bob:1                            => completed
+    "
+    a_prompt_resend_finds_its_place_and_its_money: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        slow disks of alice by 400ms
+        pay alice bob 100 instant               => tentative
+        pay bob carol 600 safe                  => refused, FundsPending
+        send bob carol 5 safe
+        pay bob carol 600 safe as 1             => completed
+        status bob:2                            => rejected, insufficient_funds
+    "
     a_payment_that_could_not_be_covered_holds_up_nobody: "
         fund alice 600
         fund bob 100
