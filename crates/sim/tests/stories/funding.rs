@@ -42,6 +42,8 @@ stories! {
         pay bob carol 91 safe                    => refused, FundsPending
         send bob carol 90 safe
         send bob carol 10 safe
+        heard bob:4                              => nothing
+        wait 300ms
         heard bob:4                              => completed
         heal
         wait 1000ms

@@ -87,7 +87,7 @@ stories! {
         pay bob carol 600 safe as 1             => completed
         status bob:2                            => rejected, insufficient_funds
     "
-    a_payment_that_could_not_be_covered_holds_up_nobody: "
+    a_payment_that_could_not_be_covered_holds_up_others_only_until_it_is_rejected: "
         fund alice 600
         fund bob 100
         fund carol 1
@@ -95,9 +95,11 @@ stories! {
         send alice bob 600 safe
         send bob carol 701 safe after alice:1
         send bob carol 100 safe
+        heard bob:2                             => nothing
+        status bob:1                            => rejected, insufficient_funds
         heard bob:2                             => completed
     "
-    nor_does_one_that_names_a_shard_which_is_away: "
+    one_that_names_a_shard_which_is_away_does_so_for_one_wait: "
         fund alice 600
         fund bob 100
         fund carol 1
@@ -107,17 +109,20 @@ stories! {
         send bob carol 700 safe after alice:1
         send bob alice 100 fast
         heard bob:2                             => nothing
+        heard bob:3                             => nothing
+        status bob:2                            => refused, FundsPending
+        wait 260ms
         heard bob:3                             => debited
     "
-    a_claim_ends_with_the_wait: "
+    a_claim_ends_if_no_resend_comes: "
         fund alice 600
         fund bob 100
         fund carol 1
         isolate leader of alice
         pay alice bob 600 instant               => tentative
         send bob carol 700 safe
+        status bob:1                            => refused, FundsPending
         pay bob carol 100 safe                  => completed
-        heard bob:1                             => refused, FundsPending
     "
     a_payment_that_waits_for_a_window_keeps_its_money: "
         set window 1
