@@ -1,0 +1,18 @@
+# Bug 339: a later payment took the money that an earlier one was waiting for
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** A wallet with 500 was paid 100 from another shard, and then sent 600 and 5 in one batch. In 33 of 600 tries under load the 5 were paid, and the resend of the 600 was rejected. A final capture likewise ended a hold ahead of 952 captures that waited for a window.
+
+**Cause.** A waiter reserved its amount only once its funding had been heard of, so that overdrafts would hold up nobody. Captures reserved nothing, and did not look at the line.
+The simulator's oracle saw overtaking only if the earlier payment was rejected at once. The fix of bug 328 had turned that into a refusal, and so blinded it.
+
+**Fix.** Every waiter reserves its whole amount, from the balance or from its hold. That makes bug 328's count of what had overtaken a waiter needless, and it is gone.
+A refused payment keeps its place for `funds_wait_ms`. If a shard is away, or none of the money has been seen, that runs from its first sending. Our first version renewed it with each resend, which could block a wallet for a whole outage.
+
+**Cost.** An overdraft delays its wallet's later payments for one roll call. While a shard is down it delays them by `funds_wait_ms`, and by up to 1.5 s until the shard counts as absent. Kept places have a budget of 8 MiB.
+
+**Not fixed.** Places are in the leader's memory. After a change of leader, or a slow resend, payments are taken in the order in which they arrive again.
+
+**Tests.** The oracle now judges each debit when it commits. Random seeds catch the planted `no-claims` at seed 0, and with a new kind of life `newcomer-turned-away` at seed 62.
+The stories are `and_so_does_one_that_it_has_not_named`, `a_prompt_resend_finds_its_place_and_its_money`, `a_final_capture_waits_for_the_earlier_ones` and `a_capture_waits_for_its_authorisation`. Five older ones demanded the overtaking, and now demand the wait.
