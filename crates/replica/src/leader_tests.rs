@@ -524,7 +524,7 @@ fn a_spend_is_not_declined_for_what_a_later_one_took_during_its_roll_call() {
     }
     let mut after_it = send(&mut cluster, source, pay, 50);
     after_it.extend(send(&mut cluster, wallet, Kind::Redemption, 50));
-    assert_eq!(cluster.answers.iter().flatten().count(), 6, "only the spend of 100 waits");
+    assert_eq!(cluster.answers.iter().flatten().count(), 5, "the spend of 50 waits behind the 100");
 
     cluster.messages.extend(up_to_the_roll_call);
     after_it.extend(send(&mut cluster, source, Kind::Issue, 1));
