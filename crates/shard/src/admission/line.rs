@@ -185,10 +185,10 @@ impl Line {
         place.into_waiter()
     }
 
-    /// What those ahead of `transfer` reserve of the money that it would draw on.
-    pub fn reserved(&self, transfer: &Transfer) -> Amount {
+    /// What those ahead of `transfer` reserve of the balance, and of the hold that it draws on.
+    pub fn reserved(&self, transfer: &Transfer) -> [Amount; 2] {
         if planted::bug("no-claims") {
-            return Amount::ZERO;
+            return [Amount::ZERO; 2];
         }
         let ahead = if self.is_in_step { &self.reserved_by_visited } else { &self.reserved_by_all };
         ahead.against(transfer)

@@ -159,7 +159,8 @@ impl Admission {
         let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
         let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
         let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
-        Mode { coming, reserved_by_line: line.reserved(transfer), ..Mode::default() }
+        let [reserved_by_line, reserved_in_hold] = line.reserved(transfer);
+        Mode { coming, reserved_by_line, reserved_in_hold, ..Mode::default() }
     }
 
     pub fn is_any_waiting(&self) -> bool {

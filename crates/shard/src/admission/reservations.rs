@@ -12,30 +12,31 @@ pub(super) struct Reservations {
 impl Reservations {
     pub fn add(&mut self, transfer: &Transfer) {
         self.of_balance += of_balance(transfer);
-        if let Some((hold, amount)) = of_hold(transfer) {
-            *self.of_holds.entry(hold.clone()).or_default() += amount;
+        for (hold, amount) in of_holds(transfer) {
+            *self.of_holds.entry(hold).or_default() += amount;
         }
     }
 
     pub fn remove(&mut self, transfer: &Transfer) {
         self.of_balance -= of_balance(transfer);
-        if let Some((hold, amount)) = of_hold(transfer) {
-            let reserved = self.of_holds.get_mut(hold).expect("it was added");
+        for (hold, amount) in of_holds(transfer) {
+            let reserved = self.of_holds.get_mut(&hold).expect("it was added");
             *reserved -= amount;
             if *reserved == 0 {
-                self.of_holds.remove(hold);
+                self.of_holds.remove(&hold);
             }
         }
     }
 
-    /// What is reserved of the hold that `transfer` captures, or else of the balance.
-    pub fn against(&self, transfer: &Transfer) -> Amount {
-        let reserved = match transfer.capture() {
-            Some(capture) => self.of_holds.get(&capture.hold).copied().unwrap_or(0),
-            None => self.of_balance,
-        };
-        Amount(u64::try_from(reserved).unwrap_or(u64::MAX))
+    /// What is reserved of the balance, and of the hold that `transfer` draws on.
+    pub fn against(&self, transfer: &Transfer) -> [Amount; 2] {
+        let of_hold = drawn_hold(transfer).and_then(|hold| self.of_holds.get(&hold).copied());
+        [self.of_balance, of_hold.unwrap_or(0)].map(|it| Amount(it.try_into().unwrap_or(u64::MAX)))
     }
+}
+
+fn drawn_hold(transfer: &Transfer) -> Option<Key> {
+    Some(transfer.captured_hold().or_else(|| Some(transfer.takeover()?.hold))?.key)
 }
 
 fn of_balance(transfer: &Transfer) -> u128 {
@@ -43,12 +44,11 @@ fn of_balance(transfer: &Transfer) -> u128 {
     if draws_on_balance { transfer.amount.0.into() } else { 0 }
 }
 
-/// No capture may pass its hold's authorisation or a final capture, so those reserve all there can be.
-fn of_hold(transfer: &Transfer) -> Option<(&Key, u128)> {
-    match transfer.capture() {
-        Some(capture) if capture.keep => Some((&capture.hold, transfer.amount.0.into())),
-        Some(capture) => Some((&capture.hold, u64::MAX.into())),
-        None if transfer.is_hold() => Some((&transfer.id.key, u64::MAX.into())),
-        None => None,
-    }
+/// No capture may pass what begins or ends its hold, so that reserves all there can be.
+fn of_holds(transfer: &Transfer) -> impl Iterator<Item = (Key, u128)> {
+    let keeps = transfer.capture().is_some_and(|it| it.keep);
+    let drawn =
+        drawn_hold(transfer).map(|it| (it, if keeps { transfer.amount.0 } else { u64::MAX }));
+    let begun = transfer.is_hold().then(|| (transfer.id.key.clone(), u64::MAX));
+    drawn.into_iter().chain(begun).map(|(hold, amount)| (hold, amount.into()))
 }
