@@ -4,10 +4,9 @@ import asyncio
 import threading
 
 import httpx
-import pytest
 from python_stubs import ORDER, outcome, reply, stub_gateway
 
-from tollgate import AsyncClient, TollgateError
+from tollgate import AsyncClient
 
 
 def test_a_call_that_ends_just_as_it_is_given_a_connection_frees_it():
@@ -37,11 +36,6 @@ def test_a_call_that_ends_just_as_it_is_given_a_connection_frees_it():
         transport = httpx.AsyncHTTPTransport(limits=httpx.Limits(max_connections=1))
         ledger = AsyncClient(gateway.url, transport=transport, deadline_s=10)
         try:
-            status = asyncio.run(story(ledger, gateway))
-        except TollgateError as error:
-            status = error.code
+            assert asyncio.run(story(ledger, gateway)) == "completed"
         finally:
             resumed.set()
-    if status == "unreachable":
-        pytest.xfail("bug 357: the pool's only connection is stuck")
-    pytest.fail(f"bug 357 no longer shows, and the payment is {status}")

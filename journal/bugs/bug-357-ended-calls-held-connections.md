@@ -12,10 +12,10 @@
 
 **Fix.** The TypeScript client has its own queue, which an ended call leaves. A request that is slow makes room for another, up to 4,096, and waiting lookups have a queue to themselves. A call is not sent if it has less time left than it has waited, up to 3 s. Without that rule, every call behind a long queue would end in flight and cost a handshake again.
 
-**Python's part is open.** We tried to leave a queued request uncancelled, and to stop it from httpx's `trace` hook at its first step. The test's only connection still got stuck, for a reason that we have not found, so we undid that. An unlimited pool is untried, and would not mend a caller's own `transport`.
+That was not enough for the pause. A try also ends after 15 s of silence, so the head of a long queue always gave up during its handshake, and no request was ever answered. The rule now counts that limit too.
 
-**The pause is open too.** Ended calls no longer cost connections, but the client still did not recover from 20 s at 1,000 payments a second. We have not found why.
+Python gives each request a task of its own, and ends it only within a step of the exchange, which httpx's `trace` hook reports. A first attempt left the test's connection stuck, and was undone. The client's own pool has no limit. A caller's limited `transport` can still lose a place if the TLS handshake in a proxy's tunnel fails, by our reading of httpcore.
 
 **Cost.** The TypeScript client can open more than 128 connections to a slow gateway.
 
-**Tests.** The first two in `clients/typescript/test/recovery.test.ts`, which fail without the fix. `tests/test_python_recovery.py` is expected to fail.
+**Tests.** The first three in `clients/typescript/test/recovery.test.ts`, which fail without the fix. So does `tests/test_python_recovery.py`.

@@ -147,7 +147,9 @@ export class Gateway {
       };
       const start = (turn: Turn): void => {
         // A call that ends in flight costs a connection. Behind a long queue every call would.
-        if (deadline.leftMs < Math.min(performance.now() - queuedAt, CONNECT_TIMEOUT_MS)) {
+        const waitedMs = performance.now() - queuedAt;
+        const patienceLeftMs = this.#answeredAt < queuedAt ? patienceMs - waitedMs : Infinity;
+        if (Math.min(deadline.leftMs, patienceLeftMs) < Math.min(waitedMs, CONNECT_TIMEOUT_MS)) {
           fail(new Error("too little time was left when a connection became free"));
           turn.end();
           return;

@@ -1,7 +1,9 @@
 // A client outlasts a gateway that pauses, keeps some calls waiting, or dies.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import type { ServerResponse } from "node:http";
+import { type AddressInfo, createServer, type Socket } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, serve, take } from "./cluster.js";
@@ -35,6 +37,26 @@ test("calls that ended while they waited for a connection cost none afterwards",
   isPaused = false;
   await assert.rejects(client.wallet(1), { code: "not_found" });
   assert(connections < 500, `it made ${connections} connections`);
+});
+
+test("a try that is about to give a silent gateway up begins no handshake", async (context) => {
+  const sockets: Socket[] = [];
+  const silent = createServer((socket) => sockets.push(socket.on("error", () => undefined)));
+  context.after(() => {
+    for (const socket of sockets) socket.destroy();
+    silent.close();
+  });
+  await once(silent.listen(0, "127.0.0.1"), "listening");
+  const other = await serve((_, response) => {
+    refuse(response);
+  });
+  const url = [`https://127.0.0.1:${(silent.address() as AddressInfo).port}`, other];
+  const client = connect({ url, deadlineMs: 11_000 });
+
+  // The first 128 wait 3 s for their handshakes. The others then have at most 2.5 s of patience left.
+  const read = (): Promise<void> => assert.rejects(client.wallet(1), { code: "not_found" });
+  await Promise.all(Array.from({ length: 200 }, read));
+  assert.equal(sockets.length, 128);
 });
 
 test("calls that wait for one shard keep no other call waiting", async () => {

@@ -12,6 +12,7 @@ from urllib.request import getproxies, proxy_bypass
 
 import httpx
 
+from ._abandon import CarefulSender
 from ._deadline import PATIENCE_S
 from ._dial import CONNECT_S
 from ._route import NETWORK_ERRORS, Response, failure, media_type
@@ -31,12 +32,15 @@ class HttpxRoute:
     def __init__(self, url: httpx.URL, settings: Settings, waiter: Waiter):
         self._url = url
         self._waiter = waiter
+        self._sender = CarefulSender()
         kind: Any = httpx.Client if isinstance(waiter, BlockingWaiter) else httpx.AsyncClient
         self._client: httpx.Client | httpx.AsyncClient = kind(
             base_url=url,
             headers=settings.headers,
             verify=settings.tls or True,
             transport=settings.transport,
+            # Calls are limited before they get here, and a failed tunnel keeps its place for ever.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
         )
 
     async def exchange(
@@ -78,7 +82,10 @@ class HttpxRoute:
                 return await self._waiter.in_thread(
                     partial(client.send, request, stream=stream), end
                 )
-            return await asyncio.wait_for(client.send(request, stream=stream), end - monotonic())
+            # A wait for the pool that times out can lose a connection too.
+            request.extensions["timeout"]["pool"] = None
+            sending = self._sender.send(client, request, stream=stream)
+            return await asyncio.wait_for(sending, end - monotonic())
         except (*NETWORK_ERRORS, asyncio.TimeoutError) as error:
             raise failure(self._url, error, sent=not isinstance(error, _UNSENT)) from error
 
