@@ -31,6 +31,15 @@ SHARDS = 4
 ROWS = count(100_000)
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Groups run side by side. All users of `Cluster` share the saved samples' addresses."""
+    for item in items:
+        if not item.get_closest_marker("xdist_group"):
+            group = "samples" if hasattr(item.module, "Cluster") else "others"
+            item.add_marker(pytest.mark.xdist_group(group))
+
+
 @dataclass
 class Dev:
     url: str

@@ -7,7 +7,7 @@ import shutil
 import pytest
 from conftest import BINARY, PATIENCE_S, dev_cluster
 from playwright.sync_api import expect, sync_playwright
-from released.fleet import Fleet
+from released.fleet import SUBNET, Fleet
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -208,17 +208,17 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
         fleet.found()
         fleet.run("cert", "rotate", "--valid-for=30d")
         version = fleet.report("upgrade", "status")["active_version"]
-        page.goto("https://127.14.0.1:18400")
+        page.goto(f"https://{SUBNET}.1:18400")
         page.get_by_label("API token").fill(fleet.run("token", "create", "pager", "--scopes=read"))
         page.get_by_role("button", name="Sign in").click()
         first = page.locator("#machines tr").nth(1).locator("td")
-        well = ["a 127.14.0.1", "a", "3 of 3", "1", "ready", str(version), "in 29 days"]
+        well = [f"a {SUBNET}.1", "a", "3 of 3", "1", "ready", str(version), "in 29 days"]
         expect(first).to_have_text(well)
         expect(page.locator("#advice")).to_contain_text("The machine certificate on a, b, c expires")
         expect(page.locator("#advice article")).to_have_count(1)
 
         fleet.power_off()
-        expect(page.locator("#advice")).to_contain_text("such as https://127.14.0.2:18400")
+        expect(page.locator("#advice")).to_contain_text(f"such as https://{SUBNET}.2:18400")
         fleet.start("a"), fleet.start("b")
         expect(page.locator("#advice code").first).to_have_text("tollgate lost c --dir DIR")
-        expect(first).to_contain_text(["c 127.14.0.3", "0 of 3, no answer", "not ready"])
+        expect(first).to_contain_text([f"c {SUBNET}.3", "0 of 3, no answer", "not ready"])

@@ -6,8 +6,8 @@ import time
 import pytest
 from conftest import BINARY
 from released.cluster import Cluster, build, wait_until
-from released.record import assert_same, check
-from released.save import BACKUPS, FOLDERS, unpack
+from released.record import Record, assert_same, check
+from released.save import BACKUPS, FOLDERS, RECORD, unpack
 from released.write import INIT, rows
 
 ADDED_COLUMNS = {
@@ -78,14 +78,25 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
         cluster.binary = BINARY
         check_in_three_lives(cluster, record)
 
+        if commit != "d3b4137":
+            # Until the upgrade is finalized, the old release opens all that this one has written.
+            for cluster.binary in [build(commit), BINARY]:
+                cluster.stop()
+                start(cluster)
+                check(cluster, record)
+            cluster.run("upgrade", "finalize")
+            check(cluster, record)
+            cluster.power_off()
+            assert not list(tmp_path.glob("**/aside"))
+
         # The old release would take the new snapshots for damage, so it must refuse the folders.
         for path, text in files.items():
             if path.exists():
                 path.write_text(text)
         before, cluster.binary = stored_bytes(tmp_path), build(commit)
         launch(cluster)
-        logs = list(tmp_path.glob("**/logs/*.log"))
-        refusal = "and this program reads format 13"
+        logs = list(tmp_path.glob("**/*.log"))
+        refusal = {"d3b4137": "reads format 13", "288e0d4b": "reads formats 13 to 14"}[commit]
         wait_until(
             "it has refused",
             lambda: sum(refusal in log.read_text() for log in logs) >= len(cluster.machines),
@@ -93,23 +104,29 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
         assert stored_bytes(tmp_path) == before
 
 
+def without_old_root(event):
+    """A restored cluster has a new root token, and knows the old one only by its ID."""
+    return event | {"by": event["by_id"]} if event.get("by") == "root" else event
+
+
 @pytest.mark.parametrize("name", BACKUPS)
 def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
-    record = unpack(name, tmp_path)
+    unpack(name, tmp_path)
     assert name == f"backup-{json.loads((tmp_path / 'backup/manifest.json').read_text())['format']}"
     with Cluster(BINARY, tmp_path) as cluster:
         cluster.run("backup", "backup", "--verify")
         cluster.run("export", "again", "--from=backup")
         for table in ["balances.csv", "history.csv", "escrow.csv"]:
             added = dict.fromkeys(ADDED_COLUMNS.get(table, []), "")
-            saved = [row | added for row in rows(tmp_path / "export" / table)]
+            saved = [added | row for row in rows(tmp_path / "export" / table)]
             assert_same(rows(tmp_path / "again" / table), saved, table)
 
         cluster.run(*INIT, "--restore=backup", "--keep-tokens")
         for machine in cluster.machines:
             cluster.run("restore", "backup", f"--machine={machine}", f"--dir={machine}")
         start(cluster)
-        check(cluster, record)
+        saved = (tmp_path / RECORD).read_text()
+        check(cluster, Record(**json.loads(saved, object_hook=without_old_root)))
 
 
 @pytest.mark.parametrize("has_key", [True, False], ids=["with ca.key", "without"])

@@ -1,4 +1,4 @@
-"""Rolling upgrades, from this program to a separately built one with a made-up next version."""
+"""Rolling upgrades, from the last release to this program, and from that to a made-up successor."""
 
 import json
 import shutil
@@ -8,9 +8,9 @@ from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
-from conftest import BINARY as OLD
+from conftest import BINARY
 from released.cluster import PATIENCE_S, build, wait_until
-from released.fleet import Fleet, paying_over_http, repeating
+from released.fleet import SUBNET, Fleet, paying_over_http, repeating
 from test_released import stored_bytes
 
 in_both_layouts = pytest.mark.parametrize(
@@ -23,12 +23,21 @@ def successor():
     return build("successor")
 
 
+@pytest.fixture(
+    params=[pytest.param(it, marks=pytest.mark.xdist_group(it)) for it in ["288e0d4b", "successor"]]
+)
+def programs(request):
+    """The old one and the new one."""
+    other = build(request.param)
+    return (BINARY, other) if request.param == "successor" else (other, BINARY)
+
+
 @contextmanager
-def founded(folder, successor, *layout):
-    """Gives a cluster of the present release, as each program sees it, and the next version."""
-    with Fleet(OLD, folder) as old:
+def founded(folder, programs, *layout):
+    """Gives a cluster of the old program, as each program sees it, and the next version."""
+    with Fleet(programs[0], folder) as old:
         old.found(*layout)
-        yield old, old.by(successor), old.report("upgrade", "status")["active_version"] + 1
+        yield old, old.by(programs[1]), old.report("upgrade", "status")["active_version"] + 1
 
 
 def assert_whole(fleet):
@@ -40,7 +49,20 @@ def assert_whole(fleet):
     assert not [line for line in fleet.logs().splitlines() if "ERROR" in line]
 
 
-def has_new_rule(fleet):
+def has_new_rule(fleet, programs):
+    return counts_freezes(fleet) if programs[1] == BINARY else rounds_times(fleet)
+
+
+def counts_freezes(fleet):
+    """From version 18 on, a wallet counts its freezes."""
+    wallet = time.time_ns() // 1000
+    with fleet.connect() as http:
+        http.post("/v1/wallets", json={"id": wallet}).raise_for_status()
+        http.patch(f"/v1/wallets/{wallet}", json={"frozen": True}).raise_for_status()
+        return http.get(f"/v1/wallets/{wallet}").json().get("freeze_version", 0) > 0
+
+
+def rounds_times(fleet):
     """The successor's books keep their time in hundredths of a second."""
     with fleet.connect() as http:
         http.post("/v1/wallets", json={"id": 1}).raise_for_status()
@@ -58,9 +80,9 @@ def back_up(fleet, name):
 
 @in_both_layouts
 def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
-    layout, successor, tmp_path
+    layout, programs, tmp_path
 ):
-    with founded(tmp_path, successor, *layout) as (old, new, version):
+    with founded(tmp_path, programs, *layout) as (old, new, version):
         [folder_format], backup_format = old.formats(), back_up(old, "before")
         with paying_over_http(old), repeating(lambda: new.bench(5)):
             with repeating(lambda: old.bench(7)):
@@ -71,7 +93,7 @@ def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
                 new.restart("b", "c")
                 assert "Run the new one" in old.refusal(3, "upgrade", "finalize")
 
-                assert (new.formats(), has_new_rule(new)) == ({folder_format}, False)
+                assert (new.formats(), has_new_rule(new, programs)) == ({folder_format}, False)
                 assert back_up(new, "during") == backup_format
                 old.run("backup", "during", "--verify")
                 old.restart("a", "b", "c")
@@ -79,7 +101,7 @@ def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
 
             assert new.report("upgrade", "finalize")["active_version"] == version
             assert new.report("upgrade", "finalize")["state"] == "finalized"
-            assert (new.formats(), has_new_rule(new)) == ({folder_format + 1}, True)
+            assert (new.formats(), has_new_rule(new, programs)) == ({folder_format + 1}, True)
             assert back_up(new, "after") == backup_format + 1
             new.restart("b")
         assert new.report("status")["warnings"] == []
@@ -90,8 +112,8 @@ def test_machines_go_forward_and_back_and_are_finalized_with_no_failed_request(
 
 
 @in_both_layouts
-def test_an_upgrade_and_its_finalizing_are_interrupted_and_go_on(layout, successor, tmp_path):
-    with founded(tmp_path, successor, *layout) as (old, new, version):
+def test_an_upgrade_and_its_finalizing_are_interrupted_and_go_on(layout, programs, tmp_path):
+    with founded(tmp_path, programs, *layout) as (old, new, version):
         [folder_format] = old.formats()
         with repeating(lambda: new.bench(20, is_gentle=False)):
             new.restart("a", "b")
@@ -111,26 +133,26 @@ def test_an_upgrade_and_its_finalizing_are_interrupted_and_go_on(layout, success
             assert "half finalized" in new.refusal(3, "upgrade", "finalize")
             status = new.report("status")
             assert (status["active_version"], status["accepted_version"]) == (version - 1, version)
-            assert not has_new_rule(new)
+            assert not has_new_rule(new, programs)
             new.power_off()
             obstacle.rmdir()
             new.up()
             new.wait_until_healthy()
             assert new.report("upgrade", "status")["state"] == "half_finalized"
             assert new.report("upgrade", "finalize")["active_version"] == version
-        assert (new.formats(), has_new_rule(new)) == ({folder_format + 1}, True)
+        assert (new.formats(), has_new_rule(new, programs)) == ({folder_format + 1}, True)
         new.bench(2)
         assert_whole(new)
 
 
 @in_both_layouts
 def test_after_finalizing_the_old_program_is_refused_and_discards_nothing(
-    layout, successor, tmp_path
+    layout, programs, tmp_path
 ):
-    with founded(tmp_path, successor, *layout) as (old, new, version):
+    with founded(tmp_path, programs, *layout) as (old, new, version):
         new.restart("a", "b", "c")
-        flags = ["--machine=a", "--secrets=secrets", "--listen=127.14.0.9:18400"]
-        with subprocess.Popen([OLD, "gateway", *flags], cwd=tmp_path) as forgotten:
+        flags = ["--machine=a", "--secrets=secrets", f"--listen={SUBNET}.9:18400"]
+        with subprocess.Popen([old.binary, "gateway", *flags], cwd=tmp_path) as forgotten:
             try:
                 wait_until("it connects", lambda: new.report("upgrade", "status")["obstacles"])
                 assert "gateway at 127." in new.refusal(3, "upgrade", "finalize")
@@ -164,20 +186,20 @@ def test_after_finalizing_the_old_program_is_refused_and_discards_nothing(
 
 
 def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_backup(
-    successor, tmp_path
+    programs, tmp_path
 ):
     def folder(name):
         (tmp_path / name).mkdir()
         return tmp_path / name
 
-    for name, program in [("old", OLD), ("new", successor)]:
+    for name, program in zip(["old", "new"], programs, strict=True):
         with Fleet(program, folder(name)) as fleet:
             fleet.found()
             status, formats = fleet.report("upgrade", "status"), fleet.formats()
-            assert (status["state"], has_new_rule(fleet)) == ("finalized", name == "new")
+            assert (status["state"], has_new_rule(fleet, programs)) == ("finalized", name == "new")
             fleet.bench(1)
             back_up(fleet, "backup")
-        with Fleet(successor, folder(f"restored-{name}")) as restorer:
+        with Fleet(programs[1], folder(f"restored-{name}")) as restorer:
             restorer.init(f"--restore=../{name}/backup")
             for it in restorer.machines:
                 restorer.run("restore", f"../{name}/backup", f"--machine={it}", f"--dir={it}")
@@ -185,7 +207,9 @@ def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_bac
             fleet.up()
             assert_whole(fleet)
             assert (fleet.report("upgrade", "status"), fleet.formats()) == (status, formats)
-    assert "is too old" in fleet.by(OLD).refusal(1, "up", "--machine=a", "--dir=fresh", "--found")
+    assert "is too old" in fleet.by(programs[0]).refusal(
+        1, "up", "--machine=a", "--dir=fresh", "--found"
+    )
 
 
 @pytest.mark.parametrize(
@@ -199,7 +223,7 @@ def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_bac
 def test_each_change_of_the_successor_would_be_noticed_if_it_did_not_wait(
     change, machines, complaint, successor, tmp_path, monkeypatch
 ):
-    with founded(tmp_path, successor) as (old, new, _):
+    with founded(tmp_path, (BINARY, successor)) as (old, new, _):
         with old.client() as ledger:
             ledger.open_wallets([3, 4])
             ledger.issue(key="funds", to=3, amount=1000)

@@ -1,6 +1,7 @@
 """Machines that each run a release of their own, and a load that goes on while they change."""
 
 import json
+import os
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
@@ -16,6 +17,8 @@ from .cluster import PATIENCE_S, Cluster
 from .write import SHAPE
 
 SHARDS = 3
+# Each of pytest's processes has addresses of its own.
+SUBNET = "127.14." + os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw")
 TIERS: list[Tier] = ["instant", "fast", "safe"]
 _first_wallets = count(1_000_000, 1_000_000)
 
@@ -24,7 +27,7 @@ class Fleet(Cluster):
     """Machines `a`, `b` and `c`, which lead one shard each."""
 
     def init(self, *flags: str) -> None:
-        machines = [f"{name}=127.14.0.{host}:18400" for host, name in enumerate("abc", 1)]
+        machines = [f"{name}={SUBNET}.{host}:18400" for host, name in enumerate("abc", 1)]
         self.run("init", "--base-port=18401", *SHAPE, *machines, *flags)
 
     def found(self, *flags: str) -> None:

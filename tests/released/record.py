@@ -1,6 +1,7 @@
 """What clients were told, and the check that a later release tells them the same."""
 
 import json
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -33,6 +34,10 @@ class Record:
     # The lines of `tollgate set` for the values that were changed with it.
     live_settings: list[str] = field(default_factory=list)
     issued: int = 0
+    # The audit's sums for each asset but the default.
+    assets: Json = field(default_factory=dict)
+    # Holds that must be active until they expire.
+    holds: list[Json] = field(default_factory=list)
 
 
 def ask(gateway: httpx.Client, method: str, path: str, body: object = None) -> httpx.Response:
@@ -100,6 +105,11 @@ def assert_same(found: Any, recorded: Any, place: str) -> None:
         assert found == recorded, f"{place} is {found}, and was {recorded}"
 
 
+def check_tokens(cluster: Cluster, record: Record) -> None:
+    for token, statuses in record.tokens.items():
+        assert_same(try_token(cluster, token, first_payment(record)), statuses, token)
+
+
 def check(cluster: Cluster, record: Record) -> None:
     """Sends every old key again, and finds every balance and event. It moves no money."""
     with cluster.connect() as gateway:
@@ -122,6 +132,11 @@ def check(cluster: Cluster, record: Record) -> None:
                 ), event
         audit = ask(gateway, "POST", "/v1/checkpoints").json()
         assert_same(audit, {"balanced": True, "issued": record.issued, "escrow": 0}, "the audit")
-    for token, statuses in record.tokens.items():
-        assert_same(try_token(cluster, token, first_payment(record)), statuses, token)
+        assert_same(audit.get("assets", {}), record.assets, "the audit's assets")
+        for hold in record.holds:
+            is_over = time.time() * 1000 > hold["expires_at_ms"]
+            end = {"status": "expired", "remaining": 0, "released": hold["remaining"]}
+            found = ask(gateway, "GET", f"/v1/holds/{hold['id']}").json()
+            assert_same(found, hold | end if is_over else hold, hold["id"])
+    check_tokens(cluster, record)
     assert_same(live_settings(cluster), record.live_settings, "the live settings")

@@ -8,26 +8,32 @@ from dataclasses import asdict
 from pathlib import Path
 
 from .cluster import Cluster, build
+from .market import MarketWriter
 from .record import Record
-from .write import write_backup, write_folders, write_forgetful_folder
+from .write import Writer, write_backup, write_folders, write_forgetful_folder
 
 SAMPLES = Path(__file__).with_name("samples")
 RECORD = "record.json"
 
 # Each sample's name, the commit of the release that writes it, and how.
 Recipes = dict[str, tuple[str, Callable[[Cluster], Record]]]
+ALONE = "--process-per-replica"
 FOLDERS: Recipes = {
-    "folder-13-shared": ("d3b4137", write_folders),
-    "folder-13-process-per-replica": (
-        "d3b4137",
-        lambda cluster: write_folders(cluster, "--process-per-replica"),
+    "folder-13-shared": ("d3b4137", lambda it: write_folders(Writer(it))),
+    "folder-13-process-per-replica": ("d3b4137", lambda it: write_folders(Writer(it), ALONE)),
+    "folder-13-forgetful": ("d3b4137", lambda it: write_forgetful_folder(Writer(it))),
+    "folder-14-shared": ("288e0d4b", lambda it: write_folders(MarketWriter(it))),
+    "folder-14-process-per-replica": (
+        "288e0d4b",
+        lambda it: write_folders(MarketWriter(it), ALONE),
     ),
-    "folder-13-forgetful": ("d3b4137", write_forgetful_folder),
+    "folder-14-forgetful": ("288e0d4b", lambda it: write_forgetful_folder(MarketWriter(it))),
 }
 BACKUPS: Recipes = {
-    "backup-6": ("22038bf", write_backup),
-    "backup-7": ("6306e1d", write_backup),
-    "backup-8": ("d3b4137", write_backup),
+    "backup-6": ("22038bf", lambda it: write_backup(Writer(it))),
+    "backup-7": ("6306e1d", lambda it: write_backup(Writer(it))),
+    "backup-8": ("d3b4137", lambda it: write_backup(Writer(it))),
+    "backup-9": ("288e0d4b", lambda it: write_backup(MarketWriter(it), is_incremental=True)),
 }
 
 
@@ -52,8 +58,9 @@ def main() -> None:
         ):
             (cluster.folder / RECORD).write_text(json.dumps(asdict(write(cluster)), indent=1))
             with tarfile.open(path, "x:xz") as sample:
-                for part in ["."] if name in FOLDERS else ["backup", "export", RECORD]:
-                    sample.add(cluster.folder / part, part, filter=without_logs)
+                for part in ["."] if name in FOLDERS else ["base", "backup", "export", RECORD]:
+                    if (cluster.folder / part).exists():
+                        sample.add(cluster.folder / part, part, filter=without_logs)
         print(f"Saved {path.name}.")
 
 

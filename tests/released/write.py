@@ -17,10 +17,9 @@ from .record import (
     Json,
     Record,
     ask,
-    first_payment,
+    check_tokens,
     live_settings,
     read_events,
-    try_token,
 )
 
 # Two groups of three, so that some shards can go on while the others are down.
@@ -76,17 +75,15 @@ class Writer:
         path = f"/v1/transfers/{answer['id']}?wait=safe&ticket={answer['ticket']}"
         self.record.reads[path] = {"status": status, "to": answer["to"], "amount": answer["amount"]}
 
+    def grant(self, name: str, statuses: list[int], *flags: str) -> None:
+        self.record.tokens[self.cluster.run("token", "create", name, *flags).strip()] = statuses
+
     def administer(self) -> None:
         """Makes tokens, revokes one, and changes a live setting."""
         self.cluster.wait_until_healthy()
-        for name, scopes in [
-            ("reader", "read"),
-            ("shop", "read,transfer"),
-            ("gone", "read,transfer,issue,admin"),
-        ]:
-            self.record.tokens[
-                self.cluster.run("token", "create", name, f"--scopes={scopes}").strip()
-            ] = []
+        self.grant("reader", [200, 403], "--scopes=read")
+        self.grant("shop", [200, 200], "--scopes=read,transfer")
+        self.grant("gone", [401, 401], "--scopes=read,transfer,issue,admin")
         self.cluster.run("token", "revoke", "gone")
         self.cluster.run("set", f"caps.amount={INSTANT_MAX}")
 
@@ -143,13 +140,11 @@ class Writer:
             record.streams.append(
                 {"shard": shard, "cursor": cursors[-6], "events": list(events[-5:])}
             )
-        record.tokens = {
-            token: try_token(self.cluster, token, first_payment(record)) for token in record.tokens
-        }
-        assert list(record.tokens.values()) == [[200, 403], [200, 200], [401, 401]], record.tokens
+        check_tokens(self.cluster, record)
         record.live_settings = live_settings(self.cluster)
         assert record.live_settings
-        record.issued = self.call("POST", "/v1/checkpoints")["issued"]
+        audit = self.call("POST", "/v1/checkpoints")
+        record.issued, record.assets = audit["issued"], audit.get("assets", {})
 
     def expect_end(self, request: Json) -> None:
         """Adds to what was observed the end that a later fast payment from `PAYER` must come to."""
@@ -169,9 +164,9 @@ def without_prose(answer: httpx.Response) -> Json:
     return {name: value for name, value in answer.json().items() if name != "detail"}
 
 
-def found(cluster: Cluster, *flags: str) -> Writer:
+def found(writer: Writer, *flags: str) -> None:
     """Leaves a running cluster with a retention, and snapshots and text keys from before that."""
-    writer = Writer(cluster)
+    cluster = writer.cluster
     cluster.run(*INIT, *NEW)
     cluster.up("--found", *flags)
     writer.administer()
@@ -181,12 +176,12 @@ def found(cluster: Cluster, *flags: str) -> Writer:
     cluster.change_settings(snapshot_bytes=NO_MORE_SNAPSHOTS, retention_hours=24.0)
     cluster.up()
     writer.work(300, has_dated_keys=True)
-    return writer
 
 
-def write_folders(cluster: Cluster, *flags: str) -> Record:
+def write_folders(writer: Writer, *flags: str) -> Record:
     """Leaves folders as a crash does, with a move in the logs' tails and money in escrow."""
-    writer = found(cluster, *flags)
+    cluster = writer.cluster
+    found(writer, *flags)
     snapshots = {path: path.read_bytes() for path in cluster.folder.glob("*/*/*/snapshot")}
     groups = [{seat["machine"] for seat in shard["seats"]} for shard in cluster.file["shards"]]
     away = next(shard for shard, group in enumerate(groups) if group.isdisjoint(groups[0]))
@@ -209,9 +204,9 @@ def write_folders(cluster: Cluster, *flags: str) -> Record:
     return writer.record
 
 
-def write_forgetful_folder(cluster: Cluster) -> Record:
+def write_forgetful_folder(writer: Writer) -> Record:
     """Leaves a dev cluster that has forgotten its first events, and now keeps a century."""
-    writer = Writer(cluster)
+    cluster = writer.cluster
     cluster.dev(*SHAPE, *NEW, "--machines=3", "--set=retention_hours=0.002")
     writer.administer()
     writer.work(PAYER, has_dated_keys=True)
@@ -234,9 +229,14 @@ def write_forgetful_folder(cluster: Cluster) -> Record:
     return writer.record
 
 
-def write_backup(cluster: Cluster) -> Record:
+def write_backup(writer: Writer, is_incremental: bool = False) -> Record:
     """Leaves a `backup` with money in escrow in the cluster's folder, and its `export`."""
-    writer = found(cluster)
+    cluster = writer.cluster
+    found(writer)
+    if is_incremental:
+        cluster.run("backup", "base")
+        writer.work(400, has_dated_keys=True)
+    flags = ["--base=base"] if is_incremental else []
     writer.observe()
     record, observed = writer.record, len(writer.record.requests)
 
@@ -244,7 +244,7 @@ def write_backup(cluster: Cluster) -> Record:
         for name in ["backup", "export"]:
             shutil.rmtree(cluster.folder / name, ignore_errors=True)
         with ThreadPoolExecutor() as pool:
-            backup = pool.submit(cluster.run, "backup", "backup")
+            backup = pool.submit(cluster.run, "backup", "backup", *flags)
             while not backup.done():
                 writer.pay(PAYER, PAYER + 1 + len(record.requests) % (SHARDS - 1), 29, "fast")
             backup.result()
