@@ -9,13 +9,14 @@
 use std::{
     collections::HashMap,
     hash::Hash,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Instant,
 };
 
 use hyper::header::HeaderValue;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
+use tollgate_ledger::TokenId;
 use tollgate_wire::Token;
 
 use crate::{extract::token_text, listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
@@ -47,6 +48,8 @@ pub struct Slot {
     place: Mutex<Option<OwnedSemaphorePermit>>,
     /// The last token that it has shown.
     token: Mutex<Option<Token>>,
+    /// The token that it had shown at its first success.
+    owner: OnceLock<TokenId>,
     /// Cancelled when the connection should finish its request and close.
     pub closing: CancellationToken,
 }
@@ -54,7 +57,8 @@ pub struct Slot {
 impl Slot {
     pub fn new(now: Instant, closing: CancellationToken) -> Arc<Self> {
         let usage = Mutex::new(Usage::Unauthenticated { accepted: now });
-        Arc::new(Self { usage, place: Mutex::default(), token: Mutex::default(), closing })
+        let (place, token, owner) = Default::default();
+        Arc::new(Self { usage, place, token, owner, closing })
     }
 
     /// Keeps a newcomer's place until a request that needs a token succeeds.
@@ -98,9 +102,15 @@ impl Slot {
         lock(&self.token).clone()
     }
 
+    /// Whose share its streams of HTTP/2 take. Their own tokens have not been checked yet.
+    pub fn owner(&self) -> TokenId {
+        self.owner.get().copied().unwrap_or_default()
+    }
+
     /// Notes that a request on this connection has succeeded.
     pub fn note_success(&self, now: Instant, route: RouteClass) {
         if route != RouteClass::Public {
+            self.owner.get_or_init(|| self.token().map(|it| it.id()).unwrap_or_default());
             *lock(&self.place) = None;
         }
         let mut usage = self.usage();

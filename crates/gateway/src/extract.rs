@@ -11,7 +11,7 @@ use http_body_util::BodyExt;
 use serde::{Deserialize, de::DeserializeOwned};
 use tokio::sync::SemaphorePermit;
 use tollgate_client::Client;
-use tollgate_ledger::Scope;
+use tollgate_ledger::{Scope, TokenId};
 use tollgate_wire::Token;
 
 use crate::{
@@ -81,6 +81,11 @@ pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
 pub fn token_text(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
     (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then_some(token)
+}
+
+/// The ID of that token, or the default ID if there is none.
+pub fn token_id(authorization: Option<&HeaderValue>) -> TokenId {
+    authorization.and_then(token_in).map(|token| token.id()).unwrap_or_default()
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as

@@ -11,17 +11,17 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
-use tollgate_ledger::{ShardId, Tier, TokenNames, WalletId};
+use tollgate_ledger::{ShardId, Tier, TokenId, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
     api::{Code, Problem},
+    budget::{Budget, Charge},
     unix_ms,
 };
 
-/// The most feeds followed at once. A stream follows one for each shard that it covers.
+/// The most feeds followed for one token. A stream follows one for each shard that it covers.
 const FEEDS_MAX: usize = 2_048;
 /// A page is this, divided among the feeds open when it is asked for. So even if each reader stalls
 /// as it comes, all of them hold under five times as many items.
@@ -116,23 +116,23 @@ pub async fn before_beginning(client: &Client, shard: ShardId, wallet: Option<Wa
 
 /// The feeds that one process follows.
 #[derive(Clone)]
-pub struct Feeds(Arc<Semaphore>);
+pub struct Feeds(Budget);
 
 impl Default for Feeds {
     fn default() -> Self {
-        Self(Semaphore::new(FEEDS_MAX).into())
+        Self(Budget::new(FEEDS_MAX))
     }
 }
 
 impl Feeds {
     pub(crate) fn count(&self) -> usize {
-        FEEDS_MAX - self.0.available_permits()
+        self.0.used()
     }
 
     /// Room for a stream's feeds, until it is dropped.
-    pub fn reserve(&self, feeds: usize) -> Result<OwnedSemaphorePermit, Problem> {
-        let room = self.0.clone().try_acquire_many_owned(feeds as u32);
-        room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))
+    pub(crate) fn reserve(&self, token: TokenId, feeds: usize) -> Result<Charge, Problem> {
+        let room = self.0.take(token, feeds);
+        room.ok_or_else(|| Problem::new(Code::Overloaded, "too many streams are open"))
     }
 
     /// Everything on `shard` after `start`, for ever.

@@ -38,6 +38,7 @@ use tokio::{
 use tokio_util::sync::DropGuard;
 
 use crate::{
+    budget::{Budget, Charge},
     connections::Slot,
     listener::{IDLE_TIME_MAX, UNREAD_TIME_MAX},
     unread_bodies::UnreadBodies,
@@ -54,7 +55,7 @@ pub const PROGRESS_BYTES: usize = 4 << 10;
 /// The places for streams beyond each connection's first.
 #[derive(Clone)]
 pub struct StreamPlaces {
-    authenticated: Arc<Semaphore>,
+    authenticated: Budget,
     /// Kept apart, so that callers without a token cannot use up the others.
     unauthenticated: Arc<Semaphore>,
     /// Held only until a leader has said whether the stream's token is valid.
@@ -64,7 +65,7 @@ pub struct StreamPlaces {
 impl StreamPlaces {
     pub fn new(connections_max: usize) -> Self {
         Self {
-            authenticated: Semaphore::new(connections_max).into(),
+            authenticated: Budget::new(connections_max),
             unauthenticated: Semaphore::new(connections_max / 4).into(),
             checking: Semaphore::new(connections_max / 4).into(),
         }
@@ -72,14 +73,19 @@ impl StreamPlaces {
 
     fn take(&self, slot: &Slot, has_token: bool) -> Result<Place, h2::Error> {
         if slot.is_authenticated(Instant::now().into_std()) {
-            return take_from(&self.authenticated).map(|_permit| Place::Shared { _permit });
+            return self.take_authenticated(slot);
         }
         match take_from(&self.unauthenticated) {
             Err(_) if has_token => {
                 take_from(&self.checking).map(|_permit| Place::Checking { _permit })
             }
-            taken => taken.map(|_permit| Place::Shared { _permit }),
+            taken => taken.map(|_permit| Place::Unauthenticated { _permit }),
         }
+    }
+
+    fn take_authenticated(&self, slot: &Slot) -> Result<Place, h2::Error> {
+        let _charge = self.authenticated.take(slot.owner(), 1).ok_or(h2::Reason::REFUSED_STREAM)?;
+        Ok(Place::Authenticated { _charge })
     }
 }
 
@@ -90,7 +96,10 @@ fn take_from(places: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, h2::Error>
 enum Place {
     /// The one that its connection always has.
     Own,
-    Shared {
+    Authenticated {
+        _charge: Charge,
+    },
+    Unauthenticated {
         _permit: OwnedSemaphorePermit,
     },
     Checking {
@@ -247,7 +256,7 @@ impl Stream {
 
     /// Moves it to a place of those for authenticated callers, if one is free.
     pub fn note_valid_token(&mut self, places: &StreamPlaces) -> Result<(), h2::Error> {
-        self.place = Place::Shared { _permit: take_from(&places.authenticated)? };
+        self.place = places.take_authenticated(&self.streams.slot)?;
         Ok(())
     }
 }

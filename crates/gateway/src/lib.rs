@@ -61,15 +61,22 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
-use tokio::{runtime::Handle, sync::Semaphore, task::spawn_blocking, time::sleep};
+use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 use tollgate_ledger::Tier;
 use tollgate_wire::{Cluster, tls::CompanyCertificate};
 
 use crate::{
-    budget::Budgets, certificates::Certificates, feed::Feeds, hint::Hints, metrics::Meters,
-    middleware::Middleware, routes::ClusterJson, survey::Surveyor, threads::OwnClient,
+    budget::{Budget, Budgets},
+    certificates::Certificates,
+    feed::Feeds,
+    hint::Hints,
+    metrics::Meters,
+    middleware::Middleware,
+    routes::ClusterJson,
+    survey::Surveyor,
+    threads::OwnClient,
     tokens::KnownTokens,
 };
 
@@ -134,7 +141,7 @@ struct Shared {
     known_tokens: KnownTokens,
     cluster_json: ClusterJson,
     /// Places for lookups that wait long. They may hold a fifth of the connections.
-    long_polls: Semaphore,
+    long_polls: Budget,
     feeds: Feeds,
     stopping: CancellationToken,
 }
@@ -178,7 +185,7 @@ pub async fn run_on_threads(
         budgets: Budgets::new(),
         known_tokens: KnownTokens::default(),
         cluster_json: ClusterJson::default(),
-        long_polls: Semaphore::new(connections_max / 5),
+        long_polls: Budget::new(connections_max / 5),
         feeds: Feeds::default(),
         stopping: CancellationToken::new(),
     });

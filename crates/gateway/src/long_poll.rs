@@ -7,15 +7,12 @@
 
 use std::time::{Duration, Instant};
 
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout_at},
-};
+use tokio::time::{sleep, timeout_at};
 use tollgate_client::{Client, Error, ErrorKind, Outcome};
 use tollgate_ledger::{Scope, ShardId, Status, Tier, TransferId};
 use tollgate_wire::{Refusal, Ticket};
 
-use crate::{DEADLINE, api::Problem, tokens};
+use crate::{DEADLINE, api::Problem, budget::Budget, tokens};
 
 /// How long a lookup may wait for healthy shards without a place.
 const SHORT_WAIT: Duration = Duration::from_secs(1);
@@ -38,12 +35,7 @@ enum Slice {
 
 impl LongPoll<'_> {
     /// The status once it satisfies `wait`, or as it is when the time is up or no place is free.
-    pub async fn run(
-        &self,
-        places: &Semaphore,
-        wait: Tier,
-        end: Instant,
-    ) -> Result<Outcome, Problem> {
+    pub async fn run(&self, places: &Budget, wait: Tier, end: Instant) -> Result<Outcome, Problem> {
         let time_left = || end.saturating_duration_since(Instant::now());
         let mut place = None;
         while wait != Tier::Instant && !time_left().is_zero() {
@@ -60,7 +52,7 @@ impl LongPoll<'_> {
                 let scope = if self.ticket.is_some() { Scope::Transfer } else { Scope::Read };
                 let caller = self.client.with_deadline(time_left().min(DEADLINE));
                 place = match tokens::authorize(&caller, scope).await {
-                    Ok(()) => places.try_acquire().ok(),
+                    Ok(()) => places.take(caller.token_id(), 1),
                     Err(problem) if problem.is_transient() => None,
                     Err(problem) => return Err(problem),
                 };
@@ -128,7 +120,7 @@ mod tests {
         "#;
         let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
         let lookup = LongPoll { client: &client, id: "1:k".parse().unwrap(), ticket: None };
-        let (places, patient) = (Semaphore::new(1), client.with_deadline(DEADLINE * 3 / 2));
+        let (places, patient) = (Budget::new(1), client.with_deadline(DEADLINE * 3 / 2));
         tokio::select! {
             biased;
             answer = lookup.run(&places, Tier::Instant, Instant::now() + 2 * DEADLINE) => {

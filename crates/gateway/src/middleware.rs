@@ -8,7 +8,11 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Router,
     body::{Body, HttpBody},
-    http::{HeaderValue, Method, Request, header::CACHE_CONTROL, request::Parts},
+    http::{
+        HeaderValue, Method, Request,
+        header::{AUTHORIZATION, CACHE_CONTROL},
+        request::Parts,
+    },
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -24,6 +28,7 @@ use crate::{
     api::{Code, Effect, Problem},
     budget::{Budget, Charge},
     contract::Contract,
+    extract::token_id,
     extract::{Raw, turned_away},
     listener::Handler,
     origin,
@@ -109,11 +114,13 @@ impl Middleware {
     async fn route(&self, parts: Parts, body: Charged<Vec<u8>>) -> Result<Response, Problem> {
         let effect = (!parts.method.is_safe()).then_some(Effect::Unknown);
         let budget = self.budget_for_answer(&parts);
+        let authorization = parts.headers.get(AUTHORIZATION).cloned();
         let request = Request::from_parts(parts, Body::from(body.bytes));
         let Ok(response) = self.router.clone().call(request).await;
         drop(body.charge);
         let Some(budget) = budget else { return Ok(response) };
-        charge_if_large(budget, response).await.map_err(|full| Problem { effect, ..full })
+        let charged = charge_if_large(budget, authorization, response).await;
+        charged.map_err(|full| Problem { effect, ..full })
     }
 
     /// The large answers that need no token are shared by all who ask, and so are not charged.
@@ -151,13 +158,14 @@ impl Middleware {
                 return Err(Problem::new(Code::BodyTooLarge, "a body is at most 4 MiB; split it"));
             }
             match &mut read.charge {
-                Some(charge) => charge.merge(budgets.writes.charge(data.len())?),
+                Some(charge) => charge.grow(data.len())?,
                 None if size <= SMALL_BODY_BYTES => {}
                 None => {
                     let _unread = parts.extensions.get().map(UnreadBodies::add);
                     // Only batches and bulk openings need a large body, and both need this scope.
                     Box::pin(known_tokens.check(client, &parts.headers, Scope::Transfer)).await?;
-                    read.charge = Some(budgets.writes.charge(size)?);
+                    let token = token_id(parts.headers.get(AUTHORIZATION));
+                    read.charge = Some(budgets.writes.charge(token, size)?);
                 }
             }
             read.bytes.extend_from_slice(data);
@@ -178,12 +186,16 @@ impl Middleware {
     }
 }
 
-async fn charge_if_large(budget: &Budget, response: Response) -> Result<Response, Problem> {
+async fn charge_if_large(
+    budget: &Budget,
+    authorization: Option<HeaderValue>,
+    response: Response,
+) -> Result<Response, Problem> {
     if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_ANSWER_BYTES) {
         return Ok(response);
     }
     let (parts, body) = response.into_parts();
     let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
-    let charge = Some(budget.charge(bytes.len())?);
+    let charge = Some(budget.charge(token_id(authorization.as_ref()), bytes.len())?);
     Ok(Response::from_parts(parts, Bytes::from_owner(Charged { bytes, charge }).into()))
 }

@@ -15,7 +15,7 @@ use std::{
     },
 };
 
-use tollgate_replica::{Allowance, FetchTurn, Urgency, Usage};
+use tollgate_replica::{Allowance, FetchTurn, Room, Urgency, Usage};
 use tollgate_wire::Node;
 
 /// How many replicas may have their books frozen for a snapshot.
@@ -28,6 +28,8 @@ pub struct Pools {
     pub log_bytes: usize,
     /// For what leaders hold on behalf of clients.
     pub request_bytes: usize,
+    /// For the books of all replicas, in wallets.
+    pub wallets: usize,
     /// How many snapshots are fetched at a time, and how many are sent. As many again are sent to
     /// replicas that a majority needs, and as many again to those whose shards have stalled for them.
     pub copies: usize,
@@ -35,7 +37,7 @@ pub struct Pools {
 
 impl Default for Pools {
     fn default() -> Self {
-        Self { log_bytes: 384 << 20, request_bytes: 256 << 20, copies: 4 }
+        Self { log_bytes: 384 << 20, request_bytes: 256 << 20, wallets: 42 << 20, copies: 4 }
     }
 }
 
@@ -54,6 +56,8 @@ pub(crate) struct Budget {
     /// The sums of all charges.
     borrowed_log_bytes: Sum,
     request_bytes: Sum,
+    size_in_wallets: Sum,
+    wallets: Sum,
     frozen: Sum,
     snapshot_transfers: Sum,
     needed_snapshot_transfers: Sum,
@@ -99,7 +103,7 @@ impl Budget {
         if replicas == 1 {
             return Allowance::UNLIMITED;
         }
-        let Pools { log_bytes, request_bytes, copies } = self.pools;
+        let Pools { log_bytes, request_bytes, copies, .. } = self.pools;
         let has_turn =
             own.usage.fetch.is_some() && self.fetchers().first(copies).any(|it| it == node);
         let limit = |pool: usize, taken| share(pool, replicas) + (pool / 2).saturating_sub(taken);
@@ -107,6 +111,7 @@ impl Budget {
             log_share_bytes: share(log_bytes, replicas),
             log_bytes: limit(log_bytes, self.borrowed_log_bytes.get()),
             request_bytes: limit(request_bytes, self.request_bytes.get()),
+            room: self.room(),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             snapshot_transfers: copies
@@ -117,6 +122,18 @@ impl Budget {
             stalled_snapshot_transfers: copies.saturating_sub(
                 self.stalled_snapshot_transfers.get() - own.usage.stalled_snapshot_transfers,
             ),
+        }
+    }
+
+    /// Holds can always have an eighth of the pool. Wallets never go away, and so would stop them for good.
+    fn room(&self) -> Room {
+        let size = self.size_in_wallets.get();
+        if size < self.pools.wallets {
+            Room::WalletsAndHolds
+        } else if size.saturating_sub(self.wallets.get()) < self.pools.wallets / 8 {
+            Room::Holds
+        } else {
+            Room::Nothing
         }
     }
 
@@ -132,6 +149,8 @@ impl Budget {
         let old = std::mem::replace(charge, Charge { usage, borrowed_log_bytes });
         self.borrowed_log_bytes.replace(old.borrowed_log_bytes, borrowed_log_bytes);
         self.request_bytes.replace(old.usage.request_bytes, usage.request_bytes);
+        self.size_in_wallets.replace(old.usage.size_in_wallets, usage.size_in_wallets);
+        self.wallets.replace(old.usage.wallets, usage.wallets);
         self.frozen.replace(old.usage.is_frozen.into(), usage.is_frozen.into());
         self.snapshot_transfers.replace(old.usage.snapshot_transfers, usage.snapshot_transfers);
         self.needed_snapshot_transfers

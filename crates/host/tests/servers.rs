@@ -15,7 +15,9 @@ use tollgate_consensus::{Disk, Limits, Position, Record, Recovered};
 use tollgate_host::{
     Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, Shared, SnapshotOrder, Stop,
 };
-use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, VERSION_18, Version, WalletId,
+};
 use tollgate_replica::{Boot, Replica};
 use tollgate_wire::{
     Call, Cluster, LoopId, Machine, Node, Placement, Refusal, Request, Settings, Shard, Trouble,
@@ -25,8 +27,12 @@ const STEP: Duration = Duration::from_millis(2);
 const SECOND: usize = 500;
 const SHARDS: u16 = 16;
 const COPIES_MAX: usize = 4;
-const SMALL_POOLS: Pools =
-    Pools { log_bytes: 256 << 10, request_bytes: 16 << 20, copies: COPIES_MAX };
+const SMALL_POOLS: Pools = Pools {
+    log_bytes: 256 << 10,
+    request_bytes: 16 << 20,
+    wallets: usize::MAX,
+    copies: COPIES_MAX,
+};
 
 struct Now(Instant);
 
@@ -74,10 +80,22 @@ impl Servers {
     }
 
     fn evicting(shards: u16, seats: u8, pools: Pools, evicted_entries: u64) -> Self {
+        Self::uneven(shards, &vec![pools; seats.into()], evicted_entries, None)
+    }
+
+    /// Each machine has its own pools.
+    fn uneven(
+        shards: u16,
+        pools: &[Pools],
+        evicted_entries: u64,
+        first_version: Option<Version>,
+    ) -> Self {
+        let seats = pools.len() as u8;
         let settings = Settings { snapshot_bytes: 4_096, ..Settings::default() };
-        let (cluster, now) = (Arc::new(cluster(shards, seats, settings)), Instant::now());
-        let host = |_| Host::of_loop(LoopId::ONLY, Shared::new(pools), cluster.clone(), now);
-        let mut hosts: Vec<_> = (0..seats).map(host).collect();
+        let cluster = Arc::new(Cluster { first_version, ..cluster(shards, seats, settings) });
+        let now = Instant::now();
+        let host = |&pools| Host::of_loop(LoopId::ONLY, Shared::new(pools), cluster.clone(), now);
+        let mut hosts: Vec<_> = pools.iter().map(host).collect();
         for (number, node) in (0_u64..).zip(cluster.nodes()) {
             let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
             let (cluster, recovered) = (cluster.clone(), Recovered::new(Disk::Founding, snapshot));
@@ -781,4 +799,37 @@ fn the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_i
     servers.hosts[1].handle_refusal(liar, forged);
     servers.run(3 * SECOND);
     assert_eq!(servers.hosts[1].cluster(), &servers.cluster, "it has believed the removed machine");
+}
+
+/// Bug 367. Only a follower's server is small.
+#[test]
+fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
+    let pools = [10_000, 10_000, 320].map(|wallets| Pools { wallets, ..Pools::default() });
+    let mut servers =
+        Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_18));
+    let payer = servers.new_wallets(0).next().unwrap();
+    for shard in [0, 1, 2, 2, 0] {
+        servers.open_wallets(shard, 100);
+        servers.run(SECOND);
+    }
+    assert_eq!([0, 1, 2].map(|shard| servers.wallets(shard)), [100, 100, 200]);
+    servers.run(10 * SECOND);
+    servers.open_wallets(0, 1);
+    servers.run(SECOND);
+    assert_eq!(servers.wallets(0), 100);
+
+    // Holds still get an eighth of the pool, and each counts as four wallets.
+    for key in 0..20 {
+        let (kind, amount) = if key == 0 {
+            (Kind::Issue, 100)
+        } else {
+            (Kind::Hold { expires_in_ms: 3_600_000 }, 1)
+        };
+        let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
+        let (transfer, after) = (Transfer::new(id, kind, Amount(amount)), Vec::new());
+        servers.ask(0, 1, Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after });
+        servers.run(SECOND / 5);
+    }
+    let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();
+    assert_eq!(leader.books().hold_count(), 10);
 }

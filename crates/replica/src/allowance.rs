@@ -4,6 +4,7 @@
 //! gives it an [`Allowance`] before the next. An allowance only lowers the replica's own limits.
 
 use serde::{Deserialize, Serialize};
+use tollgate_shard::Room;
 
 /// How much it matters that a replica copies a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ pub struct Allowance {
     pub log_bytes: usize,
     /// What a leader divides among its classes of requests.
     pub request_bytes: usize,
+    /// What its books may grow by.
+    pub room: Room,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,
     /// Whether it may fetch a snapshot from a peer.
@@ -54,6 +57,7 @@ impl Allowance {
         log_share_bytes: usize::MAX,
         log_bytes: usize::MAX,
         request_bytes: usize::MAX,
+        room: Room::WalletsAndHolds,
         may_freeze: true,
         fetch: FetchTurn::Always,
         snapshot_transfers: usize::MAX,
@@ -69,6 +73,10 @@ pub struct Usage {
     pub log_bytes: usize,
     /// What its clients' requests and transfers hold.
     pub request_bytes: usize,
+    /// The [size of its books](tollgate_ledger::Books::size_in_wallets).
+    pub size_in_wallets: usize,
+    /// How much of that is wallets.
+    pub wallets: usize,
     /// Whether its books are frozen for a snapshot.
     pub is_frozen: bool,
     /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_shard::LinkMessage;
+use tollgate_shard::{LinkMessage, Room};
 use tollgate_wire::{Cluster, Node, Seat};
 
 use crate::{
@@ -57,6 +57,8 @@ pub(crate) enum Body {
     FileCheckAnswer { number: u64, file: Option<Arc<Cluster>> },
     /// Between two hosts, whichever of their replicas it names.
     Echo(EchoMessage),
+    /// Within a shard, from version 18: the sender's server has room for no more than this.
+    Full(Room),
 }
 
 impl PeerMessage {

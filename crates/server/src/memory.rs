@@ -1,8 +1,7 @@
 //! How a shared server divides its memory budget.
 //!
-//! Each pool gets a fixed fraction, and the rest is for the books. Those cannot be evicted, and a
-//! follower cannot refuse a wallet that its shard has opened. So books that outgrow their part take
-//! the server beyond its budget, and all that it can do is to say so.
+//! Each pool gets a fixed fraction, and the rest is for the books. Those cannot be evicted, so once
+//! they fill their part, the server's shards take no new wallets. Books that are larger still open.
 
 use std::{
     path::Path,
@@ -65,7 +64,8 @@ impl MemoryBudget {
 
     pub fn pools(&self) -> Pools {
         let bytes = usize::try_from(self.bytes).unwrap_or(usize::MAX);
-        Pools { log_bytes: bytes / 32 * 3, request_bytes: bytes / 16, ..Pools::default() }
+        let wallets = (self.books_bytes() / WALLET_BYTES) as usize;
+        Pools { log_bytes: bytes / 32 * 3, request_bytes: bytes / 16, wallets, ..Pools::default() }
     }
 
     /// Followers let a leader commit without its own disk, so writes can pile up behind a sync that
@@ -79,19 +79,19 @@ impl MemoryBudget {
         self.bytes / 32 * 21
     }
 
-    /// Warns, now and then, while the books have outgrown their part.
+    /// Warns, now and then, once the books have nearly filled their part.
     pub fn check_books(&mut self, now: Instant, own_wallets: impl FnOnce() -> u64) {
         if now >= self.check_at {
             self.check_at = now + CHECK_PAUSE;
             let before = std::mem::replace(&mut self.own_wallets, own_wallets());
             self.wallets.fetch_add(self.own_wallets.wrapping_sub(before), Relaxed);
-            let (wallets, room) = (self.wallets.load(Relaxed), self.books_bytes() / WALLET_BYTES);
-            if wallets > room {
+            let (wallets, room) = (self.wallets.load(Relaxed), self.pools().wallets as u64);
+            if wallets > room / 20 * 19 {
                 warn!(
                     wallets,
                     room,
-                    "this server has more wallets than its memory budget has room for, and may \
-                     exceed it; raise --memory, or move replicas to other machines"
+                    "this server has little or no room for wallets, and without room its shards refuse \
+                     new ones; raise --memory, or move replicas to other machines"
                 );
             }
         }

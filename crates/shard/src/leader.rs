@@ -19,7 +19,7 @@ use tollgate_wire::{
 };
 
 use crate::{
-    Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Sums,
+    Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room, Sums,
     admin::{self, Admin},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     commons::Commons,
@@ -51,6 +51,7 @@ const TICK: Duration = Duration::from_millis(250);
 pub struct Leader {
     term: Term,
     settings: Settings,
+    room: Room,
 
     commons: Commons,
     transfers: Transfers,
@@ -97,6 +98,7 @@ impl Leader {
         Self {
             term,
             settings: settings.clone(),
+            room: Room::WalletsAndHolds,
             transfers: Transfers::new(cx, &mut commons, wall_ms, term, settings),
             roll: RollCalls::new(now, term, &commons.peers),
             commons,
@@ -158,6 +160,12 @@ impl Leader {
         self.commons.budgets.held_bytes()
             + self.transfers.len() * IN_FLIGHT_BYTES
             + self.subscriptions.notice_count() * NOTICE_BYTES
+    }
+
+    /// Tells it what the fullest of its shard's servers has room for.
+    pub fn set_room(&mut self, room: Room) {
+        self.room = room;
+        self.commons.speculation.set_room_for_holds(room >= Room::Holds);
     }
 
     /// Tells it how many machines the cluster has, which sets the pace of its polls as a hub.
@@ -358,7 +366,11 @@ impl Leader {
     ) -> Result<(), Refusal> {
         check_wallets(cx.books, &ids)?;
         self.transfers.check_load(cx, &self.commons)?;
-        self.admin.open(cx, &mut self.commons, caller, (ids, asset), self.settings.wallets_max)
+        let wallets_max = match self.room {
+            Room::WalletsAndHolds => self.settings.wallets_max,
+            Room::Holds | Room::Nothing => cx.books.wallet_count(),
+        };
+        self.admin.open(cx, &mut self.commons, caller, (ids, asset), wallets_max)
     }
 
     /// Proposes a change of a token's rights.

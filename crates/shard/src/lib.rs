@@ -44,6 +44,7 @@ mod refunds;
 mod request;
 mod retention;
 mod roll;
+mod room;
 mod scheduler;
 mod sharing;
 mod speculating;
@@ -65,5 +66,6 @@ pub use self::{
     },
     roll::Polling,
 };
+pub use room::Room;
 pub use sharing::Sharing;
 pub use tollgate_ledger::TokenId;

@@ -163,7 +163,8 @@ impl Speculation {
 
     /// Whether the shard has as many holds as it may. Those that are about to end still count.
     pub(crate) fn is_full_of_holds(&self, books: &Books) -> bool {
-        books.hold_count() + self.holds.authorizing >= self.limits.holds_max
+        !self.has_room_for_holds
+            || books.hold_count() + self.holds.authorizing >= self.limits.holds_max
     }
 
     /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.

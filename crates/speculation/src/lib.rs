@@ -167,6 +167,7 @@ pub struct Speculation {
     limits: Limits,
     /// False once the leader means to hand over.
     willing: bool,
+    has_room_for_holds: bool,
     /// From when the leader may have been replaced without knowing it.
     lease: Option<Instant>,
     attempts: u64,
@@ -204,6 +205,7 @@ impl Speculation {
             term,
             limits,
             willing: true,
+            has_room_for_holds: true,
             lease: None,
             attempts: 0,
             exposure: Exposure::default(),
@@ -240,6 +242,11 @@ impl Speculation {
     /// Goes by these limits from now on. What was accepted under the old ones stays accepted.
     pub fn set_limits(&mut self, limits: Limits) {
         self.limits = limits;
+    }
+
+    /// Says whether the shard's servers have memory for more holds.
+    pub fn set_room_for_holds(&mut self, has_room: bool) {
+        self.has_room_for_holds = has_room;
     }
 
     /// Stops or resumes taking instant transfers.

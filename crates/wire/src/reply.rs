@@ -296,7 +296,7 @@ pub enum Refusal {
     Forgotten(u64, Term, Nonce),
     #[error(
         "a shard may have {0} wallets, closed ones included, and these would be too many; \
-         an operator can raise the setting wallets_max"
+         an operator can raise the setting wallets_max, or the --memory of a server that is full"
     )]
     WalletLimit(u64),
     #[error(

@@ -4,7 +4,7 @@ use std::fmt;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::TokenHash;
+use tollgate_ledger::{TokenHash, TokenId};
 
 /// A secret that carries rights. It has no `Display`, and its `Debug` hides it, so that it cannot
 /// reach a log by accident.
@@ -20,6 +20,11 @@ impl Token {
     /// What is stored in its place. Tokens are random, so a fast hash is enough.
     pub fn hash(&self) -> TokenHash {
         blake3::hash(self.0.as_bytes()).into()
+    }
+
+    /// What names it in lists and in events.
+    pub fn id(&self) -> TokenId {
+        TokenId::of(&self.hash())
     }
 
     /// The secret itself.

@@ -59,7 +59,7 @@ pub enum Code {
     WalletClosed,
     /// The wallet is open already, with another asset.
     AssetMismatch,
-    /// A shard would have more wallets than the setting `wallets_max` allows.
+    /// A shard would have more wallets than the setting `wallets_max` or a server's memory allows.
     WalletLimit,
     /// A cap on instant transfers is reached, and the request forbade a downgrade.
     Capped,

@@ -18,10 +18,7 @@ use futures::{
     stream::{self, BoxStream, SelectAll},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
 use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
 use tollgate_wire::FeedItem;
 use utoipa::{IntoParams, ToSchema};
@@ -29,6 +26,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{
     Gateway,
     api::{Event, Freeze, NewTerm, Place, Positive, Problem},
+    budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
     feed::FeedUpdate,
@@ -106,7 +104,7 @@ pub async fn events(
     let selection = Selection::new(&client, wallet, query.shard, resumed)?;
 
     tokens::authorize(&client, Scope::Read).await?;
-    let room = gateway.feeds.reserve(selection.shards.len())?;
+    let room = gateway.feeds.reserve(client.token_id(), selection.shards.len())?;
     let (cursor, followers) = selection.open(&client, &gateway.feeds).await?;
     let feeds = selection
         .shards
@@ -139,7 +137,7 @@ struct Reader {
     cursor_due: Instant,
     wallet: Option<WalletId>,
     types: Types,
-    _room: OwnedSemaphorePermit,
+    _room: Charge,
 }
 
 impl Reader {

@@ -111,8 +111,9 @@ pub async fn batch(
     Raw(json): Raw,
 ) -> Result<Response, Problem> {
     header.refuse_for_batch()?;
-    let charge =
-        |bytes: usize| gateway.budgets.writes.charge(bytes).map_err(Problem::without_effect);
+    let charge = |bytes: usize| {
+        gateway.budgets.writes.charge(client.token_id(), bytes).map_err(Problem::without_effect)
+    };
     if let Some(rows) = read_in_one_pass(&json) {
         let _charge = charge(rows.len() * PAYMENT_BYTES + leg_bytes(&rows))?;
         return crate::batch::answer(&client, rows).await.map(json::response);

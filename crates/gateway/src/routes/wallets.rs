@@ -44,8 +44,11 @@ pub async fn open(
 ) -> Result<Json<Opened>, Problem> {
     let wallets = named(&request).map_err(Problem::without_effect)?;
     let count = wallets.len();
-    let _charge =
-        gateway.budgets.writes.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
+    let _charge = gateway
+        .budgets
+        .writes
+        .charge(client.token_id(), count * WALLET_BYTES)
+        .map_err(Problem::without_effect)?;
     let opened = client.open_as(wallets, asset_or_default(request.asset)).await?;
     match opened.closed.as_slice() {
         [] => Ok(Json(Opened::new(request.id, count, opened.created))),
@@ -149,7 +152,7 @@ pub async fn wallets(
     // This asks many shards and takes from a budget, which a false token must not bring about.
     gateway.known_tokens.check(&client, &headers, Scope::Read).await?;
     let ids = selection.wallets()?;
-    let _charge = gateway.budgets.reads.charge(ids.len() * BALANCE_BYTES)?;
+    let _charge = gateway.budgets.reads.charge(client.token_id(), ids.len() * BALANCE_BYTES)?;
     let balances = client.balances(ids.clone()).await?;
     let wallets = ids.into_iter().zip(balances).map(|(id, it)| Some(Wallet::new(id, it?)));
     Ok(Json(Wallets { wallets: wallets.collect() }))

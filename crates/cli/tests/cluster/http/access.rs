@@ -117,6 +117,17 @@ async fn only_a_token_that_may_read_competes_for_the_places_of_streams() {
     reader.get("/v1/events").await.problem(429, "overloaded");
 }
 
+/// Bug 367.
+#[tokio::test]
+async fn a_token_that_has_all_its_streams_leaves_some_for_others() {
+    let dev = Dev::start_with(16, 1, |config| config.secure = true).await;
+    let (reader, admin) =
+        (caller_with(&dev, Scope::Read).await, caller_with(&dev, Scope::Admin).await);
+    let _all = join_all((0..2_048 / 16).map(|_| reader.events(""))).await;
+    reader.get("/v1/events?shard=0").await.problem(429, "overloaded");
+    admin.events("").await;
+}
+
 #[tokio::test]
 async fn only_a_token_that_may_ask_takes_a_place_to_wait_for_a_dead_shard() {
     let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
