@@ -21,7 +21,7 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
         let hello = Hello { versions, from, ..Raw::hello(cluster, NODE) };
         let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
         let why = raw.greet(&hello).await.unwrap().unwrap_err();
-        let both = format!("{} of the protocol, not 99", Versions::OURS);
+        let both = format!("version {} of the protocol, not 99", Versions::OURS.newest);
         assert!(why.contains(&both), "{why}");
     }
 
