@@ -76,8 +76,9 @@ class Market:
         wait_until("every row is decided", are_decided)
         for answer in answers:
             self.note(answer)
-        for answer in answers:
-            is_lost = fault == "kill-leader" and answer["reason"] == "leader_lost"
+        for row, answer in zip(hasty, answers, strict=True):
+            is_exposed = row["tier"] == "instant" and row["from"] % SHARDS == shard
+            is_lost = fault == "kill-leader" and is_exposed and answer["reason"] == "leader_lost"
             if "refund_of" in answer and answer["status"] != "completed" and not is_lost:
                 assert answer["reason"] == "exceeds_payment"
                 assert answer["amount"] > self.left[payment_of(answer)]
