@@ -118,15 +118,16 @@ def a_raised_retention_takes_no_key_from_the_future(it):
     expect(answer, code="invalid_key", effect="none")
 
 
-def expect_true_dates(it, wrong):
-    """Those servers' clocks are a year ahead from their start."""
+def expect_true_dates(it, wrong, ahead_s=hardware.YEAR_S):
+    """Those servers' clocks are so far ahead from their start."""
     cluster, payer, payee = it.cluster, it.wallet(0, 100), it.wallet(1)
     cluster.stop()
-    # The usual certificates last a year, so those servers would take them for expired.
-    assert it.run("cert", "rotate", "--unchecked", "--valid-for=730d", f"--secrets={cluster.folder}/secrets") == 0
+    if ahead_s >= hardware.YEAR_S:
+        # The usual certificates last a year, so those servers would take them for expired.
+        assert it.run("cert", "rotate", "--unchecked", "--valid-for=730d", f"--secrets={cluster.folder}/secrets") == 0
     hardware.prepare(cluster)
     for server in wrong:
-        Path(server.environment["CLOCK_SHIFT"]).symlink_to(str(hardware.YEAR_S))
+        Path(server.environment["CLOCK_SHIFT"]).symlink_to(str(ahead_s))
     it.heal()
     until(lambda: all(shard["leader"] == 0 for shard in it.status()["shards"]), "seat 0 led every shard")
     expect(paid := it.insist("POST", "/v1/transfers", it.payment(payer, payee, 1)), status="completed")
@@ -145,6 +146,11 @@ def expect_true_dates(it, wrong):
 @alone("D79", settings=STEADY, is_slow=True)
 def a_leaders_wrong_clock_misdates_nothing(it):
     expect_true_dates(it, it.cluster.shards[0][:1])
+
+
+@alone("D79", settings=STEADY, is_slow=True)
+def nor_does_it_with_the_usual_certificates(it):
+    expect_true_dates(it, it.cluster.shards[0][:1], ahead_s=300 * 86_400)
 
 
 @alone("D79", settings=STEADY, is_slow=True, open_bug=(213, "it was misdated"))
