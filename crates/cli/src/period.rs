@@ -1,13 +1,15 @@
 //! The flags `--since` and `--until`.
 
+use std::ops::Range;
+
 use anyhow::{Result, anyhow};
 use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use tollgate_ledger::Period;
 
 use crate::output::note;
 
-/// A smaller number would be before 1974, and is more likely a year, a date or a count of seconds.
-const UNIX_MS_MIN: u64 = 130_000_000_000;
+/// Thirteen digits, from 2001 to 2286. Any other number is more likely a date or a count of seconds.
+const UNIX_MS: Range<u64> = 1_000_000_000_000..10_000_000_000_000;
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct PeriodArgs {
@@ -37,7 +39,7 @@ pub fn note_if_incomplete(period: Period, is_complete: bool) {
 }
 
 fn unix_ms(text: &str) -> Result<u64, &'static str> {
-    let number = text.parse().ok().filter(|&ms| ms == 0 || ms >= UNIX_MS_MIN);
+    let number = text.parse().ok().filter(|&ms| ms == 0 || UNIX_MS.contains(&ms));
     let midnight =
         || Date::strptime("%Y-%m-%d", text)?.to_zoned(TimeZone::UTC).map(Timestamp::from);
     let time = || text.parse::<Timestamp>().or_else(|_| midnight()).ok();
@@ -62,6 +64,8 @@ mod tests {
             "",
             "2027",
             "20270131",
+            "202701312359",
+            "20270131235959",
             "1801353600",
             "2027-02-30",
             "2027-01-31T09:30",
