@@ -137,6 +137,15 @@ impl Folder {
         self.machine_file().exists()
     }
 
+    /// Undoes [`Self::has_run`], for a folder whose servers have never been used.
+    pub fn forget_run(&self) -> io::Result<()> {
+        if self.has_run() {
+            fs::remove_file(self.machine_file())?;
+            durable::sync_folder(&self.0)?;
+        }
+        Ok(())
+    }
+
     /// The cluster that has run here, if any has.
     pub fn saved_cluster(&self) -> Result<Option<Cluster>> {
         let file = self.cluster_file();

@@ -59,6 +59,10 @@ pub fn run(args: Args) -> Result<Exit> {
         "{} has run this cluster before; start it with `tollgate up`, without --found",
         folder.path().display()
     );
+    if !has_run {
+        // Otherwise a folder that was cleared just before an interruption would seem to be lost.
+        folder.forget_run()?;
+    }
     let servers: Vec<_> = states.into_iter().map(|(server, _)| server).collect();
     in_parallel(&servers, |server| {
         let dir = folder.server(&cluster, server);

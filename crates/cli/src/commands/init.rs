@@ -4,8 +4,8 @@ use std::{path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
-use tollgate_local::{Folder, birth, placement, write_cluster};
-use tollgate_wire::{Cluster, Machine, Settings, durable};
+use tollgate_local::{Folder, birth, placement};
+use tollgate_wire::{Cluster, Machine, Settings};
 
 use super::restore::refuse;
 use crate::{
@@ -78,9 +78,6 @@ impl FromStr for MachineSpec {
 
 pub fn run(args: Args) -> Result<Exit> {
     let out = Folder::new(&args.out);
-    for path in [out.cluster_file(), out.secrets()] {
-        ensure!(!path.exists(), "{} exists; pass another --out", path.display());
-    }
     ensure!([1, 3, 5].contains(&args.replicas), "--replicas must be 1, 3 or 5");
     let machines: Vec<_> = args.machines.into_iter().map(|spec| spec.0).collect();
     let backup = args.restore.as_deref().map(Backup::open).transpose()?;
@@ -95,12 +92,7 @@ pub fn run(args: Args) -> Result<Exit> {
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
-    durable::create_folder(&args.out, 0o777)
-        .with_context(|| format!("cannot make {}", args.out.display()))?;
-    if !args.insecure {
-        birth::secure(&mut cluster, &out.secrets())?;
-    }
-    write_cluster(&out.cluster_file(), &cluster)?;
+    birth::write(&mut cluster, &out, !args.insecure)?;
     explain(&cluster, &out);
     if args.keep_tokens {
         warn("tokens that were revoked after the backup will work again; revoke them again");

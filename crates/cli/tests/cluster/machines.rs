@@ -8,6 +8,7 @@ mod company;
 mod damaged_files;
 mod gateways;
 mod growth;
+mod interruptions;
 mod lost;
 mod removal;
 mod reunion;
