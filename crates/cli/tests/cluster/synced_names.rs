@@ -42,6 +42,15 @@ int syncfs(int file) {
     dprintf(notes, "the whole file system\n");
     return close(notes);
 }
+int rename(const char *from, const char *to) {
+    char old[4096], new[4096];
+    if (!realpath(from, old) || renameat(AT_FDCWD, from, AT_FDCWD, to))
+        return -1;
+    int notes = openat(AT_FDCWD, getenv("SYNCED"), O_WRONLY | O_APPEND | O_CLOEXEC);
+    if (realpath(to, new))
+        dprintf(notes, "%s/ -> %s/\n", old, new);
+    return close(notes);
+}
 int open64(const char *path, int flags, ...) {
     struct stat found;
     if (!stat(path, &found) && !(found.st_mode & S_IRUSR))
@@ -90,9 +99,17 @@ impl Watched {
 
     #[track_caller]
     fn keeps_path(&self, path: &Path) {
-        let synced = fs::read_to_string(self.tools.path().join("synced")).unwrap();
+        let notes = fs::read_to_string(self.tools.path().join("synced")).unwrap();
+        let mut synced = Vec::<String>::new();
+        for line in notes.lines() {
+            match line.split_once(" -> ") {
+                // The names inside a renamed folder stay synced, but its own new name is not.
+                Some((old, new)) => synced.iter_mut().for_each(|it| *it = it.replacen(old, new, 1)),
+                None => synced.push(line.into()),
+            }
+        }
         for name in self.root.join(path).ancestors().take_while(|&name| name != self.root) {
-            let is_synced = synced.lines().any(|line| Path::new(line) == name);
+            let is_synced = synced.iter().any(|line| Path::new(line) == name);
             assert!(is_synced, "the name {} was never synced", name.display());
         }
     }
