@@ -6,6 +6,6 @@
 
 **Cause.** Each took something half made for something whole. A machine's folder stood for its certificates, `server/` for a founding, and `secrets/` for an earlier `init`. A late founding, which first clears an unused folder, could leave one that seemed to be lost or used.
 
-**Fix.** Certificates are written through drafts, and made again unless both are there. [`found`](bug-343-founded-again-on-the-first-day.md) goes by what each server's folder holds. Before it clears one, it removes the record that the machine has run, and it removes each archive before its snapshot. `init` names its secrets last, and replaces a cluster file only if that belongs to its own unfinished secrets.
+**Fix.** Certificates are written through drafts, and made again unless both are there. [`found`](bug-343-founded-again-on-the-first-day.md) goes by what each server's folder holds. Before it clears one, it removes the record that the machine has run, and it removes each archive before its snapshot. That still failed one test run in five, since a log without its first segment counts as used, and one without its last as damaged. So the segments are blanked first. `init` names its secrets last, and replaces a cluster file only if that belongs to its own unfinished secrets.
 
 **Tests.** `machines::interruptions` kills a founding and `init` after each change of their files that it sees, and stages half-written certificates.
