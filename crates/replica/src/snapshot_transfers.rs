@@ -536,14 +536,17 @@ mod tests {
             bound: None,
             urgency,
         };
-        let (mut snapshot_transfers, mut bytes) = (SnapshotTransfers::new(PIECE_BYTES), 0);
+        let (mut snapshot_transfers, mut sizes) = (SnapshotTransfers::new(PIECE_BYTES), Vec::new());
         snapshot_transfers.lend(now, (1, ask), lent);
         while snapshot_transfers.next_wake().is_some() {
             snapshot_transfers.poll(now, lent, &archive, |_, piece| {
-                bytes += postcard::to_stdvec(&piece).unwrap().len();
+                sizes.push(postcard::to_stdvec(&piece).unwrap().len());
             });
+            // The asker stops taking them once the window is wide open.
+            snapshot_transfers.handle_taken(now, 1, (1, WINDOW_PIECES), urgency);
         }
-        assert!((WINDOW_BYTES..7 << 20).contains(&bytes), "{bytes}");
+        assert_eq!(sizes.len(), 2 * WINDOW_PIECES as usize);
+        assert!(sizes.iter().all(|size| (PIECE_BYTES..528 << 10).contains(size)), "{sizes:?}");
     }
 
     /// Sixteen pages of a very large shard would not fit in a frame.
