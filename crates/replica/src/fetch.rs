@@ -23,11 +23,12 @@
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
 //!
 //! A donor that waits for its disk says so, and we answer. So its silence means that it is gone,
-//! however slow its disk is.
+//! however slow its disk is. Or else the path is slow, and our [patience](Patience) grows to fit it.
 
 mod histories;
 mod inbox;
 mod messages;
+mod patience;
 #[cfg(test)]
 mod tests;
 
@@ -40,11 +41,12 @@ use tollgate_wire::Seat;
 pub(crate) use self::{
     histories::{BooksEnd, Compared, Seam, leader_of},
     messages::{Ask, CatchUp, Content, Piece},
+    patience::Patience,
 };
 use self::{inbox::Inbox, messages::decode};
 use crate::{Snapshot, Urgency};
 
-/// How long a stream may be silent before it is given up.
+/// How long a stream may be silent before it is given up, until its path has proved slow.
 pub(crate) const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to let the archive write before fetching more.
 const ARCHIVE_PAUSE: Duration = Duration::from_millis(10);
@@ -61,10 +63,13 @@ pub(crate) struct Fetch {
     pub books_end: BooksEnd,
     pub compared: Compared,
     pub inbox: Inbox,
+    pub patience: Patience,
+    /// How many timeouts in a row have passed without a piece.
+    silences: u32,
     stream: Option<Stream>,
     /// The number of the latest stream.
     streams: u32,
-    /// When to poll again. Unless the archive is being waited for, the stream has timed out by then.
+    /// When to poll again. Unless the archive is being waited for, a timeout has passed by then.
     due: Instant,
     is_paused: bool,
     binder: Option<(Position, Binder)>,
@@ -91,6 +96,8 @@ impl Fetch {
             books_end: BooksEnd::default(),
             compared: Compared::default(),
             inbox: Inbox::default(),
+            patience: Patience::default(),
+            silences: 0,
             stream: None,
             streams: stream_base,
             due: start,
@@ -129,7 +136,7 @@ impl Fetch {
         let is_unanswered = self.stream.as_ref().is_some_and(|it| it.taken == 0 && !it.owes_answer);
         let is_large = matches!(piece.content, Content::Events { .. } | Content::Pages { .. });
         if is_unanswered && is_large && !self.is_paused {
-            self.due = now + PIECE_TIMEOUT;
+            (self.due, self.silences) = (now + PIECE_TIMEOUT, 0);
         }
     }
 
@@ -154,24 +161,32 @@ impl Fetch {
             return Ok(None);
         }
         self.due = now + PIECE_TIMEOUT;
-        match &mut self.stream {
-            Some(stream) if stream.owes_answer || was_paused => {
-                stream.owes_answer = false;
-                Ok(Some(CatchUp::Taken {
-                    stream: self.streams,
-                    count: stream.taken,
-                    urgency: self.urgency,
-                }))
-            }
+        let Some(stream) = &mut self.stream else {
+            return Ok(Some(self.open_stream(least_index, archive)));
+        };
+        if !(std::mem::take(&mut stream.owes_answer) || was_paused) {
             // We are silent meanwhile, so a disk that hangs keeps no snapshot transfer from other replicas.
-            Some(_) if is_reading => Ok(None),
-            Some(Stream { taken: 0, .. }) => Err(GiveUp),
-            Some(_) | None => Ok(Some(self.open_stream(least_index, archive))),
+            if is_reading {
+                return Ok(None);
+            }
+            self.silences += 1;
+            if self.patience.gives_up(self.silences, self.streams) {
+                return match stream.taken {
+                    0 => Err(GiveUp),
+                    _ => Ok(Some(self.open_stream(least_index, archive))),
+                };
+            }
         }
+        // While a piece is on a slow path, this keeps the donor's books frozen.
+        Ok(Some(CatchUp::Taken {
+            stream: self.streams,
+            count: stream.taken,
+            urgency: self.urgency,
+        }))
     }
 
     fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
-        self.streams = self.streams.wrapping_add(1);
+        (self.streams, self.silences) = (self.streams.wrapping_add(1), 0);
         let copied = archive.copied().map(|(event, leader)| BooksEnd { event, leader });
         let copied = copied.filter(|it| it.event > self.compared.last_event);
         self.stream = Some(Stream { least_index, copied, taken: 0, owes_answer: false });
@@ -212,7 +227,7 @@ impl Fetch {
             stream.taken += 1;
             self.reading_since = None;
         }
-        self.due = now;
+        (self.due, self.silences) = (now, 0);
         if !matches!(piece.content, Content::Nothing) {
             let earlier = self.donor_last_event.replace(piece.last_event);
             // Between two streams, a donor can have gone back, or over to another history. So can

@@ -14,6 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use postcard::ser_flavors::Size;
 use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Books, Event, PAGES, PendingRead, Query};
 use tollgate_wire::Seat;
@@ -23,19 +24,19 @@ use crate::{
     fetch::{Ask, CatchUp, Content, Piece, Seam, leader_of},
 };
 
-/// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes.
+/// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes. Larger
+/// ones make a slice, and so a piece, at most about twice its size.
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
 const PACED_PIECE_BYTES: usize = 32 << 10;
-/// What a paced snapshot transfer may send beyond its pace for each new event. That is more than the event and
-/// its part of the log take, so a copy of the books also outruns the log.
-const BONUS_BYTES_PER_EVENT: usize = 4 * EVENT_BYTES;
-/// The most pieces that are sent and not yet taken, and the bytes at which no more are sent. A
-/// connection's queue holds that. Only events with long references make pieces so large.
+/// A paced snapshot transfer may send so many events' bytes beyond its pace for each new event. That is more than
+/// the event and its part of the log take, so a copy of the books also outruns the log.
+const BONUS_PER_EVENT: usize = 4;
+/// The most pieces that are sent and not yet taken. A connection's queue holds that. A stream begins with
+/// one full piece and adds one for each that is taken, so one that is given up leaves little on a slow path.
 const WINDOW_PIECES: u32 = 8;
-const WINDOW_BYTES: usize = 4 << 20;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
 const SNAPSHOT_TRANSFER_LIFE: Duration = Duration::from_secs(5);
 /// How often a donor that waits for its disk says so. It is well within the asker's timeout.
@@ -53,8 +54,10 @@ struct SnapshotTransfer {
     /// How many pieces of this stream have been sent, and how many the asker has taken.
     sent: u32,
     taken: u32,
-    /// The size of the events in each of the last pieces, by its number.
-    event_bytes: [usize; WINDOW_PIECES as usize],
+    /// Whether any of them was full.
+    is_bulky: bool,
+    /// How many events a slice is expected to hold, going by the last piece.
+    slice_events: usize,
     heard_at: Instant,
     /// When the asker was last sent anything, or else when the stream was opened.
     sent_at: Instant,
@@ -140,7 +143,8 @@ impl SnapshotTransfers {
             rest: Some(ask),
             sent: 0,
             taken: 0,
-            event_bytes: [0; _],
+            is_bulky: false,
+            slice_events: self.slice_bytes.div_ceil(EVENT_BYTES),
             heard_at: now,
             sent_at: now,
             slice_time: None,
@@ -195,7 +199,7 @@ impl SnapshotTransfers {
         for (&asker, snapshot_transfer) in
             self.by_asker.iter_mut().filter(|(_, snapshot_transfer)| is_due(snapshot_transfer))
         {
-            let bonus_needed = self.slice_bytes.div_ceil(BONUS_BYTES_PER_EVENT) as u64;
+            let bonus_needed = snapshot_transfer.slice_events.div_ceil(BONUS_PER_EVENT) as u64;
             match snapshot_transfer.slice_time {
                 Some(_) if snapshot_transfer.bonus_spent + bonus_needed <= books.1.last_event() => {
                     snapshot_transfer.bonus_spent += bonus_needed;
@@ -254,11 +258,9 @@ impl SnapshotTransfer {
     }
 
     fn can_advance(&self) -> bool {
-        let untaken =
-            (self.taken..self.sent).map(|it| self.event_bytes[(it % WINDOW_PIECES) as usize]);
+        let window = if self.is_bulky { self.taken + 1 } else { WINDOW_PIECES };
         self.rest.is_some()
-            && self.sent - self.taken < WINDOW_PIECES
-            && untaken.sum::<usize>() < WINDOW_BYTES
+            && self.sent - self.taken < WINDOW_PIECES.min(window)
             && !self.is_reading()
     }
 
@@ -281,22 +283,23 @@ impl SnapshotTransfer {
             let slices_max = SLICES_PER_PIECE.min(bytes_max / slice_bytes);
             Draft { slices_max, ..Draft::new(&self.lent, archive, rest, self.sent) }
         });
-        if draft.grow(&self.lent.books, archive, slice_bytes) {
+        if draft.grow(&self.lent.books, archive, slice_bytes, self.slice_events) {
             return None;
         }
-        let Draft { piece, next, .. } = self.draft.take()?;
-        match piece.content {
-            Content::Events { .. } => rest.last_event = next - 1,
+        let Draft { piece, next, slices, slices_max, .. } = self.draft.take()?;
+        self.is_bulky |= slices >= slices_max;
+        match &piece.content {
+            Content::Events { first, slices, .. } => {
+                let each = slices.iter().map(Bytes::len).sum::<usize>() / (next - first) as usize;
+                self.slice_events = slice_bytes.div_ceil(EVENT_BYTES.max(each.div_ceil(2)));
+                rest.last_event = next - 1;
+            }
             Content::Pages { .. } if next < PAGES as u64 => {
                 rest.bound = Some((piece.position, next as u32));
             }
             Content::Pages { .. } | Content::Nothing => self.rest = None,
             Content::Reading => unreachable!("a notice is never drafted"),
         }
-        self.event_bytes[(self.sent % WINDOW_PIECES) as usize] = match &piece.content {
-            Content::Events { slices, .. } => slices.iter().map(Bytes::len).sum(),
-            Content::Pages { .. } | Content::Nothing | Content::Reading => 0,
-        };
         self.sent += 1;
         Some(piece)
     }
@@ -335,25 +338,30 @@ impl Draft {
     }
 
     /// Adds a slice, or begins to read it. Says whether there is room for another, and anything to put in it.
-    fn grow(&mut self, books: &Books, archive: &dyn Archive, bytes: usize) -> bool {
+    fn grow(
+        &mut self,
+        books: &Books,
+        archive: &dyn Archive,
+        bytes: usize,
+        events_max: usize,
+    ) -> bool {
         // `books` may be later than those that the piece names, if it was begun in an earlier stream.
         let last_event = self.piece.last_event;
         let has_more = match &mut self.piece.content {
             Content::Events { slices, .. } => {
                 let (from, missing) = (self.next, (last_event + 1 - self.next) as usize);
-                let limit = bytes.div_ceil(EVENT_BYTES).min(missing);
-                let events = if !self.read_ahead.is_empty() {
-                    self.read_ahead.drain(..limit.min(self.read_ahead.len())).collect()
-                } else if let Some(events) =
-                    archive.read_from_memory(&Query::Events { from, limit })
-                {
-                    events
-                } else {
-                    let limit = (limit * (self.slices_max - self.slices)).min(missing);
-                    self.reading =
-                        Some(archive.read_in_background(vec![Query::Events { from, limit }]));
-                    return true;
-                };
+                let limit = events_max.min(missing);
+                if self.read_ahead.is_empty() {
+                    let Some(events) = archive.read_from_memory(&Query::Events { from, limit })
+                    else {
+                        let limit = (limit * (self.slices_max - self.slices)).min(missing);
+                        self.reading =
+                            Some(archive.read_in_background(vec![Query::Events { from, limit }]));
+                        return true;
+                    };
+                    self.read_ahead = events.into();
+                }
+                let events = take_events(&mut self.read_ahead, limit, 2 * bytes);
                 if events.is_empty() {
                     self.piece.content = Content::Nothing;
                     return false;
@@ -376,6 +384,18 @@ impl Draft {
         self.slices += 1;
         has_more && self.slices < self.slices_max
     }
+}
+
+/// Takes the first events, until there are `limit` of them or they come to `bytes_max`.
+fn take_events(events: &mut VecDeque<Event>, limit: usize, bytes_max: usize) -> Vec<Event> {
+    let mut bytes = 0;
+    let taken = (0..limit).map_while(|_| {
+        let event = (bytes < bytes_max).then(|| events.pop_front())??;
+        bytes +=
+            postcard::serialize_with_flavor(&event, Size::default()).expect("it can be encoded");
+        Some(event)
+    });
+    taken.collect()
 }
 
 /// Pages, until they come to `bytes_max`.

@@ -12,7 +12,7 @@ use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 use self::{schedule::Schedule, search::Search};
 use crate::{
     FetchTurn, Output, Snapshot, Urgency,
-    fetch::{BooksEnd, CatchUp, Compared, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
+    fetch::{BooksEnd, CatchUp, Compared, Fetch, GiveUp, PIECE_TIMEOUT, Patience, Piece},
     message::Body,
 };
 
@@ -45,6 +45,7 @@ pub(crate) struct Snapshots {
     /// How long a donor's disk may take over one piece. It doubles each time that a donor is left
     /// for this, so a disk that hangs holds nobody up, and any disk that answers is waited for in the end.
     disk_patience: Duration,
+    patience: Patience,
     fetched: Option<Snapshot>,
 }
 
@@ -77,6 +78,7 @@ impl Snapshots {
             fetch_begun_at: None,
             stream_base,
             disk_patience: PIECE_TIMEOUT,
+            patience: Patience::default(),
             fetched: None,
         }
     }
@@ -84,7 +86,7 @@ impl Snapshots {
     /// An entry has been applied, so the log is feeding us and there is nothing to fetch.
     pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
         self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
-        (self.search, self.fetch, self.compared) = Default::default();
+        (self.search, self.fetch, self.compared, self.patience) = Default::default();
         self.disk_patience = PIECE_TIMEOUT;
     }
 
@@ -171,6 +173,7 @@ impl Snapshots {
     }
 
     pub fn handle_piece(&mut self, now: Instant, from: Seat, piece: Piece, is_from_leader: bool) {
+        self.patience.note_arrival(piece.stream);
         self.fetch.iter_mut().for_each(|fetch| fetch.note_arrival(now, &piece));
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) {
             fetch.inbox.push(piece, is_from_leader);
@@ -306,7 +309,9 @@ impl Snapshots {
         let Some(fetch) = &mut self.fetch else { return };
         (fetch.urgency, fetch.committed) = (urgency(consensus), consensus.committed());
         let donor = Node { seat: fetch.donor(), ..self.node };
+        fetch.patience = self.patience;
         let outcome = fetch.poll(now, least_index, archive);
+        self.patience = fetch.patience;
         self.stream_base = fetch.latest_stream();
         match outcome {
             Ok(message) => out.peers.extend(message.map(|it| (donor, Body::CatchUp(it).into()))),

@@ -335,6 +335,24 @@ fn the_copy_ends_although_new_streams_wait_behind_old_ones_on_a_slow_path() {
     assert!(stuck.is_empty(), "{stuck:?}");
 }
 
+/// Bug 384. The slower path also outlasts the time for which a donor keeps its books.
+#[test]
+fn the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout() {
+    for piece_steps in [300, 1_500] {
+        let mut shard = Shard::after_a_broken_copy(0..0, 1);
+        shard.path = Some(VecDeque::new());
+        for _ in 0..200 {
+            // The path carries one piece at a time, and begins only once it has one.
+            let next = shard.path.as_mut().and_then(VecDeque::pop_front);
+            shard.run(if next.is_some() { piece_steps } else { 20 }, None);
+            if let Some((from, piece)) = next {
+                shard.replicas[ASKER].handle_peer(shard.now, from, piece);
+            }
+        }
+        assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS, "{piece_steps}");
+    }
+}
+
 /// There are 16 pieces of events, and each life of the asker lasts for eight.
 #[test]
 fn the_copy_of_the_events_ends_although_the_asker_keeps_crashing() {

@@ -1,0 +1,20 @@
+# Bug 384: on a slow link a new disk never caught up
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** At 40 Mbit/s, a machine was sent 449 MB in 90 s for a history of 33 MB, and no replica caught up.
+
+**Cause.** A stream was given up if a piece took over a second. A piece was 8,192 events, which is 1.4 MB with long references, and each abandoned stream left a whole window on the link.
+
+**Fix.**
+
+- Slices, and so pieces, are bounded in bytes. That replaces the window's own limit in bytes.
+- A piece that arrives after its stream was given up doubles the wait, up to 256 s. Silence alone does not, so a dead donor is still left after a second.
+- While it waits, the asker answers every second, so the donor keeps its books frozen.
+- A stream begins with one full piece, and its window grows as pieces are taken. Holding back small pieces too was tried, and dropped, since a small copy then took several round trips.
+
+The messages are unchanged. The same case now takes 8 s and 37 MB.
+
+**Cost.** A large copy takes three more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends.
+
+**Tests.** `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.
