@@ -2,9 +2,13 @@
 //!
 //! Its manifest says how many of each shard's events it inherits. Those are the last ones of the base,
 //! which may have inherited some in turn. Under a retention they can be fewer than the base has, so an
-//! old backup is needed only while one of its own events is still remembered.
+//! old backup is needed only while one of its own events is still remembered. A quiet shard's events may lie
+//! beyond such a backup, so each later one keeps a copy of its manifest.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -20,7 +24,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Base {
     pub id: String,
-    /// Where it was at the time. A folder of the same name beside the later backup is tried first.
+    /// Where it was at the time. It is also sought wherever it would be if both backups have moved together.
     pub path: String,
     /// By shard: how many of its last events are the first of the later backup.
     pub inherited: Vec<u64>,
@@ -41,16 +45,35 @@ impl Link {
         self.manifest.shards[shard].events.saturating_sub(self.manifest.inherited(shard))
     }
 
-    fn base(&self) -> Result<Option<Self>> {
+    /// Whether any of the events in its own file are needed.
+    fn is_read(&self, shard: usize) -> bool {
+        self.needed[shard].min(self.own(shard)) > 0
+    }
+
+    fn is_passed_over(&self) -> bool {
+        !(0..self.needed.len()).any(|shard| self.is_read(shard))
+    }
+
+    /// `copies` are manifests by their IDs.
+    fn base(&self, copies: &BTreeMap<String, Manifest>) -> Result<Option<Self>> {
         let lacking = |(shard, needed): (usize, &u64)| needed.saturating_sub(self.own(shard));
         let needed = Vec::from_iter(self.needed.iter().enumerate().map(lacking));
         let base = self.manifest.base.as_ref().filter(|_| needed.iter().any(|&it| it > 0));
         let Some(Base { id, path, .. }) = base else { return Ok(None) };
         let name = Path::new(path).file_name().unwrap_or_default();
-        let beside = self.dir.canonicalize()?.with_file_name(name);
+        let here = self.dir.canonicalize()?;
+        let beside = here.with_file_name(name);
         let is_it = |it: &Manifest| it.id() == *id && it.shards.len() == needed.len();
+        if let Some(manifest) = copies.get(id).cloned().filter(is_it) {
+            // Its folder serves only as the place from which its own base is sought.
+            let link = Self { dir: self.dir.clone(), manifest, needed: needed.clone() };
+            if link.is_passed_over() {
+                return Ok(Some(link));
+            }
+        }
         let read = |dir: &Path| Some((dir.into(), Manifest::read(dir).ok().filter(is_it)?));
-        let (dir, manifest) = read(&beside).or_else(|| read(path.as_ref())).with_context(|| {
+        let found = places(&here, path.as_ref()).find_map(|dir| read(&dir));
+        let (dir, manifest) = found.with_context(|| {
             let found = match Manifest::read(&beside) {
                 Ok(other) => format!("{} is backup {}", beside.display(), other.id()),
                 Err(error) => error.to_string(),
@@ -70,14 +93,29 @@ impl Link {
     }
 }
 
+/// Where a folder that was at `former` may be, if it has moved together with the one that is `here` now. That is
+/// some end of its path, below some folder above this one. The nearest come first, and the last is `former` itself.
+fn places<'a>(here: &'a Path, former: &'a Path) -> impl Iterator<Item = PathBuf> + 'a {
+    let ends = former.ancestors().skip(1).filter_map(|above| former.strip_prefix(above).ok());
+    here.ancestors().skip(1).flat_map(move |above| ends.clone().map(|end| above.join(end)))
+}
+
 /// A backup, and then each earlier one that it needs.
 pub(crate) fn find(dir: &Path, manifest: &Manifest) -> Result<Vec<Link>> {
     let needed = manifest.shards.iter().map(|it| it.events).collect();
     let mut chain = vec![Link { dir: dir.into(), manifest: manifest.clone(), needed }];
-    while let Some(base) = chain[chain.len() - 1].base()? {
+    let mut copies = BTreeMap::new();
+    loop {
+        let last = &chain[chain.len() - 1];
+        // A backup that is being taken has no file yet.
+        if (chain.len() == 1 || last.dir != chain[chain.len() - 2].dir)
+            && let Ok((_, earlier)) = Manifest::read_with(&last.dir)
+        {
+            copies.extend(earlier.into_iter().map(|it| (it.id(), it)));
+        }
+        let Some(base) = last.base(&copies)? else { return Ok(chain) };
         chain.push(base);
     }
-    Ok(chain)
 }
 
 impl Manifest {
@@ -106,12 +144,17 @@ impl Backup {
 
     /// The backups that have a shard's events, latest first. Each must have its file of them.
     fn links(&self, shard: ShardId) -> Result<Vec<&Link>> {
-        let earlier = self.chain[1..].iter().filter(|link| link.needed[usize::from(shard)] > 0);
+        let earlier = self.chain[1..].iter().filter(|link| link.is_read(shard.into()));
         let links = Vec::from_iter(self.chain[..1].iter().chain(earlier));
         for path in links.iter().map(|link| Part::Events.path(&link.dir, shard)) {
             path.metadata().with_context(|| crate::file::unreadable(&path))?;
         }
         Ok(links)
+    }
+
+    /// The manifests of the earlier backups that only lead to others.
+    pub(crate) fn passed_over(&self) -> Vec<&Manifest> {
+        self.chain[1..].iter().filter(|it| it.is_passed_over()).map(|it| &it.manifest).collect()
     }
 
     /// Where each shard's events end, provided that a backup of `cluster` can add to this one.

@@ -21,6 +21,7 @@ mod file;
 mod history;
 mod manifest;
 mod period;
+mod reminder;
 mod restore;
 mod take;
 #[cfg(test)]

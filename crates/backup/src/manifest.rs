@@ -70,6 +70,10 @@ struct Envelope<T> {
     format: u32,
     id: String,
     backup: T,
+    /// The manifests of the earlier backups that only lead to others. They are outside the ID, so that
+    /// `288e0d4b` reads the file. Each is checked by its own ID, which the next in the chain names.
+    #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+    passed_over: Vec<T>,
 }
 
 impl Manifest {
@@ -80,12 +84,17 @@ impl Manifest {
     }
 
     pub(crate) fn read(dir: &Path) -> Result<Self> {
+        Self::read_with(dir).map(|(manifest, _)| manifest)
+    }
+
+    /// Also gives the copies of earlier manifests that the file has.
+    pub(crate) fn read_with(dir: &Path) -> Result<(Self, Vec<Self>)> {
         let path = dir.join(NAME);
         let bytes = fs::read(&path).with_context(|| {
             format!("{} is not a finished backup: cannot read its {NAME}", dir.display())
         })?;
         let damaged = || format!("{} is damaged; use another copy", path.display());
-        let Envelope { format, id, backup } =
+        let Envelope { format, id, backup, passed_over } =
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
             (OLDEST_FORMAT..=FORMAT).contains(&format),
@@ -93,14 +102,17 @@ impl Manifest {
              {FORMAT}; run the version that wrote it"
         );
         let manifest = serde_json::from_value(backup).ok();
-        manifest.filter(|manifest: &Self| manifest.id() == id).with_context(damaged)
+        let manifest =
+            manifest.filter(|manifest: &Self| manifest.id() == id).with_context(damaged)?;
+        Ok((manifest, serde_json::from_value(passed_over.into()).with_context(damaged)?))
     }
 
-    pub(crate) fn write(&self, dir: &Path) -> Result<()> {
+    pub(crate) fn write(&self, dir: &Path, passed_over: Vec<&Self>) -> Result<()> {
         let text = serde_json::to_string_pretty(&Envelope {
             format: format_of(self.version.unwrap_or(FIRST_VERSION)),
             id: self.id(),
             backup: self,
+            passed_over,
         })?;
         let (draft, path) = (dir.join("manifest.draft"), dir.join(NAME));
         let write = || {

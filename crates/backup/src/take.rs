@@ -1,7 +1,7 @@
 //! Taking a backup of a running cluster, as any client with the admin and read scopes could.
 //!
-//! A shard keeps the books of a cut only until later checkpoints displace them, and its events far
-//! longer. So all books are fetched first, and the events, which are far larger, at leisure. Each
+//! A shard keeps the books of a cut in memory, for as long as it is [reminded](Reminder) of them.
+//! So all books are fetched first, and the events, which are far larger, at leisure. Each
 //! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
 //!
 //! A shard that loses commits meanwhile gives their numbers to other events. So a cursor at the
@@ -23,9 +23,11 @@ use crate::{
     chain::WITHOUT_BASE,
     file::{Part, Writer, claim, create_empty},
     flaw, history,
+    reminder::Reminder,
 };
 
-const SHARDS_AT_ONCE_MAX: usize = 64;
+/// A server drops a client for which it has 16 MiB queued, and a piece of books is a little over 256 KiB.
+const SHARDS_AT_ONCE_MAX: usize = 32;
 
 /// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
@@ -78,7 +80,7 @@ impl Backup {
             // A cluster keeps such a history for good, and a flawed backup is better than none.
             let (checkpoint, misfit) = backup.read_back(&ends, base.as_ref())?;
             backup.manifest.flaw = flaw(&checkpoint.cuts).or(misfit.map(history::flaw));
-            backup.manifest.write(&backup.dir)?;
+            backup.manifest.write(&backup.dir, backup.passed_over())?;
             Ok((backup, checkpoint))
         };
         tokio::task::spawn_blocking(finish).await?
@@ -92,9 +94,11 @@ async fn fetch(
     starts: &[Cursor],
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
-    let mut is_claimed = false;
+    let (apart, mut is_claimed) = (client.apart()?, false);
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
+        let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
+        let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
         let ends = each_shard(&checkpoint, |shard, cut| {
             fetch_page(patient, shard, cut.last_event, after(cut.last_event.saturating_sub(1)))
         });
@@ -108,16 +112,22 @@ async fn fetch(
             claim(dir)?;
         }
         // Every shard runs to its end, so that no write is under way when its file is made anew.
-        let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
+        let books = each_shard(&checkpoint, |shard, cut| {
+            reminders
+                .next()
+                .expect("each shard has one")
+                .during(fetch_books(patient, dir, shard, cut))
+        });
         let Some(books) = books.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
-            fetch_events(
+            let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
+            Reminder::of_events(&apart, shard, start).during(fetch_events(
                 patient,
                 dir,
                 shard,
                 cut,
-                (starts[usize::from(shard)], ends[usize::from(shard)].1),
-            )
+                (start, end),
+            ))
         });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
@@ -134,10 +144,10 @@ async fn fetch(
     )
 }
 
-/// Gives none if any shard does.
+/// Gives none if any shard does. It calls `fetch` for all shards at once and in order, but awaits only some at a time.
 async fn each_shard<'a, T, F: Future<Output = Result<Option<T>>>>(
     checkpoint: &'a Checkpoint,
-    fetch: impl Fn(ShardId, &'a Cut) -> F,
+    mut fetch: impl FnMut(ShardId, &'a Cut) -> F,
 ) -> Result<Option<Vec<T>>> {
     let with_context = |(shard, cut)| {
         let fetched = fetch(shard, cut);

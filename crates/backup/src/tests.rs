@@ -66,7 +66,7 @@ async fn backup() -> TempDir {
             events_hash: events.finish().await.unwrap(),
         });
     }
-    manifest.write(dir.path()).unwrap();
+    manifest.write(dir.path(), Vec::new()).unwrap();
     dir
 }
 

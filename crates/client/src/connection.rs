@@ -38,6 +38,9 @@ const CHUNK_BYTES: usize = 16 << 10;
 /// The longest backlog, which is 64 MiB unless its calls are very large.
 const CHUNKS_MAX: usize = 4_096;
 
+/// With this much of one frame read, and more to come, the path is busy with a large reply.
+const LARGE_FRAME_BYTES: usize = 4 << 10;
+
 /// The least time between two tries for a spare, which a crowded server refuses.
 const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
@@ -57,6 +60,8 @@ pub(crate) struct Connection {
     accepted: Option<Accepted>,
     /// When the server last sent anything, or else when it was dialled.
     heard_at: Instant,
+    /// When a part of a large reply last arrived.
+    pub busy_at: Option<Instant>,
     streams: BTreeMap<StreamId, Stream>,
     last_stream: StreamId,
     /// The streams that have a backlog, in the order of their turns.
@@ -90,6 +95,7 @@ impl Connection {
             main: dialer.dial(target, Purpose::Main(name)),
             accepted: None,
             heard_at: now,
+            busy_at: None,
             streams: BTreeMap::new(),
             last_stream: 0,
             backlogged: VecDeque::new(),
@@ -206,6 +212,9 @@ impl Connection {
                     closed.extend(self.streams.remove(&id).map(|stream| stream.target.node));
                 }
             }
+        }
+        if unread.len() >= LARGE_FRAME_BYTES {
+            self.busy_at = Some(now);
         }
         self.main.input.consume(self.main.input.len() - unread.len());
         Poll::Ready(Ok(()))

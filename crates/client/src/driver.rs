@@ -92,7 +92,7 @@ pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
     /// By shard.
     standings: Vec<watch::Receiver<Standing>>,
-    orders_max: usize,
+    pub options: Options,
 }
 
 impl Driver {
@@ -102,7 +102,7 @@ impl Driver {
         let inbox = Arc::new(Mutex::new(inbox));
         let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
         tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters });
-        Self { inbox, standings, orders_max: options.outstanding_max }
+        Self { inbox, standings, options: options.clone() }
     }
 
     pub fn shard_count(&self) -> u16 {
@@ -115,7 +115,7 @@ impl Driver {
 
     pub fn send(&self, shard: ShardId, order: Order, waiter: Waiter) {
         let mut inbox = lock(&self.inbox);
-        if inbox.closed || inbox.counts[usize::from(shard)] >= self.orders_max {
+        if inbox.closed || inbox.counts[usize::from(shard)] >= self.options.outstanding_max {
             let error =
                 if inbox.closed { Error::unknown(ErrorKind::Closed) } else { Error::backlog() };
             drop(inbox);

@@ -146,6 +146,11 @@ impl Pool {
         if let Stream::Open(key, _) = self.stream(node) { Some(*key) } else { None }
     }
 
+    /// When a part of a large reply last arrived on that connection, for any of its streams.
+    pub fn busy_at(&self, node: Node) -> Option<Instant> {
+        self.connections[self.connection_of(node)?].connection.busy_at
+    }
+
     /// Queues a call, and opens a stream first if there is none.
     pub fn send(&mut self, now: Instant, node: Node, call: Call) {
         match self.stream_mut(node) {

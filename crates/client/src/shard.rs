@@ -131,6 +131,7 @@ impl Shard {
         if self.router.doubted_for(now) >= DESCRIBE_GAP {
             self.ask_around(now, pool);
         }
+        self.router.excuse_silence(|seat| pool.busy_at(Node { shard: self.id, seat }));
         self.router.poll_sending(now, |seat, call| {
             pool.send(now, Node { shard: self.id, seat }, call);
             None

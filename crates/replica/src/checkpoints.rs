@@ -45,8 +45,8 @@ pub(crate) struct Checkpoints {
     summing: Option<Since<u64>>,
     unsummed: VecDeque<Since<Unsummed>>,
     cuts: VecDeque<Since<Cut>>,
-    /// With the time at which each was last wanted.
-    frozen: VecDeque<Since<(Books, Instant)>>,
+    /// With the time at which each was last wanted, and whether a backup has asked for its pages.
+    frozen: VecDeque<Since<(Books, Instant, bool)>>,
     /// The highest checkpoint that a client has asked for.
     asked: u64,
     /// By seat: the last checkpoint that it told of, the entry that made it, and its digest.
@@ -79,7 +79,11 @@ impl Checkpoints {
     ) {
         push_bounded(&mut self.unsummed, Since { after, at, of: books.freeze_for_checkpoint() });
         if leading {
-            push_bounded(&mut self.frozen, Since { after, at, of: (books.clone(), now) });
+            // Audits must not displace the books of a backup that takes long.
+            if self.frozen.len() == CUTS_MAX {
+                self.frozen.remove(self.frozen.iter().position(|each| !each.of.2).unwrap_or(0));
+            }
+            self.frozen.push_back(Since { after, at, of: (books.clone(), now, false) });
         }
     }
 
@@ -96,8 +100,8 @@ impl Checkpoints {
     /// Some pages of the books as they were at a checkpoint.
     pub fn pages(&mut self, now: Instant, number: u64, from: u32) -> Option<Reply> {
         let frozen = self.frozen.iter_mut().find(|each| number <= each.of.0.checkpoint());
-        let (books, wanted_at) = &mut frozen.filter(|each| each.after < number)?.of;
-        (*wanted_at, self.asked) = (now, self.asked.max(number));
+        let (books, wanted_at, is_read) = &mut frozen.filter(|each| each.after < number)?.of;
+        (*wanted_at, *is_read, self.asked) = (now, true, self.asked.max(number));
         Some(Reply::Pages(pages_from(books, from as usize, PIECE_BYTES)))
     }
 

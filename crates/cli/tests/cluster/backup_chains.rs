@@ -133,3 +133,28 @@ async fn under_a_retention_a_base_is_needed_for_less_and_less() {
     fs::remove_dir_all(dir(0)).unwrap();
     run(kept.path(), &format!("export csv --from {last}")).await.says(0, "history.csv");
 }
+
+/// Bug 375. The middle backup has no events of its own, which is as good as having only forgotten ones.
+#[tokio::test]
+async fn a_chain_in_nested_folders_survives_a_move_and_the_loss_of_a_backup_that_adds_nothing() {
+    let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
+    let (root, moved) = (kept.path().join("root"), kept.path().join("moved"));
+    dev.wallet(0, 100).await;
+    let both = async || {
+        _ = fs::remove_dir_all(&root);
+        let first = dev.run(&format!("backup {}/01/30 --json", root.display())).await.json();
+        dev.run(&(adding(&root, "01/31", "01/30") + " --json")).await.json()["events"]
+            == first["events"]
+    };
+    until(both, |&adds_nothing| adds_nothing).await;
+    dev.wallet(0, 100).await;
+    dev.run(&adding(&root, "02/01", "01/31")).await.says(0, "balanced");
+
+    fs::rename(&root, &moved).unwrap();
+    run(&moved, "backup 02/01 --verify").await.says(0, "issued 200");
+    fs::remove_dir_all(moved.join("01/31")).unwrap();
+    dev.run(&adding(&moved, "02/02", "02/01")).await.says(0, "balanced");
+    for name in ["02/01", "02/02"] {
+        run(&moved, &format!("backup {name} --verify")).await.says(0, "issued 200");
+    }
+}

@@ -27,6 +27,7 @@ mod rollback;
 mod saved_files;
 mod security;
 mod shared;
+mod slow_link;
 mod spare;
 mod supervision;
 mod suspend;

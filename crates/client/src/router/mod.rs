@@ -258,6 +258,15 @@ impl Router {
         }
     }
 
+    /// Takes the time at which each seat's path was last busy with a large reply. The answer to a ping may be behind that.
+    pub(crate) fn excuse_silence(&mut self, busy_at: impl Fn(Seat) -> Option<Instant>) {
+        for (seat, line) in (0..).zip(&mut self.lines) {
+            if line.silent_since.is_some() {
+                line.silent_since = line.silent_since.max(busy_at(seat));
+            }
+        }
+    }
+
     /// Does what is due, and sends what can be sent.
     pub fn poll(&mut self, now: Instant) {
         self.poll_sending(now, |_, call| Some(call));

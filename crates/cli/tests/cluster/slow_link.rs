@@ -1,0 +1,67 @@
+//! Bug 375: a backup over a link that is slow but steady.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use tokio::{
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    time::sleep,
+};
+use tollgate_backup::Backup;
+use tollgate_client::{Client, Options};
+use tollgate_ledger::WalletId;
+use tollgate_wire::Cluster;
+
+use crate::harness::{Dev, files_in};
+
+const STEP_BYTES: usize = 1 << 10;
+/// So much of the first piece of books takes 13 s, for which a leader would not keep them by itself.
+const SLOW_BYTES: usize = 130 * STEP_BYTES;
+
+static DOWNLOADED: AtomicUsize = AtomicUsize::new(0);
+
+async fn relay(client: TcpStream, port: u16) -> io::Result<()> {
+    let (mut from_client, mut to_client) = client.into_split();
+    let (mut from_replica, mut to_replica) =
+        TcpStream::connect(("127.0.0.1", port)).await?.into_split();
+    tokio::spawn(async move { io::copy(&mut from_client, &mut to_replica).await });
+    // A real link acknowledges steadily. A full socket here would not, and the server would hang up.
+    let (mut link, mut entrance) = io::duplex(1 << 20);
+    tokio::spawn(async move { io::copy(&mut from_replica, &mut entrance).await });
+    let mut bytes = [0; STEP_BYTES];
+    while let count @ 1.. = link.read(&mut bytes).await? {
+        if DOWNLOADED.fetch_add(count, Relaxed) < SLOW_BYTES && count == STEP_BYTES {
+            sleep(Duration::from_millis(100)).await;
+        }
+        to_client.write_all(&bytes[..count]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_over_a_slow_link_fetches_nothing_twice() {
+    let dev = Dev::start(1, 1).await;
+    dev.client.open((0..40_000).filter_map(|_| WalletId::new(rand::random()))).await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut cluster = Cluster::clone(&dev.client.cluster());
+    let port = std::mem::replace(
+        &mut cluster.shards[0].seats[0].port,
+        listener.local_addr().unwrap().port(),
+    );
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(relay(client, port));
+        }
+    });
+
+    let (client, dir) =
+        (Client::new(cluster, Options::default()).unwrap(), dev.folder().path().join("backup"));
+    let (_, checkpoint) = Backup::take(&client, &dir).await.unwrap();
+    assert!(checkpoint.is_balanced());
+    let stored: u64 = files_in(&dir).iter().map(|it| it.metadata().unwrap().len()).sum();
+    let downloaded = DOWNLOADED.load(Relaxed);
+    assert!(downloaded < stored as usize + (20 << 10), "{downloaded} bytes for {stored}");
+}
