@@ -6,6 +6,8 @@ COPY crates crates
 RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo install --locked --path crates/cli --root /built
 
 FROM debian:bookworm-slim
+# Webhooks need the public authorities.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/ca-certificates.crt
 RUN install --directory --owner 10001 --group 10001 --mode 700 /var/lib/tollgate
 COPY --from=build /built/bin/tollgate /usr/local/bin/tollgate
 USER 10001:10001

@@ -27,10 +27,10 @@ metadata:
 spec:
   replicas: 5
   serviceName: tollgate
-  # No pod becomes ready alone, so they must start together. Updates still take one at a time.
+  # No pod becomes ready alone, so they must start together.
   podManagementPolicy: Parallel
-  # This gives leaders time to return to a pod before the next one stops.
-  minReadySeconds: 10
+  # A rolling update would then stop a pod even while others are down. Use deploy/restart-pods.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app: tollgate}
   template:
@@ -61,11 +61,11 @@ spec:
           labelSelector:
             matchLabels: {app: tollgate}
       initContainers:
-        # The server gets this machine's keys, and no other's.
+        # The pod sees this machine's keys, and no other's.
         - name: unpack
           image: &image tollgate:0.1.0
-          command: [tar, --extract, --file=/bundle/machines.tar, --directory=/etc/tollgate]
-          args: [cluster.toml, secrets/ca.pem, secrets/machines/$(TOLLGATE_MACHINE)]
+          command: [tar, --extract]
+          args: [--file=/machine.tar, --directory=/etc/tollgate]
           env:
             - &machine
               name: TOLLGATE_MACHINE
@@ -77,7 +77,7 @@ spec:
             capabilities:
               drop: [ALL]
           volumeMounts:
-            - {name: bundle, mountPath: /bundle, readOnly: true}
+            - {name: bundle, subPathExpr: $(TOLLGATE_MACHINE).tar, mountPath: /machine.tar, readOnly: true}
             - {name: config, mountPath: /etc/tollgate}
         # A new cluster's pods wait here for `tollgate found`.
         - name: await-founding
@@ -117,7 +117,7 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/tollgate, readOnly: true}
             - {name: data, mountPath: /var/lib/tollgate}
-            - {name: marks, mountPath: /dev/shm}
+            - {name: marks, subPath: tollgate, mountPath: /dev/shm}
       volumes:
         - name: bundle
           secret: {secretName: tollgate}
