@@ -29,6 +29,10 @@ def children(pid: int) -> list[int]:
     return [int(it) for it in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
+def expand(word: str, env: dict[str, str]) -> str:
+    return re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], word)
+
+
 class Namespace:
     """A network namespace, which lasts until it is closed."""
 
@@ -164,12 +168,16 @@ class Pod:
             words += ["--ro-bind", self.site.hosts.with_name(file), f"/etc/{file}"]
         for mount in container["volumeMounts"]:
             bind = "--ro-bind" if mount.get("readOnly") else "--bind"
-            words += [bind, self.volumes[mount["name"]], mount["mountPath"]]
+            volume = self.volumes[mount["name"]]
+            source = volume / mount.get("subPath", expand(mount.get("subPathExpr", ""), env))
+            if not source.exists():
+                source.mkdir()
+                source.chmod(volume.stat().st_mode)
+            words += [bind, source, mount["mountPath"]]
         for variable in env.items():
             words += ["--setenv", *variable]
         words += ["--remount-ro", "/", "--chdir", IMAGE["WORKDIR"]]
         user = SPEC["securityContext"]
         words += ["setpriv", f"--reuid={user['runAsUser']}", f"--regid={user['runAsGroup']}"]
         words += ["--clear-groups", "--no-new-privs", "--inh-caps=-all", "--bounding-set=-all"]
-        command = [re.sub(r"\$\((\w+)\)", lambda it: env[it[1]], word) for word in command]
-        return [str(word) for word in words + command]
+        return [*map(str, words), *(expand(word, env) for word in command)]

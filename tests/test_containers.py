@@ -1,14 +1,17 @@
 """The Dockerfile and the Kubernetes manifest, under their linters, and run without an engine."""
 
 import json
+import os
 import re
 import signal
 import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, SETTINGS
-from pods import IMAGE, MANIFEST, SPEC, Pod, Site
+from pods import IMAGE, MANIFEST, SPEC, STATEFUL_SET, Pod, Site
 
 GUIDE = (ROOT / "docs/containers.md").read_text()
 
@@ -39,10 +42,10 @@ def site(tmp_path):
     """The pods of a cluster that was made by the guide's commands. None runs yet."""
     if subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
         pytest.skip("namespaces need root")
-    init, pack = re.search(r"^(tollgate init .*)\n(tar .*)", GUIDE, re.M).groups()
+    init, pack = re.search(r"^(tollgate init .*)\n(mkdir .*)", GUIDE, re.M).groups()
     settings = " ".join(f"--set={setting}" for setting in SETTINGS)
     script = f"{BINARY.parent}/{init} --shards=4 {settings}; {pack}"
-    script += "; install -D -m 644 machines.tar secret/machines.tar"
+    script += "; install -D -m 644 -t secret secrets/pods/*"
     subprocess.run(["bash", "-ec", script], cwd=tmp_path, check=True)
     with Site(tmp_path, tmp_path / "secret") as site:
         yield site
@@ -81,6 +84,9 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     tollgate("issue --to 1 --amount 1000 --key in")
     pay()
     assert pods[1].exec("ls", "/etc/tollgate/secrets/machines").stdout.split() == [pods[1].name]
+
+    archive = pods[1].exec("tar", "--list", "--file=/machine.tar", container="unpack").stdout
+    assert set(re.findall(r"tollgate-\d", archive)) == {pods[1].name}
 
     for pod in reversed(pods):
         assert pod.delete() == 0
@@ -123,14 +129,66 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     assert all(pod.awaits_founding() and not any(pod.volumes["data"].iterdir()) for pod in pods)
 
 
-# The test restarts the pods when this says so, and then lets it go on.
+# It passes each request about a pod on to the test, and exits as that says.
 KUBECTL = """#!/bin/sh
 case "$*" in
-  *"create secret"*) install -m 644 machines.tar secret/ ;;
-  *"rollout restart"*) echo restart ;;
-  *"rollout status"*) read -r _ ;;
+  *"create secret"*) install -m 644 secrets/pods/* secret/ ;;
+  *"get statefulset"*) echo 5 ;;
+  *pod/*) echo "kubectl $*" >&3; read -r code; exit "$code" ;;
 esac
 """
+
+
+def run_with_kubectl(
+    enter: list[str],
+    script: str,
+    folder: Path,
+    is_ready: Callable[[int], bool],
+    restart: Callable[[int], None],
+) -> None:
+    (folder / "kubectl").write_text(KUBECTL)
+    (folder / "kubectl").chmod(0o755)
+    (folder / "deploy").symlink_to(ROOT / "deploy")
+    script = f"exec 3>&1; export PAUSE_SECONDS=0 PATH={folder}:{BINARY.parent}:$PATH; {script}"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    command = [*enter, "bash", "-c", script]
+    with subprocess.Popen(command, cwd=folder, start_new_session=True, **pipes) as run:
+        deadline = time.monotonic() + 20 * PATIENCE_S
+        try:
+            for line in run.stdout:
+                assert time.monotonic() < deadline
+                if asked := re.match(r"kubectl .* wait .*pod/tollgate-(\d)", line):
+                    print(int(not is_ready(int(asked[1]))), file=run.stdin, flush=True)
+                elif asked := re.match(r"kubectl .* delete pod/tollgate-(\d)", line):
+                    restart(int(asked[1]))
+                    print(0, file=run.stdin, flush=True)
+        except BaseException:
+            os.killpg(run.pid, signal.SIGKILL)
+            raise
+    assert run.returncode == 0
+
+
+def test_an_update_stops_no_pod_while_another_is_down(tmp_path: Path) -> None:
+    assert STATEFUL_SET["spec"]["updateStrategy"] == {"type": "OnDelete"}
+    # A pod that is down returns once it has been asked after.
+    down, restarted = [0, 0, 0, 1, 1], []
+
+    def is_ready(number: int) -> bool:
+        was_down, down[number] = down[number], 0
+        return not was_down
+
+    def restart(number: int) -> None:
+        assert not any(down)
+        down[number] = 1
+        restarted.append(number)
+
+    run_with_kubectl([], "deploy/restart-pods ledger", tmp_path, is_ready, restart)
+    assert restarted == [0, 1, 2, 3, 4] and not any(down)
+
+
+def test_a_container_returns_after_a_reboot_and_knows_the_public_authorities() -> None:
+    assert re.findall(r"--restart (\S+)", GUIDE) == ["unless-stopped"]
+    assert "ca-certificates" in (ROOT / "Dockerfile").read_text().split("\nFROM ")[-1]
 
 
 def test_the_guides_rotation_keeps_the_pods_serving(site, tmp_path):
@@ -141,22 +199,19 @@ def test_the_guides_rotation_keeps_the_pods_serving(site, tmp_path):
     tollgate = ["env", f"TOLLGATE_TOKEN={token}", "tollgate"]
     pods[0].exec(*tollgate, "wallet", "open", "1").check_returncode()
 
-    (tmp_path / "kubectl").write_text(KUBECTL)
-    (tmp_path / "kubectl").chmod(0o755)
     script = re.search(r"^tollgate cert rotate .*?'\n```", GUIDE, re.M | re.S)[0].rstrip("`")
-    command = ["bash", "-c", f"PATH={tmp_path}:{BINARY.parent}:$PATH; {script}"]
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    restarts = 0
-    with subprocess.Popen(site.switch.enter + command, cwd=tmp_path, **pipes) as rotation:
-        for _ in filter("restart\n".__eq__, rotation.stdout):
-            for pod in reversed(pods):
-                assert pod.delete() == 0
-                pod.create()
-                until(pod.is_ready)
-                restarts += 1
-                issue = f"issue --to 1 --amount 1 --key {restarts}"
-                pod.exec(*tollgate, *issue.split()).check_returncode()
-            print(file=rotation.stdin, flush=True)
-    assert (rotation.returncode, restarts) == (0, 2 * len(pods))
+    restarted = []
+
+    def restart(number: int) -> None:
+        pod = pods[number]
+        assert pod.delete() == 0
+        pod.create()
+        until(pod.is_ready)
+        restarted.append(pod)
+        issue = f"issue --to 1 --amount 1 --key {len(restarted)}"
+        pod.exec(*tollgate, *issue.split()).check_returncode()
+
+    run_with_kubectl(site.switch.enter, script, tmp_path, lambda it: pods[it].is_ready(), restart)
+    assert restarted == 2 * pods
     in_use = pods[0].exec("cat", "/etc/tollgate/secrets/ca.pem").stdout
     assert in_use == (tmp_path / "secrets/ca.pem").read_text()
