@@ -1,6 +1,6 @@
-# Bug 336: a follower that skips the end of a reconciliation can make its shard reconcile again (open)
+# Bug 336: a follower that skips the end of a reconciliation can make its shard reconcile again
 
-**This is open.** It is an outage, and loses nothing. The fixes of [bug 279](bug-279-reconciled-but-not-told.md) do not cover it.
+**Found by** the simulator. It is an outage, and loses nothing. The fixes of [bug 279](bug-279-reconciled-but-not-told.md) do not cover it.
 
 **How it showed.** Seed 1050013530 failed the liveness check at `35f56a4a`, in a run of 100,000 seeds. It fails at the same moment at `b86fd7a2`.
 Two machines of shard 4 had rebooted. Its leader, seat 0, ended the reconciliation with entry 168 and served. Seat 2 was far behind, and the last append that it got from that leader made it skip to entry 172.
@@ -11,11 +11,6 @@ The leader was lost 22 ms later. Seat 1 was elected with seat 2, which did not c
 - `learn_from_leader` needs a commit of that leader on the follower's disk. So it takes a further append, after the skip has been synced.
 - `note_serving_entry` remembers the entry that ended the reconciliation, so that a successor's commit counts too. But it looks that entry up in the log, which now begins after it.
 
-The simulator does not excuse the wait, because a majority has marks if the lost leader is counted. So a new seed may run into it.
+**Fix.** If the log begins after that entry, the follower remembers the position that it has skipped to, provided that it is of the same leader. That leader's log holds the skipped entry before it, so whatever continues the one continues the other. The checks of [bug 288](bug-288-replaced-leader-reconciled-its-followers.md) apply to it unchanged.
 
-**Test.** `even_if_that_leader_is_lost_just_after_the_skip` is expected to fail, and still waits after 60 s. It passes if the leader lives for 500 ms more, or if the log is long enough that nothing is skipped.
-The wait ends when the old leader returns, when the path to the other shard is mended, or when an operator vouches for the two survivors.
-
-**Why it is left.** It was found after the last change to the code. It needs a leader to be lost within about a sync and a heartbeat of the skip, while another shard is away.
-No fix was tried. The follower could remember the position that it skips to, if that is of the same leader and not before the entry that ended the reconciliation.
-That would have to be tried against the stories of [bug 288](bug-288-replaced-leader-reconciled-its-followers.md), since the first fix of bug 279 created money.
+**Test.** `even_if_that_leader_is_lost_just_after_the_skip`, which still waited after 60 s without the fix.

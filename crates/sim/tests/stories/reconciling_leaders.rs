@@ -58,9 +58,7 @@ fn a_follower_that_skips_the_end_of_a_reconciliation_learns_of_it_from_its_leade
     the_leader_is_lost_after_a_skip("500ms");
 }
 
-/// A known issue (bug 336). It remembers the entry that ended the reconciliation only if its log has that.
 #[test]
-#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"awaits_shards\"")]
 fn even_if_that_leader_is_lost_just_after_the_skip() {
     the_leader_is_lost_after_a_skip("1ms");
 }

@@ -41,9 +41,11 @@ impl Consensus {
 
     /// The leader, whose entries it has just taken through `end`, may serve from this index on.
     pub(crate) fn note_serving_entry(&mut self, index: Option<u64>, end: Position) {
+        // If the log has skipped that entry, a later one of the same leader stands for it.
+        let log = self.node.log();
         let held = index
             .filter(|_| !self.recovery.is_reconciled)
-            .and_then(|at| self.node.log().position(at));
+            .and_then(|at| log.position(at.max(log.base().index)));
         self.recovery.serving_entry =
             held.filter(|it| it.has_leader_of(end)).or(self.recovery.serving_entry);
     }
