@@ -1,6 +1,6 @@
-# Bug 337: a leader whose archive is stuck hands over to the slowest disk, and wins the lead back (open)
+# Bug 337: a leader whose archive is stuck hands over to the slowest disk, and wins the lead back
 
-**This is open.** It is an outage, and loses nothing. It has not been seen with the default election timeout.
+**Found by** the simulator. It is an outage, and loses nothing. It has not been seen with the default election timeout.
 
 **How it showed.** Seed 1050073208 failed the liveness check at `35f56a4a`, in a run of 100,000 seeds. The election timeout was 93 ms, and the five disks of shard 3 took 1,000, 37, 177, 194 and 957 ms to sync.
 Seat 1 had the quickest disk and a stuck archive. It led in terms 4, 6, 8 and 10, and seat 0 in the terms between them. A client got no commit of its own in 17 s, although three sound replicas reached each other.
@@ -15,9 +15,6 @@ The count of failed handovers from [bug 64](bug-64-handover-to-the-same-follower
 
 **It is no regression.** The seed passes at `b86fd7a2`, but the story below fails there in the same way.
 
-**Test.** `even_if_every_follower_takes_over_an_election_timeout_to_sync` is expected to fail, and its payment is still refused after 60 s. It passes once the stuck replica is stopped.
-It also fails with an election timeout of 100 ms, and passes with 150, 200 and 300 ms. With the default of 300 ms it passed too when the two middling disks took 310, 400 or 600 ms.
-The simulator does not excuse this wait, so a new seed may run into it.
+**Fix.** Among followers that are otherwise equal, a leader prefers the one whose last answer overran the election timeout least. That figure has no cap. On healthy disks it is zero for all, and the choice is as before.
 
-**Why it is left.** It was found after the last change to the code, and it is rare. No fix was tried. The successor could be chosen by `last_latency`, which has no cap.
-Or a replica whose archive is behind could refrain from standing against a leader that it still hears.
+**Test.** `even_if_every_follower_takes_over_an_election_timeout_to_sync`. Without the fix its payment was still refused after 60 s, with election timeouts of 93 and 100 ms, but not with 150, 200 or 300 ms.

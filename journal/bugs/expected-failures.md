@@ -6,14 +6,12 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 |---|---|---|
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
-| [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | open, [bug 336](bug-336-skipped-the-end-of-a-reconciliation.md) | `even_if_that_leader_is_lost_just_after_the_skip` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 184](bug-184-one-broken-path-held-up-all-shards.md) | `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut`, `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others`, `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 335](bug-335-helper-cut-from-its-leader.md) | `even_if_that_follower_is_cut_from_the_leader` |
 | [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
 | [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
-| [A replica with a stuck archive keeps winning the lead back](../../docs/known-issues.md#a-replica-with-a-stuck-archive-keeps-winning-the-lead-back) | open, [bug 337](bug-337-stuck-leader-wins-the-lead-back.md) | `even_if_every_follower_takes_over_an_election_timeout_to_sync` |
 | [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted`, `a_copy_ends_however_long_it_is` |
 | [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | no fix | `or_although_the_third_has_never_started` |
 | [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | open, [bug 131](bug-131-first-start-waits-for-all.md) | `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` |

@@ -23,9 +23,7 @@ fn a_stuck_leader_hands_over_to_a_follower_that_can_keep_the_lead() {
     a_stuck_leader_among_uneven_disks(300);
 }
 
-/// A known issue (bug 337). All such followers look equally slow, so it chooses the first again and again.
 #[test]
-#[should_panic(expected = "at `redeem alice 1`\n  left: \"refused, Overloaded\"")]
 fn even_if_every_follower_takes_over_an_election_timeout_to_sync() {
     a_stuck_leader_among_uneven_disks(93);
 }
