@@ -1,6 +1,7 @@
 import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createSecureContext, type SecureContext } from "node:tls";
+import type * as z from "zod";
 import * as answers from "./answers.js";
 import type {
   Audit,
@@ -104,13 +105,12 @@ export class Client {
    * whose answer was lost is not counted at all. After `wallet_closed`, all the others are open.
    */
   async openWallets(wallets: Iterable<Whole>, options?: OpenOptions): Promise<number> {
-    const asset = encode(requests.asset, options?.asset, "asset");
     const ids = encode(requests.wholes, [...wallets], "wallets");
-    const deadline = this.#deadline(options);
+    const deadline = this.#deadline(options, requests.openOptions);
     let closed: TollgateError | undefined;
     let created = 0;
     for (let at = 0; at < ids.length; at += OPEN_CHUNK) {
-      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK), asset });
+      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK), asset: options?.asset });
       try {
         const opened = await this.#router.call(
           { method: "POST", path: "/v1/wallets", body, answer: answers.opened },
@@ -173,14 +173,14 @@ export class Client {
     const path = `${aboutWallet(id).path}/history`;
     const query: Record<string, string | number | undefined> = {
       limit: 100,
-      from_ms: encode(requests.unixMs.optional(), options.fromMs, "fromMs"),
-      to_ms: encode(requests.unixMs.optional(), options.toMs, "toMs"),
+      from_ms: options.fromMs,
+      to_ms: options.toMs,
       order: options.order,
     };
     for (;;) {
-      const page = await this.#call(
+      const page = await this.#router.call(
         { method: "GET", path, query, answer: answers.history },
-        options,
+        this.#deadline(options, requests.historyOptions),
       );
       yield* page.events;
       if (page.next === null) return;
@@ -242,7 +242,7 @@ export class Client {
     return aboutAnEarlierCall(async () => {
       const { wait = "instant" } = options;
       const path = `/v1/transfers/${encode(requests.transferId, id, "id")}`;
-      const deadline = this.#deadline(options);
+      const deadline = this.#deadline(options, requests.lookupOptions);
       const matches = (outcome: Outcome): boolean => outcome.id === id;
       let last: Outcome | undefined;
       let adopted: string | null | undefined;
@@ -342,7 +342,7 @@ export class Client {
    * by its end, which is `withdrawn` if the connection breaks first.
    */
   async *events(options: EventOptions = {}): AsyncGenerator<StreamEvent, void> {
-    yield* follow(this.#router, options, this.#deadline(options));
+    yield* follow(this.#router, options, this.#deadline(options, requests.eventOptions));
   }
 
   /** Waits until one of the gateways reaches a leader. */
@@ -380,8 +380,10 @@ export class Client {
     return this.#router.call(call, this.#deadline(options));
   }
 
-  #deadline({ deadlineMs = this.#deadlineMs, signal }: CallOptions = {}): Deadline {
-    return new Deadline(encode(requests.deadlineMs, deadlineMs, "deadlineMs"), signal);
+  /** Every call needs one before it sends anything, so this is where its options are checked. */
+  #deadline(options: CallOptions = {}, known: z.ZodType = requests.callOptions): Deadline {
+    encode(known, options, "options");
+    return new Deadline(options.deadlineMs ?? this.#deadlineMs, options.signal);
   }
 }
 

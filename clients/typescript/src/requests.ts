@@ -140,6 +140,22 @@ export const clientOptions = z
   })
   .partial();
 
+export const callOptions = z.strictObject({
+  deadlineMs: deadlineMs.optional(),
+  // A test runner's sandbox may have a class of its own for signals.
+  signal: z.custom((it) => "aborted" in Object(it), "must be an AbortSignal").nullish(),
+});
+export const openOptions = callOptions.extend({ asset });
+export const historyOptions = callOptions
+  .extend({ fromMs: unixMs, toMs: unixMs, order: z.enum(["newest", "oldest"]) })
+  .partial();
+export const lookupOptions = callOptions
+  .extend({ ticket: z.string().nullable(), wait: z.enum(["instant", "fast", "safe"]) })
+  .partial();
+export const eventOptions = callOptions
+  .extend({ wallet: whole, shard: z.int(), types: z.array(z.string()), cursor: z.string() })
+  .partial();
+
 /** Any request that moves money, as it is sent. */
 export type Body = Pick<PaymentBody, "key" | "to" | "amount" | "legs" | "reference"> & {
   asset?: string | undefined;

@@ -24,6 +24,7 @@ from ._types import (
     Tier,
     TollgateError,
     Wallet,
+    listed,
     payment_json,
     with_reference,
     with_terms,
@@ -74,7 +75,7 @@ class Calls:
 
         They hold `asset` for life, such as "EUR". One that holds another raises `asset_mismatch`.
         """
-        ids, closed, created = list(ids), None, 0
+        ids, closed, created = listed(ids, "ids"), None, 0
         for at in range(0, len(ids), _OPEN_SIZE):
             body = _with_asset({"ids": ids[at : at + _OPEN_SIZE]}, asset)
             request = Request("POST", "wallets", matching.is_for_opening, body)
@@ -107,7 +108,7 @@ class Calls:
 
         Each is read by itself, so together they are not the books of a single moment.
         """
-        ids = list(ids)
+        ids = listed(ids, "ids")
         wallets: list[Wallet | None] = []
         for at in range(0, len(ids), _READ_SIZE):
             some = ids[at : at + _READ_SIZE]

@@ -5,7 +5,7 @@ from __future__ import annotations
 import secrets
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, NamedTuple, TypeVar
@@ -26,6 +26,13 @@ def new_key() -> str:
     now_ms = time.time_ns() // 1_000_000
     bits = now_ms << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)
     return str(uuid.UUID(int=bits))
+
+
+def listed(items: Iterable[T], name: str) -> list[T]:
+    """A string is iterable too, and the gateway would take each of its digits for a number."""
+    if isinstance(items, str | bytes | bytearray):
+        raise TypeError(f"{name} must be a collection of numbers, not {items!r}")
+    return list(items)
 
 
 def _optional(number: int | str | None) -> int | None:
@@ -72,6 +79,11 @@ class Payment:
     after: Sequence[str] = ()
     """Up to 8 IDs of transfers whose money it may need."""
 
+    def __post_init__(self) -> None:
+        # A batch must not raise once it has paid some of its rows.
+        if isinstance(self.legs, Collection):
+            _legs_json(self.legs)
+
     def to_json(self) -> Json:
         body = payment_json(
             self.key,
@@ -103,12 +115,16 @@ def payment_json(
     """What a resend must repeat. The gateway says what is missing, or is there twice."""
     body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
     if legs is not None:
-        body["legs"] = [{"to": to, "amount": part} for to, part in legs]
+        body["legs"] = _legs_json(legs)
     if hold is not None or keep:
         body.update(hold=hold, keep=keep)
     if refund_of is not None or leg is not None:
         body.update(refund_of=refund_of, leg=leg)
     return with_reference(body, reference)
+
+
+def _legs_json(legs: Legs) -> list[Json]:
+    return [{"to": to, "amount": part} for to, part in (listed(leg, "a leg") for leg in legs)]
 
 
 def with_terms(body: Json, tier: Tier, downgrade: bool, after: Sequence[str]) -> Json:
