@@ -5,7 +5,7 @@ import type { Deadline } from "./deadline.js";
 import { caught, TollgateError, uncommitted, withEffect } from "./error.js";
 import type { Gateway, Request } from "./gateway.js";
 import { idOf, isOutcomeOf, type PaymentBody } from "./requests.js";
-import type { Router } from "./router.js";
+import { isGatewaysFault, type Router } from "./router.js";
 
 const CHUNK_ROWS = 1000;
 /** A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead. */
@@ -88,6 +88,8 @@ export async function sendBatch(
         const mayPass = router.noteFailure(gateway, error, misconfigured);
         return mayPass ? again.concat(left.slice(start)) : [];
       }
+      const fault = sent.find(({ error }) => error && isGatewaysFault(error))?.error;
+      if (fault) router.noteFailure(gateway, fault, misconfigured);
       for (const row of sent.filter(lacksFunding)) waitingPayers.add(row.body.from);
       if (sent.some((row) => row.isDecided)) deadline = newDeadline();
       again.push(...chunk.filter((row) => row.error?.transient));

@@ -25,6 +25,11 @@ export interface EventOptions {
 }
 
 const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
+/**
+ * Another gateway may reach a shard that has stalled. In case none does, the other shards' events
+ * get this long on each connection.
+ */
+const STALLED_STAY_MS = 3000;
 const KNOWN_TYPES = [
   ...answers.transferEvent.shape.type.options,
   ...answers.freezeEvent.shape.type.options,
@@ -51,6 +56,7 @@ export async function* follow(
     (debit !== null && isWanted("any_debit"));
   const pending = new Map<string, TransferEvent>();
   const misconfigured = new Set<Gateway>();
+  const stayMs = router.hasChoice ? STALLED_STAY_MS : Infinity;
   let last: StreamEvent | undefined;
 
   for (;;) {
@@ -58,7 +64,7 @@ export async function* follow(
     const query = { wallet, shard, types: asked?.join(), cursor: last?.cursor ?? options.cursor };
     const before = last;
     try {
-      for await (last of read(gateway, query, deadline)) {
+      for await (last of read(gateway, query, deadline, stayMs)) {
         if ("id" in last) {
           const payment = `${last.id} ${String(last.to)} ${last.amount}`;
           if (last.type === "pending" && isWanted("withdrawn")) pending.set(payment, last);
@@ -93,6 +99,7 @@ async function* read(
   gateway: Gateway,
   query: { cursor: string | undefined },
   deadline: Deadline,
+  stalledStayMs: number,
 ): AsyncGenerator<StreamEvent, never> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
@@ -105,6 +112,7 @@ async function* read(
   deadline.signal?.addEventListener("abort", abort);
   const timer = deadline.leftMs < Infinity ? setTimeout(abort, deadline.leftMs) : undefined;
   let cursor = query.cursor ?? "";
+  let leaveAt = Infinity;
   try {
     for await (const chunk of gateway.stream(query, connection.signal)) {
       parser.feed(decoder.decode(chunk, { stream: true }));
@@ -114,6 +122,11 @@ async function* read(
         cursor = id ?? cursor;
         if (!KNOWN_TYPES.includes(event)) continue;
         yield Object.assign(gateway.decode(answers.streamEvent, data), { cursor });
+        if (performance.now() >= leaveAt) {
+          const detail = `${gateway.address} cannot reach a shard`;
+          throw new TollgateError({ code: "unreachable", detail });
+        }
+        if (event === "stalled") leaveAt = Math.min(leaveAt, performance.now() + stalledStayMs);
       }
     }
   } finally {

@@ -18,6 +18,11 @@ export interface Call<T> extends Request<T> {
   isTentative?: (answer: T) => boolean;
 }
 
+/** Whether another gateway might have done better. */
+export function isGatewaysFault({ code, status }: TollgateError): boolean {
+  return code === "unreachable" || code === "bad_gateway" || (status ?? 0) >= 500;
+}
+
 export class Router {
   readonly #gateways: readonly Gateway[];
   readonly #hints = new Map<number, Gateway | undefined>();
@@ -33,6 +38,10 @@ export class Router {
   /** The same gateway, until it fails. */
   get usual(): Gateway {
     return this.#usual;
+  }
+
+  get hasChoice(): boolean {
+    return this.#gateways.length > 1;
   }
 
   /** Tries until there is an answer, an error that cannot pass, or no time left. */
@@ -61,7 +70,7 @@ export class Router {
 
   /** Makes one try. If there is another gateway, a silent one leaves it half of the deadline. */
   async send<T>(gateway: Gateway, request: Request<T>, deadline: Deadline): Promise<T> {
-    const hasChoice = this.#gateways.length > 1;
+    const { hasChoice } = this;
     const patienceMs = Math.min(
       gateway === this.#usual ? SILENCE_MAX_MS : HINTED_PATIENCE_MS,
       hasChoice ? deadline.totalMs / 2 : Infinity,
@@ -76,7 +85,7 @@ export class Router {
    * `misconfigured` collects the gateways that one call has found to have a lasting fault.
    */
   noteFailure(gateway: Gateway, error: TollgateError, misconfigured: Set<Gateway>): boolean {
-    if (["unreachable", "bad_gateway", "unavailable"].includes(error.code)) {
+    if (isGatewaysFault(error)) {
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
       if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;

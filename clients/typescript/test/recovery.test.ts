@@ -92,3 +92,36 @@ test("a stream whose only gateway dies resumes from its cursor", async () => {
     ["first", "second"],
   );
 });
+
+test("a batch leaves a gateway that cannot reach its shard", async () => {
+  const answering = (row: object): Promise<string> =>
+    serve((_, response) => response.end(JSON.stringify({ results: [row] })));
+  const url = [
+    await answering({ ...NOT_FOUND, code: "unavailable", status: 503 }),
+    await answering(NOT_FOUND),
+  ];
+  const [result] = await connect({ url, deadlineMs: 20_000 }).batch([
+    { key: "k", from: 1, to: 2, amount: 1 },
+  ]);
+  assert.equal(result?.status, 404);
+});
+
+test("so does a stream, with its cursor", async () => {
+  const cutOff = await serve(async (_, response) => {
+    response.writeHead(200, { "content-type": "text/event-stream" });
+    response.write(`id: c\nevent: stalled\ndata: {"type":"stalled","shard":0}\n\n`);
+    while (!response.destroyed) {
+      response.write(`id: c\nevent: cursor\ndata: {"type":"cursor"}\n\n`);
+      await sleep(100);
+    }
+  });
+  let asked: string | undefined;
+  const other = await serve((request, response) => {
+    asked = request.url;
+    refuse(response);
+  });
+  await assert.rejects(take(connect({ url: [cutOff, other] }).events(), 100), {
+    code: "not_found",
+  });
+  assert.equal(asked, "/v1/events?cursor=c");
+});

@@ -4,6 +4,8 @@ from __future__ import annotations
 
 import random
 from collections.abc import AsyncIterator, Callable, Collection
+from math import inf
+from time import monotonic
 from typing import NamedTuple
 
 import httpx
@@ -15,6 +17,9 @@ from ._sender import Network, Sender, with_query
 from ._types import Event, TollgateError
 
 _ENDS_OF_PENDING = ("credited", "completed", "withdrawn", "reverted")
+# Another gateway may reach a shard that has stalled. In case none does, the other shards' events
+# get this long on each connection.
+_STALLED_STAY_S = 3.0
 
 
 class _Connection(NamedTuple):
@@ -66,6 +71,8 @@ class Events:
         self._pending: dict[tuple[str | None, int | None, int | None], Event] = {}
         self._connection: _Connection | None = None
         self._has_failed = False
+        self._has_stalled = False
+        self._leave_at = inf
 
     async def next(self) -> Event:
         if self._connection and self._connection.network is not self._sender.network():
@@ -77,7 +84,7 @@ class Events:
                 lost = self._pending.pop(next(iter(self._pending))).json
                 return Event.from_json(lost | {"type": "withdrawn", "status": None}, self._cursor)
             try:
-                event = self._note(await _read(self._connection or await self._connect()))
+                event = self._note(await self._receive())
                 if self._is_wanted(event):
                     return event
                 continue
@@ -94,7 +101,18 @@ class Events:
         if connection and not connection.network.waiter.is_abandoned():
             await connection.response.aclose()
 
+    async def _receive(self) -> Event:
+        connection = self._connection or await self._connect()
+        if self._has_stalled and len(connection.network.routes) > 1:
+            if monotonic() >= self._leave_at:
+                raise unreachable("the gateway cannot reach a shard", sent=True)
+            self._leave_at = min(self._leave_at, monotonic() + _STALLED_STAY_S)
+        event = await _read(connection)
+        self._has_stalled |= event.type == "stalled"
+        return event
+
     async def _connect(self) -> _Connection:
+        self._has_stalled, self._leave_at = False, inf
         network = self._sender.network()
         if self._has_failed:
             await network.waiter.sleep(random.uniform(0.1, 1.0))

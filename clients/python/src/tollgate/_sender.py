@@ -166,6 +166,8 @@ class Sender:
                 self._gateways.shun(gateway)
             raise
         self._gateways.learn(response.leader)
+        if any("code" in row and row["status"] >= 500 for row in answer.get("results", ())):
+            self._gateways.shun(gateway)
         if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
             raise TollgateError.from_json(UNCOMMITTED)
         return answer

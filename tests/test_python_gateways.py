@@ -1,0 +1,55 @@
+"""Every kind of call leaves a gateway that fails it."""
+
+import json
+import time
+from contextlib import closing
+from itertools import islice
+
+from python_stubs import ORDER, both_clients, outcome, reply, stub_gateway
+
+from tollgate import Payment
+
+UNAVAILABLE = {"code": "unavailable", "detail": "", "status": 503, "effect": "none"}
+
+
+def stream(*events):
+    """These events, and then heartbeats."""
+    yield b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
+    while True:
+        for event in events:
+            yield f"id: c\nevent: {event['type']}\ndata: {json.dumps(event)}\n\n".encode()
+        events = [{"type": "cursor"}]
+        time.sleep(0.1)
+
+
+def healthy(request):
+    if "events" in request.path:
+        return stream({"type": "credited"})
+    if "batch" in request.path:
+        return reply({"results": [outcome(row) for row in request.json["transfers"]]})
+    return reply(outcome(request.json))
+
+
+def cut_off(request):
+    if "events" in request.path:
+        return stream({"type": "stalled", "shard": 0}, {"type": "debited"})
+    return reply({"results": [UNAVAILABLE]})
+
+
+@both_clients
+def test_a_batch_leaves_a_gateway_that_cannot_reach_its_shard(connect):
+    with stub_gateway(cut_off) as first, stub_gateway(healthy) as second:
+        (result,) = connect([first.url, second.url]).batch([Payment(**ORDER)])
+    assert (result.status, len(first.requests)) == ("completed", 1)
+
+
+@both_clients
+def test_so_does_a_stream_once_it_has_read_the_other_shards(connect):
+    with (
+        stub_gateway(cut_off) as first,
+        stub_gateway(healthy) as second,
+        closing(connect([first.url, second.url]).events()) as events,
+    ):
+        types = (event.type for event in islice(events, 100) if event.type != "cursor")
+        assert list(islice(types, 3)) == ["stalled", "debited", "credited"]
+    assert second.requests[0].path.endswith("cursor=c")
