@@ -323,7 +323,11 @@ def test_a_request_that_fails_whole_decides_no_funding(dev, status):
             if self.has_failed:
                 return super().handle_request(request)
             self.has_failed = True
-            return httpx.Response(status)
+            if status == 400:
+                return httpx.Response(status)
+            problem = {"code": "internal", "detail": "", "status": status, "effect": "unknown"}
+            headers = {"content-type": "application/problem+json"}
+            return httpx.Response(status, json=problem, headers=headers)
 
     bank, employer, worker = dev.wallet(0, 10), dev.wallet(1), dev.wallet(1)
     funding = Payment(key="k", payer=bank, payee=employer, amount=10)
