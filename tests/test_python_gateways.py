@@ -5,9 +5,10 @@ import time
 from contextlib import closing
 from itertools import islice
 
-from python_stubs import ORDER, both_clients, outcome, reply, stub_gateway
+import pytest
+from python_stubs import ORDER, both_clients, outcome, reply, response, stub_gateway
 
-from tollgate import Payment
+from tollgate import Client, Payment, TollgateError
 
 UNAVAILABLE = {"code": "unavailable", "detail": "", "status": 503, "effect": "none"}
 
@@ -53,3 +54,28 @@ def test_so_does_a_stream_once_it_has_read_the_other_shards(connect):
         types = (event.type for event in islice(events, 100) if event.type != "cursor")
         assert list(islice(types, 3)) == ["stalled", "debited", "credited"]
     assert second.requests[0].path.endswith("cursor=c")
+
+
+@both_clients
+@pytest.mark.parametrize("status", [404, 408, 500])
+def test_every_call_leaves_a_proxy_that_fails(connect, status):
+    with (
+        stub_gateway(lambda _: response(status, "text/html", "")) as proxy,
+        stub_gateway(healthy) as gateway,
+    ):
+        urls = [proxy.url, gateway.url]
+        ledger = connect(urls)
+        assert [ledger.transfer(**ORDER).status for _ in range(2)] == ["completed"] * 2
+        assert len(proxy.requests) == 1
+        assert connect(urls).batch([Payment(**ORDER)])[0].status == "completed"
+        with closing(connect(urls).events()) as events:
+            assert next(events).type == "credited"
+
+
+def test_a_call_ends_at_once_if_every_url_is_wrong():
+    with (
+        stub_gateway(lambda _: response(404, "text/html", "")) as proxy,
+        pytest.raises(TollgateError, match="HTTP 404"),
+    ):
+        Client([f"{proxy.url}/a", f"{proxy.url}/b"]).transfer(**ORDER)
+    assert len(proxy.requests) == 2

@@ -162,7 +162,7 @@ class Sender:
             request.is_in_doubt = error.may_have_happened = (
                 request.is_in_doubt or error.may_have_happened
             )
-            if not 400 <= (error.status or 0) < 500:
+            if error.code == "unreachable" or not 400 <= (error.status or 0) < 500:
                 self._gateways.shun(gateway)
             raise
         self._gateways.learn(response.leader)
@@ -189,7 +189,8 @@ class Sender:
     def _next_or_raise(self, gateway: int, first: int, error: TollgateError) -> int:
         """One URL that cannot work, as with an expired certificate, is no reason to give up."""
         following = (gateway + 1) % self._gateways.count
-        if error.code not in MISDIRECTED or following == first:
+        is_proxys_refusal = error.code == "unreachable" and not error.transient
+        if not (is_proxys_refusal or error.code in MISDIRECTED) or following == first:
             raise error
         return following
 

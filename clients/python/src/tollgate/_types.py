@@ -379,6 +379,8 @@ class TollgateError(Exception):
     @property
     def transient(self) -> bool:
         """Whether the same request may succeed later. A cap is what `downgrade=False` asks for."""
+        if self.code == "unreachable" and self.status:
+            return self.status in (408, 429) or self.status >= 500
         is_lasting = self.code == "capped" or self.code in MISDIRECTED
         return not is_lasting and self.status in (None, 429, 502, 503, 504)
 
