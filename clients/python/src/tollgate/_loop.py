@@ -10,13 +10,14 @@ from __future__ import annotations
 import asyncio
 import os
 from collections import deque
-from collections.abc import Callable, Collection, Hashable
+from collections.abc import Callable, Collection
 from math import ceil, inf
 from socket import socket
 from time import monotonic
 from typing import Any
+from weakref import WeakKeyDictionary
 
-from ._waiting import READ_BYTES, WOULD_BLOCK, T, start_thread
+from ._waiting import READ_BYTES, WOULD_BLOCK, Belongings, T, start_thread
 
 _IN_FLIGHT_USUAL = 128
 _IN_FLIGHT_MAX = 4_096
@@ -30,8 +31,12 @@ _TIMER_STEP_S = 0.01
 
 class LoopWaiter:
     @staticmethod
-    def owner() -> Hashable:
-        return asyncio.get_running_loop()
+    def belongings() -> Belongings:
+        # Connections refer to their loop, so from anywhere else they would keep it alive.
+        attributes: dict[str, Belongings] = vars(asyncio.get_running_loop())
+        if "_tollgate" not in attributes:
+            attributes["_tollgate"] = WeakKeyDictionary()
+        return attributes["_tollgate"]
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()

@@ -7,12 +7,12 @@ for a passing reason is sent again, to another gateway, until the deadline.
 from __future__ import annotations
 
 import json
-import os
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
+from weakref import WeakValueDictionary
 
 import httpx
 import orjson
@@ -22,10 +22,11 @@ from ._deadline import PATIENCE_S, Deadline, is_sure_refusal, time_to_repeat_s
 from ._direct import DirectRoute
 from ._gateways import Gateways
 from ._httpx import HttpxRoute, needs_httpx
+from ._pools import separate_pools
 from ._route import NETWORK_ERRORS, Response, Route, failure, media_type, unreachable
 from ._settings import Settings
 from ._types import MISDIRECTED, Json, TollgateError
-from ._waiting import Waiter
+from ._waiting import Belongings, Waiter
 
 # For a gateway that was chosen only to save time. The next try is patient.
 _HINTED_PATIENCE_S = 0.5
@@ -61,20 +62,20 @@ class Sender:
         self._settings = settings
         self._waiter_type = waiter_type
         self._gateways = Gateways(settings.urls)
-        self._networks: dict[Hashable, Network] = {}
-        self._transport_pid = os.getpid()
+        self._owners: WeakValueDictionary[int, Belongings] = WeakValueDictionary()
         self._is_closed = False
+        separate_pools(settings.transport)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Sender, (self._settings, self._waiter_type)
 
     def network(self) -> Network:
-        return self._networks.get(self._waiter_type.owner()) or self._new_network()
+        return self._waiter_type.belongings().get(self) or self._new_network()
 
     async def close(self) -> None:
-        network = self._networks.get(self._waiter_type.owner())
+        network = self._waiter_type.belongings().get(self)
         self._is_closed = True
-        self._networks.clear()
+        self._drop_unusable_networks()
         for route in network.routes if network else ():
             await route.close()
 
@@ -197,22 +198,22 @@ class Sender:
     def _new_network(self) -> Network:
         if self._is_closed:
             raise RuntimeError("the client has been closed")
-        for owner, network in list(self._networks.items()):
-            if network.waiter.is_abandoned():
-                self._networks.pop(owner, None)
+        self._drop_unusable_networks()
         settings, waiter = self._settings, self._waiter_type()
-        if (
-            isinstance(settings.transport, httpx.HTTPTransport)
-            and self._transport_pid != os.getpid()
-        ):
-            # This drops the connections that it inherited, and leaves it usable.
-            settings.transport.close()
-            self._transport_pid = os.getpid()
         routes: list[Route] = [
             (HttpxRoute if needs_httpx(url, settings) else DirectRoute)(url, settings, waiter)
             for url in settings.urls
         ]
-        return self._networks.setdefault(waiter.owner(), Network(waiter, routes))
+        belongings = waiter.belongings()
+        self._owners[id(belongings)] = belongings
+        network: Network = belongings.setdefault(self, Network(waiter, routes))
+        return network
+
+    def _drop_unusable_networks(self) -> None:
+        for belongings in filter(None, (each() for each in self._owners.valuerefs())):
+            network = belongings.get(self)
+            if network and (self._is_closed or network.waiter.is_abandoned()):
+                belongings.pop(self, None)
 
 
 def wallet_path(id: int) -> str:

@@ -15,10 +15,11 @@ import ssl
 import threading
 import time
 import types
-from collections.abc import Callable, Collection, Coroutine, Generator, Hashable
+from collections.abc import Callable, Collection, Coroutine, Generator
 from concurrent import futures
 from socket import socket
 from typing import Any, Protocol, TypeVar
+from weakref import WeakKeyDictionary
 
 T = TypeVar("T")
 
@@ -26,11 +27,16 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 # More than a TLS record holds, so that nothing stays unread where no poll would see it.
 READ_BYTES = 65_536
 
+Belongings = WeakKeyDictionary[object, Any]
+_BY_PROCESS: dict[int, Belongings] = {}
+
 
 class Waiter(Protocol):
+    """It has an owner, which is a process or an event loop. No two may use one connection."""
+
     @staticmethod
-    def owner() -> Hashable:
-        """The calling process or event loop. No two of them may use one connection."""
+    def belongings() -> Belongings:
+        """What the calling owner keeps for each object, for as long as both of them last."""
 
     def is_abandoned(self) -> bool:
         """Whether its owner can make no further call in this process."""
@@ -58,8 +64,10 @@ class Waiter(Protocol):
 class BlockingWaiter:
     # Asked at each call, because a server that forks in C need not run Python's fork hooks.
     @staticmethod
-    def owner() -> Hashable:
-        return os.getpid()
+    def belongings() -> Belongings:
+        if (pid := os.getpid()) not in _BY_PROCESS:
+            _BY_PROCESS.setdefault(pid, WeakKeyDictionary())
+        return _BY_PROCESS[pid]
 
     def __init__(self) -> None:
         self._pid = os.getpid()
