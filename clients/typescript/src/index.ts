@@ -39,5 +39,6 @@ export type {
 
 /** A fresh UUIDv7. Store it before you send it, so that a restart sends the same one. */
 export function newKey(): string {
-  return v7();
+  // Left to itself it never goes back, so it would keep the date of a clock that was once ahead.
+  return v7({ msecs: Date.now() });
 }
