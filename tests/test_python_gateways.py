@@ -79,3 +79,14 @@ def test_a_call_ends_at_once_if_every_url_is_wrong():
     ):
         Client([f"{proxy.url}/a", f"{proxy.url}/b"]).transfer(**ORDER)
     assert len(proxy.requests) == 2
+
+
+@both_clients
+def test_a_stream_that_is_refused_first_withdraws_what_was_pending(connect):
+    pending = {"type": "pending", "id": "1:k", "to": 2, "amount": 5}
+    refusal = {"type": "error", "code": "unauthenticated", "detail": "", "status": 401}
+    with stub_gateway(lambda _: stream(pending, refusal)) as gateway:
+        events = connect(gateway.url).events()
+        assert [event.type for event in islice(events, 2)] == ["pending", "withdrawn"]
+        with pytest.raises(TollgateError, match="unauthenticated"):
+            next(events)

@@ -4,9 +4,12 @@ import json
 import os
 import subprocess
 import sys
+from dataclasses import replace
 
 import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, ROWS, dev_cluster
+
+from tollgate import Client
 
 PYTHON = [sys.executable, ROOT / "compare/player.py"]
 PLAYERS = {
@@ -68,3 +71,17 @@ def test_a_client_reports_each_refusal_with_its_code(secure, name):
     )
     codes = [json.loads(line).get("refused") for line in played.stdout.splitlines()]
     assert [(op, call, code) for (op, call, _), code in zip(rows, codes, strict=True)] == rows
+
+
+def test_a_token_that_can_only_read_is_not_refused_settle(secure):
+    ca, root = (
+        secure.dir / "secrets/ca.pem",
+        (secure.dir / "secrets/root.token").read_text().strip(),
+    )
+    create = ["token", "create", "reader", "--scopes=read", f"--ca={ca}", f"--token={root}"]
+    reader = Client(secure.url, ca=ca, token=secure.run(BINARY, *create).split()[-1])
+    ledger, payer, payee = secure.client(ca=ca, token=root), next(ROWS), next(ROWS)
+    ledger.open_wallets([payer, payee])
+    ledger.issue(key="funds", to=payer, amount=5)
+    paid = ledger.transfer(key="k", payer=payer, payee=payee, amount=5)
+    assert reader.settle(replace(paid, status="debited")).status == "completed"

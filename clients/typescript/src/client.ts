@@ -35,7 +35,8 @@ import {
 import { type Call, Router } from "./router.js";
 
 const OPEN_CHUNK = 100_000;
-const READ_CHUNK = 1000;
+/** A gateway takes 1,000. These fit in the 8 KiB that proxies commonly allow a URL. */
+const READ_CHUNK = 350;
 const LOOKUP_WAIT_MAX_MS = 8000;
 
 export interface ClientOptions {
@@ -284,9 +285,14 @@ export class Client {
       // To send a tentative payment again would be a new attempt after a failover. Once its debit is
       // committed a resend only waits, and unlike a lookup it needs no scope that paying did not.
       const resend = outcome.status === "debited" && paymentOf(outcome);
-      const latest = resend
-        ? await this.transfer(resend, options)
-        : await this.lookup(id, { ...options, ticket, wait: "safe" });
+      const asPayer = resend
+        ? this.transfer(resend, options)
+        : this.lookup(id, { ...options, ticket, wait: "safe" });
+      const latest = await asPayer.catch((error: unknown) => {
+        if (caught(error).code !== "forbidden") throw error;
+        // A token that can only read may neither show a ticket nor send a payment again.
+        return this.lookup(id, { ...options, wait: "safe" });
+      });
       if (answers.isTerminal(latest)) return latest;
       const detail = `${id} is still ${latest.status}`;
       throw new TollgateError({ code: "unavailable", detail, status: 503, id });

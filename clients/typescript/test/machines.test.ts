@@ -59,6 +59,13 @@ test("payments go to the gateway beside their leader", async () => {
   }
 });
 
+test("a token that can only read can settle a payment", async () => {
+  const [from, to] = [await wallet(ledger, 0, 1), await wallet(ledger, 1)];
+  const paid = await ledger.transfer({ key: "k", from, to, amount: 1 });
+  const reader = connect({ ...options, token: await newToken("read") });
+  assert.equal((await reader.settle({ ...paid, status: "debited" })).status, "completed");
+});
+
 test("when a machine dies under load, each payment is made once and each event comes once", async () => {
   const [from, to] = [await wallet(ledger, 0, 1000), await wallet(ledger, 1)];
   const victim = await leaderOf(0);

@@ -125,3 +125,12 @@ test("so does a stream, with its cursor", async () => {
   });
   assert.equal(asked, "/v1/events?cursor=c");
 });
+
+test("a read of many wallets fits in the URL that a proxy allows", async () => {
+  const url = await serve(({ url = "" }, response) => {
+    if (url.length > 8000) response.writeHead(414).end();
+    else response.end(JSON.stringify({ wallets: url.split(",").map(() => null) }));
+  });
+  const ids = Array.from({ length: 1000 }, (_, n) => 2n ** 64n - BigInt(n + 1));
+  assert.equal((await connect({ url }).wallets(ids)).length, 1000);
+});

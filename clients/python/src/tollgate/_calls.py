@@ -238,20 +238,13 @@ class Calls:
 
     async def settle(self, outcome: Outcome) -> Outcome:
         """Follows a payment until it is terminal. If that raises, call it again."""
-        if outcome.ticket or ("~" in outcome.id and not outcome.terminal):
-            # Never by sending it again: after a failover that would be a new attempt. Nor can one
-            # leg be sent again alone.
-            outcome = await self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
-        elif not outcome.terminal:
-            # Its debit is committed, so this only waits, and needs no scope that paying did not.
-            assert outcome.payer
-            legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
-            amount = None if legs else outcome.amount
-            named = ("key", "payer", "payee", "reference", "hold", "keep", "refund_of", "leg")
-            same = {name: getattr(outcome, name) for name in named}
-            body = payment_json(**same, amount=amount, legs=legs)
-            with _about_an_earlier_call():
-                outcome = await self._submit("transfers", outcome.payer, body)
+        try:
+            outcome = await self._follow_as_payer(outcome)
+        except TollgateError as error:
+            if error.code != "forbidden":
+                raise
+            # A token that can only read may neither show a ticket nor send a payment again.
+            outcome = await self.lookup(outcome.id, wait="safe")
         if not outcome.terminal:
             detail = f"{outcome.id} is still {outcome.status}"
             raise TollgateError("unavailable", detail, status=503, may_have_happened=True)
@@ -306,6 +299,23 @@ class Calls:
         This needs the `admin` scope. A sum above 2^53-1 is a string, so read each with `int`.
         """
         return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
+
+    async def _follow_as_payer(self, outcome: Outcome) -> Outcome:
+        if outcome.ticket or ("~" in outcome.id and not outcome.terminal):
+            # Never by sending it again: after a failover that would be a new attempt. Nor can one
+            # leg be sent again alone.
+            outcome = await self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
+        elif not outcome.terminal:
+            # Its debit is committed, so this only waits, and needs no scope that paying did not.
+            assert outcome.payer
+            legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
+            amount = None if legs else outcome.amount
+            named = ("key", "payer", "payee", "reference", "hold", "keep", "refund_of", "leg")
+            same = {name: getattr(outcome, name) for name in named}
+            body = payment_json(**same, amount=amount, legs=legs)
+            with _about_an_earlier_call():
+                outcome = await self._submit("transfers", outcome.payer, body)
+        return outcome
 
     async def _wallet(self, id: int, deadline: Deadline | None = None) -> Wallet:
         request = Request("GET", wallet_path(id), matching.is_for_wallet, id, wallet=id)

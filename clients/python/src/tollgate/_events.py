@@ -71,6 +71,7 @@ class Events:
         self._pending: dict[tuple[str | None, int | None, int | None], Event] = {}
         self._connection: _Connection | None = None
         self._has_failed = False
+        self._lasting_error: TollgateError | None = None
         self._has_stalled = False
         self._leave_at = inf
 
@@ -83,6 +84,8 @@ class Events:
                 # The next stream would not repeat a withdrawal that came in between.
                 lost = self._pending.pop(next(iter(self._pending))).json
                 return Event.from_json(lost | {"type": "withdrawn", "status": None}, self._cursor)
+            if self._lasting_error:
+                raise self._lasting_error
             try:
                 event = self._note(await self._receive())
                 if self._is_wanted(event):
@@ -90,9 +93,9 @@ class Events:
                 continue
             except TollgateError as error:
                 if not error.transient:
-                    raise
-            if self._connection:
-                self._connection.report_break()
+                    self._lasting_error = error
+                elif self._connection:
+                    self._connection.report_break()
             self._has_failed = True
             await self.disconnect()
 
