@@ -143,7 +143,9 @@ export const clientOptions = z
 export const callOptions = z.strictObject({
   deadlineMs: deadlineMs.optional(),
   // A test runner's sandbox may have a class of its own for signals.
-  signal: z.custom((it) => "aborted" in Object(it), "must be an AbortSignal").nullish(),
+  signal: z
+    .custom((it) => typeof it === "object" && it && "aborted" in it, "must be an AbortSignal")
+    .nullish(),
 });
 export const openOptions = callOptions.extend({ asset });
 export const historyOptions = callOptions
