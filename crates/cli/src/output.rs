@@ -110,6 +110,19 @@ pub fn steers_terminal(character: char) -> bool {
         || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
+/// `text`, with an escape such as `\u{d}` for each character that would steer a terminal.
+pub fn escaped(text: &str) -> String {
+    let mut safe = String::with_capacity(text.len());
+    for character in text.chars() {
+        if steers_terminal(character) {
+            safe.extend(character.escape_unicode());
+        } else {
+            safe.push(character);
+        }
+    }
+    safe
+}
+
 /// A token's name, or text that has one. A thief chooses the names of the tokens that it makes, and
 /// could erase them from a terminal.
 pub fn printable(text: &str) -> String {

@@ -344,12 +344,13 @@ impl Speculation {
         self.closing.contains(&id)
     }
 
-    /// Proposes to close an open wallet, unless money is in it or may still come back to it.
+    /// Proposes to close an open wallet, unless it is frozen, or money is in it or may come back to it.
     /// Whatever has been reported must have been proposed for settlement.
     pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
         let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
             && !self.freezes.contains_key(&id)
+            && !books.is_frozen(id)
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
             && !books.has_escrow(id, |peer| others.reported(peer));
         if closable {

@@ -266,7 +266,7 @@ pub enum Refusal {
     Conflict,
     #[error("there is no such transfer or wallet")]
     NotFound,
-    #[error("the wallet still has a balance, or transfers under way")]
+    #[error("the wallet still has a balance, or transfers under way, or is frozen")]
     NotEmpty,
     #[error("that checkpoint is no longer kept; the latest is {0}")]
     CheckpointGone(u64),

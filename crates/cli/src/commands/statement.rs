@@ -18,7 +18,7 @@ use tollgate_wire::{Order, Statement, StatementQuery};
 
 use crate::{
     exit::Exit,
-    output::{BOLD, Format, quoted, rfc3339},
+    output::{BOLD, Format, escaped, quoted, rfc3339},
     period::{PeriodArgs, note_if_incomplete},
 };
 
@@ -155,7 +155,7 @@ impl<W: Write> Printer<W> {
         let reference = transfer.reference.as_ref().map(|text| &text.0);
         if self.csv {
             let other = other.map_or(String::new(), |it| it.0.to_string());
-            let reference = reference.map_or(String::new(), |it| Quoted(it).to_string());
+            let reference = reference.map_or(String::new(), |it| escaped(&Quoted(it).to_string()));
             let (asset, number) = (self.end.asset, event.number.unwrap_or_default());
             return writeln!(
                 self.out,

@@ -53,7 +53,7 @@ pub enum Code {
     MethodNotAllowed,
     /// The ID belongs to a transfer with another payee, amount or reference, or `freeze_version` is old.
     Conflict,
-    /// The wallet has a balance, or transfers under way.
+    /// The wallet has a balance, or transfers under way, or is frozen.
     WalletNotEmpty,
     /// The wallet was closed, which is for good.
     WalletClosed,

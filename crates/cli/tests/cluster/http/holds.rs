@@ -142,3 +142,14 @@ async fn the_commands_hold_and_freeze_and_both_outlive_a_restore() {
     let hold = dev.run(&format!("hold show {alice}:cart --json")).await.json();
     has(&hold, json!({"status": "captured", "captured": 50, "released": 10}));
 }
+
+/// Bug 368.
+#[tokio::test]
+async fn a_frozen_wallet_cannot_be_closed() {
+    let dev = Dev::start(1, 1).await;
+    let alice = dev.wallet(0, 0).await;
+    dev.client.set_frozen(alice, true).await.unwrap();
+    dev.run(&format!("wallet close {alice}")).await.says(3, "is frozen");
+    dev.client.set_frozen(alice, false).await.unwrap();
+    dev.run(&format!("wallet close {alice}")).await.says(0, "closed");
+}
