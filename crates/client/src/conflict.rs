@@ -3,7 +3,7 @@
 use std::{fmt, time::Duration};
 
 use tollgate_ledger::{Kind, Tier, TransferId};
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, Reply, Request};
 
 use crate::{Client, Error, Outcome};
 
@@ -25,8 +25,11 @@ impl Client {
             return None;
         }
         let client = self.with_deadline(self.deadline().min(LOOKUP_WAIT));
-        let existing = client.lookup(id.clone(), None, Tier::Fast).await.ok()?;
-        Some(Conflict { existing })
+        let lookup = Request::Lookup { id: id.clone(), ticket: None, wait: Tier::Fast };
+        // A batch's conflicts can be more than a leader looks up at once.
+        let reply = client.insist(self.shard_of(id.wallet), lookup).await;
+        let Ok(Reply::Answer(answer)) = reply else { return None };
+        Some(Conflict { existing: Outcome::of_lookup(answer)? })
     }
 }
 

@@ -226,7 +226,8 @@ impl Row {
             || self.fundings.iter().filter_map(|&at| stages[at].answered()?.as_ref().err());
         let pending = |detail| Problem::new(Code::FundsPending, detail);
         // Each shard commits a revocation by itself, so this row's might still take the token.
-        let problem = if let Some(denial) = problems().chain(unsent).find(|it| it.refuses_token()) {
+        let denial = problems().chain(unsent).find(|it| it.code == Code::Unauthenticated);
+        let problem = if let Some(denial) = denial {
             denial.clone()
         } else if problems().any(|it| it.is_transient() || it.refuses_early_key()) {
             pending("an earlier row that it names is not decided; send both again")

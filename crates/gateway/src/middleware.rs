@@ -67,9 +67,9 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
 impl Handler for Middleware {
     fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response> {
         let (parts, body) = request.into_parts();
-        let is_read = parts.method.is_safe();
+        let (is_read, is_head) = (parts.method.is_safe(), parts.method == Method::HEAD);
         // Boxed, because a future keeps room for each of its copies for as long as the answer takes.
-        self.answer(Box::new(parts), body).map(move |answer| self.finish(answer, is_read))
+        self.answer(Box::new(parts), body).map(move |answer| self.finish(answer, is_read, is_head))
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {
@@ -98,8 +98,12 @@ impl Middleware {
         Box::pin(self.route(*parts, body)).await
     }
 
-    fn finish(&self, answer: Result<Response, Problem>, is_read: bool) -> Response {
+    fn finish(&self, answer: Result<Response, Problem>, is_read: bool, is_head: bool) -> Response {
         let mut response = answer.unwrap_or_else(Problem::into_response);
+        if is_head {
+            // The router does this only for what has reached it.
+            *response.body_mut() = Body::empty();
+        }
         if is_read {
             // A cache could otherwise repeat an old balance, or a 404 for a payment made since.
             let no_store = HeaderValue::from_static("no-store");

@@ -294,6 +294,9 @@ impl Common {
                 answer => answer.map_err(failed)?,
             };
         let exit = self.format.outcome(&acknowledgment);
+        if transfer.is_hold() && acknowledgment.hold.as_ref().is_some_and(|it| it.end.is_some()) {
+            return Ok(Exit::No);
+        }
         if !follow || acknowledgment.status.is_terminal() {
             return Ok(exit);
         }

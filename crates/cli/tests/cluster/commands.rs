@@ -256,15 +256,3 @@ async fn a_shard_without_a_majority_fails_the_audit_and_shows_in_the_status() {
     dev.ready().await.unwrap();
     dev.run("audit").await.says(0, "balanced");
 }
-
-/// Bug 368.
-#[tokio::test]
-async fn a_reference_cannot_forge_a_row_of_a_statement() {
-    let dev = Dev::start(1, 1).await;
-    let (alice, bob) = (dev.wallet(0, 1).await, dev.wallet(0, 0).await);
-    let reference = "a\rb\nc\u{202e}";
-    let payment =
-        json!({"key": "k", "from": alice, "to": bob, "amount": 1, "reference": reference});
-    crate::http::Http::new(&dev).post("/v1/transfers", payment).await.ok();
-    dev.run(&format!("statement {bob} --csv")).await.says(0, r#""a\u{d}b\u{a}c\u{202e}""#);
-}

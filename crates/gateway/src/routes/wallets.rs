@@ -14,7 +14,7 @@ use utoipa::IntoParams;
 use crate::{
     Gateway,
     api::{
-        Closed, Code, OpenRequest, Opened, PastBalance, Positive, Problem, Range, Wallet,
+        Closed, Code, Effect, OpenRequest, Opened, PastBalance, Positive, Problem, Range, Wallet,
         WalletChange, WalletRead, Wallets, asset_or_default,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
@@ -34,7 +34,7 @@ const BALANCE_BYTES: usize = 256;
 /// Opening one that is open changes nothing. One that was closed stays closed: the answer is then
 /// `wallet_closed`, and the others are open. If a shard would have too many wallets, the answer is
 /// `wallet_limit`, and if one is open with another asset it is `asset_mismatch`. Only some may then be
-/// open. Needs the `transfer` scope.
+/// open, as after a `forbidden` whose `effect` is `unknown`. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(
@@ -49,7 +49,8 @@ pub async fn open(
         .writes
         .charge(client.token_id(), count * WALLET_BYTES)
         .map_err(Problem::without_effect)?;
-    let opened = client.open_as(wallets, asset_or_default(request.asset)).await?;
+    let opened =
+        client.open_as(wallets, asset_or_default(request.asset)).await.map_err(not_opened)?;
     match opened.closed.as_slice() {
         [] => Ok(Json(Opened::new(request.id, count, opened.created))),
         closed => {
@@ -59,6 +60,17 @@ pub async fn open(
             Err(Problem::new(Code::WalletClosed, detail))
         }
     }
+}
+
+/// Each shard checks the token against its own wallets only, so the others may have opened theirs.
+fn not_opened(error: tollgate_client::Error) -> Problem {
+    let may_be_partial = error.effect == tollgate_client::Effect::Unknown;
+    let mut problem = Problem::from(error);
+    if may_be_partial && problem.refuses_token() {
+        problem.effect = Some(Effect::Unknown);
+        problem.detail += "; some of the other wallets may be open";
+    }
+    problem
 }
 
 /// The wallets that a request names.

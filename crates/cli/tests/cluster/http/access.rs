@@ -4,7 +4,7 @@ use futures::future::join_all;
 use serde_json::json;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 use tokio_rustls::TlsConnector;
-use tollgate_ledger::{Grant, Scope};
+use tollgate_ledger::{Grant, Scope, TokenLimits};
 use tollgate_local::Action;
 use tollgate_wire::{Token, tls};
 
@@ -200,4 +200,26 @@ async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     patiently(async { while events.message().await.unwrap()["code"] != "unauthenticated" {} })
         .await;
     assert_eq!(events.message().await, None);
+}
+
+/// Bug 364.
+#[tokio::test]
+async fn a_wallet_out_of_range_is_refused_truthfully_beside_others() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (own, foreign) = (dev.wallet(0, 100).await, dev.wallet(1, 100).await);
+    let token = Token::from("shop").hash();
+    let grant = Grant { token, name: "shop".into(), scopes: vec![Scope::Transfer] };
+    let wallets = Some([&own.to_string(), "100"].map(|it| it.parse().unwrap()).into());
+    dev.client.grant_within(grant, TokenLimits { wallets, ..Default::default() }).await.unwrap();
+    let shop = Http::new(&dev).with("authorization", "Bearer shop");
+
+    let batch = json!([
+        {"key": "a", "from": foreign, "to": own, "amount": 1},
+        {"key": "b", "from": own, "to": foreign, "amount": 1, "after": [format!("{foreign}:a")]},
+    ]);
+    let results = &shop.post("/v1/transfers/batch", batch).await.ok()["results"];
+    assert_eq!([&results[0]["code"], &results[1]["status"]], ["forbidden", "completed"]);
+
+    let partly = shop.post("/v1/wallets", json!({"ids": [100, 101]})).await;
+    assert_eq!(partly.problem(403, "forbidden")["effect"], "unknown");
 }

@@ -153,3 +153,14 @@ async fn a_frozen_wallet_cannot_be_closed() {
     dev.client.set_frozen(alice, false).await.unwrap();
     dev.run(&format!("wallet close {alice}")).await.says(0, "closed");
 }
+
+/// Bug 364.
+#[tokio::test]
+async fn authorizing_a_hold_that_has_ended_is_no_success() {
+    let dev = Dev::start(1, 1).await;
+    let alice = dev.wallet(0, 100).await;
+    let authorize = format!("hold authorize --from {alice} --amount 5 --key cart");
+    dev.run(&authorize).await.says(0, "5 remaining");
+    dev.run(&format!("hold void {alice}:cart")).await.says(0, "voided");
+    dev.run(&authorize).await.says(3, "voided");
+}

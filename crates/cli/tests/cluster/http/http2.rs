@@ -116,3 +116,14 @@ async fn bench_speaks_it_with_tls_and_without() {
         assert!(report.to_string().contains(r#""via":"http2""#), "{report}");
     }
 }
+
+/// Bug 364.
+#[tokio::test]
+async fn a_refused_head_has_no_body() {
+    let dev = Dev::start(1, 1).await;
+    let http = Http2::over(&dev, socket(&dev).await).await;
+    let (head, mut body) = http.open("HEAD", "/healthz?probe=1", "").await.into_parts();
+    let mut text = String::new();
+    while read_more(&mut body, &mut text).await {}
+    assert_eq!((head.status.as_u16(), text.as_str()), (422, ""));
+}
