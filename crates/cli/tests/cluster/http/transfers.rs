@@ -169,3 +169,24 @@ async fn while_a_shard_is_away_nothing_is_claimed_without_proof() {
     http.get(&format!("/v1/transfers/{bob}:k")).await.problem(404, "not_found");
     assert_eq!(dev.finals([alice, bob]).await, [90, 110]);
 }
+
+/// Bug 364. These are more conflicts than the leaders of a small server look up at once.
+#[tokio::test]
+async fn every_conflict_of_a_large_batch_is_explained() {
+    let dev = Dev::start_with(16, 1, |config| {
+        (config.machines, config.memory_bytes) = (Some(1), Some(1 << 30));
+    })
+    .await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 3_000).await, dev.wallet(0, 0).await);
+    let results = async |amount| {
+        let row =
+            |key| json!({"key": format!("{key}"), "from": alice, "to": bob, "amount": amount});
+        let answer = http.post("/v1/transfers/batch", json!(Vec::from_iter((0..3_000).map(row))));
+        answer.await.ok()["results"].as_array().unwrap().clone()
+    };
+    until(async || results(1).await, |all| all.iter().all(|it| it["status"] == "completed")).await;
+    let conflicts = results(2).await.into_iter().filter(|it| it["code"] == "conflict");
+    let amounts = Vec::from_iter(conflicts.map(|it| it["existing"]["amount"].clone()));
+    assert!(!amounts.is_empty());
+    assert_eq!(amounts.iter().filter(|&it| it != 1).count(), 0);
+}
