@@ -62,6 +62,11 @@ impl Access {
         self.check(books, session, Some(Scope::Transfer)) != Err(Refusal::Unauthenticated)
     }
 
+    /// Whether the books list the session's token, even as expired or revoked.
+    pub fn is_listed(&self, books: &Books, session: Session) -> bool {
+        self.tokens.get(&session).is_some_and(|token| books.grants().contains_key(token))
+    }
+
     /// The session's token, if the cluster has tokens and that one has any rights.
     pub fn valid_token(&self, books: &Books, session: Session) -> Option<TokenId> {
         let token = self.tokens.get(&session).filter(|_| self.root.is_some())?;

@@ -586,3 +586,25 @@ fn a_grant_that_was_held_up_does_not_bring_a_forgotten_token_back() {
         assert_eq!(shard.replicas[leader].books().grants().get(&Token::from("shop").hash()), None);
     }
 }
+
+/// Bug 363. The gateway that follows an instant payment has only its payer's token.
+#[test]
+fn the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted() {
+    let mut shard = Shard::start();
+    let lost = shard.leader();
+    shard.cut_off = Some(lost);
+    let payment = submit("lost", Kind::Payment(wallet(2)), 1, Tier::Instant);
+    let sent = shard.send(lost, THIEF, payment.clone());
+    let Ok(Reply::Answer(answer)) = shard.answer(sent) else { panic!("it was refused") };
+    let Request::Submit { transfer, .. } = payment else { unreachable!() };
+    let ticket = Some(Box::new(Ticket { transfer, seal: answer.seal.unwrap() }));
+    shard.revoke_root();
+
+    let lookup = Request::Lookup { id: id("lost"), ticket, wait: Tier::Fast };
+    assert_eq!(shard.ask(THIEF, lookup.clone()), Err(Refusal::Undecided));
+    shard.run(1);
+    assert_eq!(shard.ask(THIEF, lookup), Err(Refusal::Unauthenticated));
+    let lookup = Request::Lookup { id: id("lost"), ticket: None, wait: Tier::Instant };
+    let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, lookup) else { panic!("it is unknown") };
+    assert!(matches!(answer.status, Status::Reverted { .. }));
+}

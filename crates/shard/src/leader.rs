@@ -9,17 +9,18 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Archive, Asset, Batch, Books, Grant, Op, ShardId, Term, TokenHash,
+    ANTICIPATED_MAX, Archive, Asset, Batch, Books, Grant, Op, ShardId, Term, Tier, TokenHash,
     TokenLimits, Transfer, VERSION_18, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
     Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Node, Refusal, Reply, Request, Seat,
-    Settings,
+    Settings, Ticket,
 };
 
 use crate::{
-    Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room, Sums,
+    Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room,
+    Session, Sums, TokenId,
     admin::{self, Admin},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     commons::Commons,
@@ -412,6 +413,29 @@ impl Leader {
     /// Fails if the caller's token has expired or is being revoked.
     pub fn check_token(&self, cx: &Context, caller: Caller) -> Result<(), Refusal> {
         self.commons.tokens.check_token(cx, caller)
+    }
+
+    /// Takes a ticket whose token has ended, and says whether its payment has yet to be decided.
+    ///
+    /// Its bearer is told nothing. But it may be the last who knows of a payment that was lost, and
+    /// that revert must still reach the streams.
+    pub fn settle_ticket(&mut self, cx: &mut Context, ticket: Box<Ticket>) -> bool {
+        let id = ticket.transfer.id.clone();
+        let is_genuine = cx.books.secret().is_some_and(|secret| ticket.is_genuine(secret));
+        if !is_genuine || cx.books.knows(&id, cx.archive) {
+            return false;
+        }
+        if !self.transfers.contains(&id) {
+            let nobody = Caller { session: Session::MAX, request: 0, token: TokenId::default() };
+            let bytes = follow_up_bytes(&ticket.transfer, &[]);
+            let Ok(permit) = self.commons.budgets.admit(nobody, Class::FollowUp, bytes) else {
+                return true;
+            };
+            let need =
+                self.transfers.inflight().lookup(cx, permit, id.clone(), Some(ticket), Tier::Fast);
+            need.into_iter().for_each(|need| self.transfers.meet(cx, &mut self.commons, need));
+        }
+        self.transfers.contains(&id)
     }
 
     /// Holds a request back until a read index has shown that its token was valid.

@@ -80,7 +80,9 @@ pub async fn run(
     progress.save(cursor.text())?;
     tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
 
-    let composer = Composer { cluster_id: client.cluster().id.clone(), wallet, types, batch };
+    let is_restored = client.cluster().restored_from.is_some();
+    let composer =
+        Composer { cluster_id: client.cluster().id.clone(), is_restored, wallet, types, batch };
     let webhook = Arc::new(Webhook { receiver, composer, delivered: Mutex::new(cursor) });
     let shards = selection.shards.zip(followers);
     let mut shards: JoinSet<_> =

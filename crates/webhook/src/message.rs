@@ -11,7 +11,7 @@ use tollgate_gateway::{
     api::{Event, EventType, Freeze, NewTerm, Place},
     events::Types,
 };
-use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
+use tollgate_ledger::{Fact, Nonce, ShardId, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,15 +42,26 @@ enum Data {
     Freeze(Freeze),
 }
 
+#[derive(Serialize)]
+struct BatchItem<'a> {
+    /// The ID that a message of this event alone would have.
+    event_id: String,
+    #[serde(flatten)]
+    data: &'a Data,
+}
+
 struct Selected {
     data: Data,
     at_ms: u64,
+    /// What tells it from another event with its number, after its shard has lost commits.
+    mark: (u64, Nonce),
     through: Cursor,
 }
 
 /// What decides the messages, besides the events.
 pub struct Composer {
     pub cluster_id: String,
+    pub is_restored: bool,
     pub wallet: Option<WalletId>,
     pub types: Types,
     pub batch: Option<NonZeroU16>,
@@ -68,8 +79,14 @@ impl Composer {
         let select = |item| {
             let FeedItem::Event(number, event) = item else { return None };
             cursor.pass(number, &event);
+            // A leader knows no terms for a backup's events, so a cursor's depends on where its page began.
+            let mark = if self.is_restored {
+                (event.at_ms, hash_of(&event.fact))
+            } else {
+                (cursor.term, cursor.nonce)
+            };
             let data = self.select(Place::new(shard, number, &event, names), event.fact)?;
-            Some(Selected { data, at_ms: event.at_ms, through: cursor })
+            Some(Selected { data, at_ms: event.at_ms, mark, through: cursor })
         };
         let events: Vec<_> = page.into_iter().filter_map(select).collect();
         let size = self.batch.map_or(1, |size| size.get().into());
@@ -99,7 +116,11 @@ impl Composer {
         let time = UNIX_EPOCH + Duration::from_millis(last.at_ms.min(TIME_MAX_MS));
         let timestamp = humantime::format_rfc3339_millis(time).to_string();
         let body = if self.batch.is_some() {
-            let data: Vec<_> = events.iter().map(|event| &event.data).collect();
+            let data = Vec::from_iter(
+                events
+                    .chunks(1)
+                    .map(|one| BatchItem { event_id: self.id(shard, one), data: &one[0].data }),
+            );
             serde_json::to_vec(&Payload { r#type: "batch", timestamp, data })
         } else {
             let r#type = match &last.data {
@@ -109,21 +130,58 @@ impl Composer {
             };
             serde_json::to_vec(&Payload { r#type, timestamp, data: &last.data })
         };
-        let id = format!("msg_{shard}_{}_{:016x}", last.through.event, self.fingerprint(events));
+        let id = self.id(shard, events);
         Message { id, body: body.expect("the API's types are JSON").into(), through: last.through }
     }
 
     /// Receivers drop a message whose ID they have seen, so a number alone will not do. Other
     /// clusters have the same numbers, a shard that has lost commits gives them again, a batch may be
     /// cut differently after a restart, and payer and payee see one event under two names.
-    fn fingerprint(&self, events: &[Selected]) -> u64 {
+    fn id(&self, shard: ShardId, events: &[Selected]) -> String {
         let mut bytes = self.cluster_id.clone().into_bytes();
         bytes.extend(self.wallet.map_or(0, WalletId::get).to_le_bytes());
-        for Selected { through, .. } in events {
+        for Selected { through, mark, .. } in events {
             bytes.extend(through.event.to_le_bytes());
-            bytes.extend(through.term.to_le_bytes());
-            bytes.extend(through.nonce.to_le_bytes());
+            bytes.extend(mark.0.to_le_bytes());
+            bytes.extend(mark.1.to_le_bytes());
         }
-        xxh3_64(&bytes)
+        let last = events.last().expect("no chunk is empty").through.event;
+        format!("msg_{shard}_{last}_{:016x}", xxh3_64(&bytes))
+    }
+}
+
+/// A hash of what an event is about.
+fn hash_of(fact: &Fact) -> Nonce {
+    let subject = match fact {
+        Fact::Term(term, nonce, _) => format!("{term} {nonce}"),
+        Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
+        Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
+    };
+    xxh3_64(subject.as_bytes()) as Nonce
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 363. A page that begins after a backup's `term` event has a cursor without that term.
+    #[test]
+    fn an_event_keeps_its_id_however_pages_and_batches_are_cut() {
+        let facts = [Fact::Term(3, 7, Vec::new()), Fact::Freeze("1".parse().unwrap(), true, 0)];
+        let last_message = |after: u64, batch| {
+            let (cluster_id, types) = ("ours".into(), Types::parse(None).unwrap());
+            let composer = Composer { cluster_id, is_restored: true, wallet: None, types, batch };
+            let event = |fact| tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact };
+            let all =
+                (1..).zip(facts.clone()).map(|(number, it)| FeedItem::Event(number, event(it)));
+            let cursor = Cursor { event: after, ..Cursor::default() };
+            let page = all.skip(after as usize).collect();
+            composer.compose(0, cursor, page, &TokenNames::default()).pop().unwrap()
+        };
+        let id = last_message(0, None).id;
+        assert_eq!(last_message(1, None).id, id);
+        let batch = last_message(0, NonZeroU16::new(2)).body;
+        let batch: serde_json::Value = serde_json::from_slice(&batch).unwrap();
+        assert_eq!(batch["data"][1]["event_id"], id);
     }
 }
