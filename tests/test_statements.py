@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import pty
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -157,3 +158,16 @@ def test_a_busy_wallets_period_that_has_not_begun_opens_as_it_closes(dev):
     for statement in statements.result():
         opening, closing = map(json.loads, statement.splitlines())
         assert opening["balance"] == closing["balance"]
+
+
+def test_a_reference_cannot_forge_a_row_on_a_terminal(dev):
+    """Bug 368."""
+    payer, payee = dev.wallet(0, 1), dev.wallet(0, 1)
+    with dev.client() as ledger:
+        ledger.transfer(key="k", payer=payer, payee=payee, amount=1, reference="a\rb\nc\u202e")
+    screen, terminal = pty.openpty()
+    with open(screen, "rb") as shown, open(terminal, "wb") as out:
+        command = [BINARY, "statement", str(payee), "--csv", f"--url={dev.url}"]
+        subprocess.run(command, stdout=out, check=True, timeout=60)
+        row = next(line for line in shown if f"{payer}:k".encode() in line)
+    assert rb'"a\u{d}b\u{a}c\u{202e}"' in row

@@ -6,6 +6,6 @@
 
 **Cause.** Closing looked only for a freeze that was under way. The statement quoted references as an export's files do, which keep line breaks.
 
-**Fix.** A leader refuses to close a frozen wallet, with `wallet_not_empty`. The statement escapes every character that steers a terminal. It does so for pipes too, because `| head` ends on a terminal. The cost is that only `--json` gives such a reference exactly.
+**Fix.** A leader refuses to close a frozen wallet, with `wallet_not_empty`. On a terminal, the statement escapes every character that would steer it. A first attempt did so for pipes too, which changed the references that programs read, and failed `tests/test_statements.py`. So `| head` still shows them raw, as `cat` does an export.
 
-**Tests.** `a_frozen_wallet_cannot_be_closed` and `a_reference_cannot_forge_a_row_of_a_statement`, under `crates/cli/tests/cluster/`.
+**Tests.** `a_frozen_wallet_cannot_be_closed` in `crates/cli/tests/cluster/http/holds.rs`, and the last test of `tests/test_statements.py`.

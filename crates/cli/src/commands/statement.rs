@@ -1,7 +1,7 @@
 //! `tollgate statement`: what entered and left a wallet in a period, with running balances.
 
 use std::{
-    io::{self, BufWriter, Write},
+    io::{self, BufWriter, IsTerminal, Write},
     pin::pin,
     sync::mpsc::{self, Receiver},
     thread,
@@ -54,7 +54,8 @@ pub async fn run(Args { wallet, period, csv, format, remote }: Args) -> Result<E
         let out: Box<dyn Write> =
             if csv || format.json { Box::new(io::stdout()) } else { Box::new(anstream::stdout()) };
         let (out, time) = (BufWriter::with_capacity(1 << 16, out), Default::default());
-        Printer { out, wallet, end, csv, format, time }.print(shard, period, queued)
+        let is_terminal = io::stdout().is_terminal();
+        Printer { out, is_terminal, wallet, end, csv, format, time }.print(shard, period, queued)
     });
     let fetching = async {
         let mut pages = pin!(client.statement_pages(query));
@@ -81,6 +82,7 @@ pub async fn run(Args { wallet, period, csv, format, remote }: Args) -> Result<E
 
 struct Printer<W> {
     out: W,
+    is_terminal: bool,
     wallet: WalletId,
     /// An empty page at the period's end.
     end: Statement,
@@ -155,7 +157,8 @@ impl<W: Write> Printer<W> {
         let reference = transfer.reference.as_ref().map(|text| &text.0);
         if self.csv {
             let other = other.map_or(String::new(), |it| it.0.to_string());
-            let reference = reference.map_or(String::new(), |it| escaped(&Quoted(it).to_string()));
+            let reference = reference.map_or(String::new(), |it| Quoted(it).to_string());
+            let reference = if self.is_terminal { escaped(&reference) } else { reference };
             let (asset, number) = (self.end.asset, event.number.unwrap_or_default());
             return writeln!(
                 self.out,

@@ -166,15 +166,3 @@ async fn answers_that_are_never_read_are_charged_to_the_budget() {
     drop(unread);
     until(async || send().await.unwrap().status(), |status| *status == 200).await;
 }
-
-/// Bug 368.
-#[tokio::test]
-async fn a_reference_cannot_forge_a_row_of_a_statement() {
-    let dev = Dev::start(1, 1).await;
-    let (alice, bob) = (dev.wallet(0, 1).await, dev.wallet(0, 0).await);
-    let reference = "a\rb\nc\u{202e}";
-    let payment =
-        json!({"key": "k", "from": alice, "to": bob, "amount": 1, "reference": reference});
-    Http::new(&dev).post("/v1/transfers", payment).await.ok();
-    dev.run(&format!("statement {bob} --csv")).await.says(0, r#""a\u{d}b\u{a}c\u{202e}""#);
-}
