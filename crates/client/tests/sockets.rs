@@ -164,7 +164,7 @@ async fn a_leader_that_has_moved_is_found() {
     let follower = replica(Ok(2), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
     let client = client(&[&[DEAD, follower, 3]]);
     client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
-    assert_eq!(client.cluster().revision, 2);
+    assert_eq!(client.cluster().shards[0].seats[0].generation, 1);
 }
 
 #[tokio::test]

@@ -73,13 +73,13 @@ async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforce
         json!(caps.map(|caps| &caps["amount"]))
     };
 
-    // A later cluster file reaches every replica, and none goes by its settings until it restarts.
+    // A later cluster file binds every leader at once, and an override beats it.
     let mut revised = Cluster { revision: dev.cluster().revision + 1, ..dev.cluster().clone() };
     revised.settings.caps.amount = Amount(5);
     for reply in dev.client.ask_all(Request::Reconfigure(revised.into())).await {
         reply.unwrap();
     }
-    assert_eq!(shown().await, json!([1_000, 1_000, 1_000]));
+    assert_eq!(shown().await, json!([5, 5, 5]));
 
     dev.run("set caps.amount=10").await.says(0, "caps.amount = 10  (tollgate set)");
     assert_eq!(shown().await, json!([10, 10, 10]));
@@ -93,7 +93,7 @@ async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforce
     let flawed = Request::Set(vec![("window".into(), Some(0))]);
     let refused = dev.client.ask(1, flawed).await.unwrap_err();
     assert!(matches!(refused.refusal(), Some(Refusal::Invalid(_))), "{refused}");
-    dev.run("set --reset caps.amount").await.says(0, "caps.amount = 1000  (cluster file)");
+    dev.run("set --reset caps.amount").await.says(0, "caps.amount = 5  (cluster file)");
     dev.run("set --reset window").await.says(0, "window = 32768  (cluster file)");
     dev.run("set").await.says(0, "heartbeat_ms = ");
 }

@@ -282,8 +282,9 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     until(async || site.running_on(&home), |&count| count == 2 + 1).await;
     let log =
         fs::read_to_string(site.scratch.path().join(&home).join("logs/replica-0.0.log")).unwrap();
-    let (before, _) = log.split_once("revision=3").unwrap_or((&log, ""));
-    // One that is fenced out stops leading before it logs the revision too, but as a recovering replica.
+    let (before, _) =
+        log.split_once(&format!("epoch={}", site.cluster().epoch())).unwrap_or((&log, ""));
+    // One that is fenced out stops leading before it logs the move too, but as a recovering replica.
     let handed_over = before.contains("no longer leading") && !log.contains("recovering=Replaced");
     assert!(handed_over, "it was fenced out while it led:\n{log}");
     load.advance(100).await;
