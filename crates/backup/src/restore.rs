@@ -69,6 +69,7 @@ impl Backup {
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
             books.forget_terms();
+            books.forget_file_settings();
             if cluster.restored_from != Some(self.origin(true)) {
                 books.revoke_tokens();
             }

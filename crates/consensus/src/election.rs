@@ -62,7 +62,9 @@ pub(crate) struct Election {
     seats: u8,
     timeout: Duration,
     rng: SmallRng,
-    started_at: Instant,
+    lease: Duration,
+    /// When a lease that the process before ours has granted is surely over.
+    inherited_lease_end: Instant,
     due: Instant,
     lease_granted_until: Instant,
     /// When the leader last said that it was stalled, and for how long, if that was its last word.
@@ -113,7 +115,8 @@ impl Election {
             seats: config.seats,
             timeout: config.election_timeout,
             rng: SmallRng::seed_from_u64(seed),
-            started_at: now,
+            lease: config.lease(),
+            inherited_lease_end: now + config.inherited_lease(),
             due: now,
             lease_granted_until: now,
             stall: None,
@@ -146,12 +149,6 @@ impl Election {
         [turn, self.next_notice, self.repeat.map(|(at, _)| at)].into_iter().flatten().min()
     }
 
-    /// For how long after hearing from a leader a follower backs nobody else. It is short of the
-    /// timeout, since the first to stand may have heard the leader a heartbeat earlier.
-    pub fn lease_duration(&self) -> Duration {
-        self.timeout * 5 / 6
-    }
-
     pub fn grants_lease(&self, now: Instant) -> bool {
         now < self.lease_granted_until
     }
@@ -162,7 +159,7 @@ impl Election {
 
     /// Honours the lease for as long as the process before ours could have promised to.
     pub fn resume_lease(&mut self) {
-        let until = self.started_at + self.lease_duration();
+        let until = self.inherited_lease_end;
         if self.lease_granted_until < until {
             self.lease_granted_until = until;
             self.joined(until);
@@ -191,7 +188,7 @@ impl Election {
 
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
-        (self.lease_granted_until, self.last_leader) = (now + self.lease_duration(), Some(leader));
+        (self.lease_granted_until, self.last_leader) = (now + self.lease, Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.next_notice, self.patient_until) = (None, now);
         self.competitors = BySeat::default();

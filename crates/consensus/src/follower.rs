@@ -45,6 +45,8 @@ pub(crate) struct Follower {
     pub heard_round: u64,
     /// When we sent the latest message that it has answered. It followed us at some time after that.
     pub followed_at: Option<Instant>,
+    /// For how long after that it backs nobody else, which depends on its own settings.
+    pub lease: Duration,
     /// Whether it says that much of what we send is lost.
     pub is_lossy: bool,
     pub is_reconciled: bool,
@@ -98,6 +100,7 @@ impl Follower {
             heard_at: None,
             heard_round: 0,
             followed_at: None,
+            lease: Duration::ZERO,
             is_lossy: false,
             is_reconciled: false,
             may_have_gone_back: false,

@@ -64,7 +64,7 @@ pub use legs::{LEGS_MAX, Leg, LegPlace, PartId};
 pub use marker::{FoundMarkers, Marker, Rewind};
 pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
-pub use op::{Acceptance, Batch, Commit, Op, Stretch};
+pub use op::{Acceptance, Batch, Commit, FileSettings, Op, Stretch};
 pub use period::{Period, Span, SpanSearch};
 pub use posting::{Account, Change, Destination, Posting};
 pub use refund::Tally;

@@ -314,7 +314,11 @@ impl EventLoop {
         if mem::take(&mut self.output.cluster_changed) {
             let cluster = self.host.cluster();
             self.cluster_writer.save(cluster);
-            info!(revision = cluster.revision, "the cluster file has been revised");
+            info!(
+                revision = cluster.revision,
+                epoch = cluster.epoch(),
+                "the cluster file has been revised"
+            );
             self.network.get().reconfigure(clock::now(), cluster.clone());
             self.lifecycle.reconfigure(clock::now(), cluster);
         }

@@ -11,7 +11,7 @@ use crate::{
     Caller, Context, Haste, Session,
     budgets::{Class, Permit},
     commons::Commons,
-    request::PATIENCE,
+    request::{PATIENCE, check_overrides},
     scheduler::{Cost, ITEM_COST},
     tokens::{check_grant, could_undo, describe_grant},
 };
@@ -36,6 +36,8 @@ pub(crate) struct Admin {
     requests: VecDeque<(Permit, Option<Opening>)>,
     /// What has been asked for once since the last change was proposed.
     asked: VecDeque<(Instant, (Session, Request))>,
+    /// Whether a `Set` is uncommitted.
+    is_setting: bool,
     /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
     is_moving: bool,
     mover: Option<Caller>,
@@ -78,17 +80,27 @@ impl Admin {
 
     pub fn set(
         &mut self,
-        now: Instant,
+        cx: &Context,
         commons: &mut Commons,
         caller: Caller,
         changes: Vec<(String, Option<u64>)>,
     ) -> Result<(), Refusal> {
+        if self.is_setting {
+            return Err(Refusal::Undecided);
+        }
+        check_overrides(cx.books, &changes).map_err(Refusal::Invalid)?;
         let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
-        self.admit_change(now, caller.session, Request::Set(changes.clone()))?;
+        self.admit_change(cx.now, caller.session, Request::Set(changes.clone()))?;
         self.begin(permit, None);
-        self.record(now, commons, caller, describe_set(&changes));
+        self.record(cx.now, commons, caller, describe_set(&changes));
         commons.proposer.push_urgent(Op::Set(changes));
+        self.is_setting = true;
         Ok(())
+    }
+
+    pub fn finish_set(&mut self, cx: &mut Context) {
+        self.is_setting = false;
+        self.finish(cx);
     }
 
     pub fn upgrade(

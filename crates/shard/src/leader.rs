@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Archive, Asset, Batch, Books, Grant, Op, ShardId, Term, Tier, TokenHash,
-    TokenLimits, Transfer, VERSION_18, WalletId,
+    ANTICIPATED_MAX, Archive, Asset, Batch, Books, FileSettings, Grant, Op, ShardId, Term, Tier,
+    TokenHash, TokenLimits, Transfer, VERSION_18, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
@@ -34,9 +34,7 @@ use crate::{
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
     reads::{Reads, Step, Task},
-    request::{
-        check_overrides, check_read, check_wallets, fit_page, follow_up_bytes, needs_to_confirm,
-    },
+    request::{check_read, check_wallets, fit_page, follow_up_bytes, needs_to_confirm},
     roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     speculating::{self, limits},
@@ -138,7 +136,13 @@ impl Leader {
         }
     }
 
-    /// Goes by `settings` from now on. They differ from the last in the changeable ones at most.
+    /// Logs these settings of the cluster file, ahead of all that it decides by them.
+    pub fn log_settings(&mut self, now: Instant, settings: FileSettings) {
+        self.commons.proposer.push_urgent(Op::Configure(settings));
+        self.stirred = Some(now);
+    }
+
+    /// Goes by the [rules](Settings::with_rules_of) of `settings` from now on.
     pub fn reconfigure(&mut self, cx: &mut Context, settings: Settings) {
         if !planted::bug("set-waits-for-next-leader") {
             self.commons.speculation.set_limits(limits(&settings));
@@ -146,6 +150,7 @@ impl Leader {
         // A shorter timeout can make lots overdue at once.
         self.commons.unwind(cx);
         self.commons.peers.reconfigure(cx.now, &self.settings, &settings);
+        self.transfers.retention().reconfigure(cx.now, &settings);
         self.settings = settings;
     }
 
@@ -308,8 +313,7 @@ impl Leader {
             Request::Open(wallets) => self.open(cx, caller, wallets, Asset::DEFAULT)?,
             Request::OpenAs(wallets, asset) => self.open(cx, caller, wallets, asset)?,
             Request::Set(changes) => {
-                check_overrides(&self.settings, &changes).map_err(Refusal::Invalid)?;
-                self.admin.set(cx.now, &mut self.commons, caller, changes)?;
+                self.admin.set(cx, &mut self.commons, caller, changes)?;
             }
             Request::Upgrade(stage) => {
                 self.admin.upgrade(cx.now, &mut self.commons, caller, stage)?
@@ -643,9 +647,8 @@ impl Leader {
             Op::Supersede(transfer) => self.transfers.inflight().superseded(cx, transfer),
             Op::Release(..) => self.holds.applied(cx),
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
-            Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Set(_) | Op::Upgrade(_) => {
-                self.admin.finish(cx)
-            }
+            Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
+            Op::Set(_) => self.admin.finish_set(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
                 self.subscriptions.dismiss();
@@ -665,6 +668,7 @@ impl Leader {
             | Op::Settle(..)
             | Op::Begin(..)
             | Op::Forget(_)
+            | Op::Configure(_)
             | Op::Succeed(_)
             | Op::SealKey(..) => {}
         }

@@ -1,6 +1,6 @@
 //! What can be said of a request by itself: whether it is valid, and which budget it draws on.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, VERSION_18, WalletId};
 use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
@@ -104,17 +104,31 @@ pub fn check_transfer(
     }
 }
 
-pub fn check_overrides(
-    settings: &Settings,
-    changes: &[(String, Option<u64>)],
-) -> Result<(), String> {
+/// No other change of settings may be uncommitted, or the two together might not fit.
+pub fn check_overrides(books: &Books, changes: &[(String, Option<u64>)]) -> Result<(), String> {
     if changes.len() > 2 * Settings::CHANGEABLE.len() {
         return Err("that is more changes than there are settings".into());
     }
-    changes.iter().try_for_each(|(name, value)| match value {
-        Some(value) => settings.with_override(name, *value).map(drop),
-        None => Settings::check_changeable(name),
-    })
+    let count_weights = |names: &BTreeSet<&String>| {
+        names.iter().filter_map(|name| Settings::weighted_asset(name)).count()
+    };
+    let mut names = BTreeSet::from_iter(books.overrides().keys());
+    // Books that an earlier release wrote may have too many, and must still take other changes.
+    let weights_max = count_weights(&names).max(Settings::WEIGHTS_MAX);
+    for (name, value) in changes {
+        if let Some(value) = value {
+            Settings::default().with_override(name, *value)?;
+            names.insert(name);
+        } else {
+            Settings::check_changeable(name)?;
+            names.remove(name);
+        }
+    }
+    if count_weights(&names) > weights_max {
+        let most = Settings::WEIGHTS_MAX;
+        return Err(format!("at most {most} assets can be given a weight; reset some first"));
+    }
+    Ok(())
 }
 
 pub fn check_wallets(books: &Books, wallets: &[WalletId]) -> Result<(), Refusal> {

@@ -37,7 +37,18 @@ pub(crate) struct Retention {
 impl Retention {
     /// Its first [op](Self::advance) must come before this term's first transfer.
     pub fn new(now: Instant, settings: &Settings, books: &Books) -> Self {
-        let (period, proposed_ms) = (settings.retention(), books.horizon().at_ms());
+        Self::starting(now, settings.retention(), books.horizon().at_ms())
+    }
+
+    /// With another period it starts over from the horizon that it has proposed.
+    pub fn reconfigure(&mut self, now: Instant, settings: &Settings) {
+        if settings.retention() != self.period {
+            let fresh = Self::starting(now, settings.retention(), self.proposed_ms);
+            *self = Self { read_at: self.read_at, ..fresh };
+        }
+    }
+
+    fn starting(now: Instant, period: Option<Duration>, proposed_ms: u64) -> Self {
         let floor_ms = if period.is_some() { proposed_ms.max(UNDATED) } else { proposed_ms };
         Self { period, floor_ms, reached_ms: floor_ms, proposed_ms, stepped_at: now, read_at: None }
     }

@@ -428,6 +428,7 @@ impl Speculation {
             | Op::Act(_)
             | Op::TrimGrants(..)
             | Op::Set(_)
+            | Op::Configure(_)
             | Op::Upgrade(_)
             | Op::Move(_) => {}
         }

@@ -64,7 +64,7 @@ impl FromStr for Node {
 pub struct Cluster {
     /// Random, so that nothing of another cluster is mistaken for this one's.
     pub id: String,
-    /// Goes up with each change. It decides whose settings count, and nothing else.
+    /// Only an operator raises it, with each edit. It decides whose settings count, and nothing else.
     pub revision: u64,
     /// A dev cluster is open, listens on loopback only, and takes faults.
     #[serde(default)]

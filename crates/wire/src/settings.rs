@@ -8,8 +8,8 @@ use toml::{Table, Value};
 
 use crate::{Caps, Weights};
 
-/// A cluster's settings. Replicas read them when they start, and [some](Self::CHANGEABLE) can be
-/// overridden while they run.
+/// A cluster's settings. The [rules](Self::with_rules_of) are the whole shard's, and
+/// [most of those](Self::CHANGEABLE) can be overridden. A replica reads the others when it starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -134,12 +134,20 @@ impl Settings {
         "checkpoint_interval_ms",
     ];
 
+    /// The most assets that the file may give a weight, and the most that overrides may.
+    pub const WEIGHTS_MAX: usize = 1_000;
+
+    /// The code of the asset whose weight the setting called `name` is, if it is a weight.
+    pub fn weighted_asset(name: &str) -> Option<&str> {
+        name.strip_prefix("cap_weights.")
+    }
+
     /// Says why the setting called `name` cannot be overridden, if it cannot.
     pub fn check_changeable(name: &str) -> Result<(), String> {
         if Self::CHANGEABLE.contains(&name) {
             return Ok(());
         }
-        if let Some(code) = name.strip_prefix("cap_weights.") {
+        if let Some(code) = Self::weighted_asset(name) {
             return code.parse::<Asset>().map(drop).map_err(|bad| bad.to_string());
         }
         Err(format!(
@@ -168,9 +176,46 @@ impl Settings {
     /// These settings with the overrides that a shard's books hold. A leader checks each one before
     /// it logs it, so none is passed over unless a peer has lied.
     pub fn with_overrides(&self, overrides: &BTreeMap<String, u64>) -> Self {
-        overrides.iter().fold(self.clone(), |settings, (name, &value)| {
-            settings.with_override(name, value).unwrap_or(settings)
-        })
+        // The weights are kept apart, since the file's and the overrides' each have their own limit.
+        let mut settings = self.clone();
+        let mut cap_weights = std::mem::take(&mut settings.cap_weights);
+        for (name, &value) in overrides {
+            if let Some(Ok(asset)) = Self::weighted_asset(name).map(str::parse) {
+                cap_weights.0.insert(asset, value);
+            } else if let Ok(changed) = settings.with_override(name, value) {
+                settings = changed;
+            }
+        }
+        Self { cap_weights, ..settings }
+    }
+
+    /// These settings with the *rules* of `other`. Those are the ones that decide what a client is told
+    /// or what is forgotten, so they must not depend on which replica leads.
+    #[must_use]
+    pub fn with_rules_of(&self, other: Self) -> Self {
+        Self {
+            pending_timeout_ms: other.pending_timeout_ms,
+            funds_wait_ms: other.funds_wait_ms,
+            window: other.window,
+            wallets_max: other.wallets_max,
+            holds_max: other.holds_max,
+            assets_max: other.assets_max,
+            checkpoint_interval_ms: other.checkpoint_interval_ms,
+            retention_hours: other.retention_hours,
+            caps: other.caps,
+            cap_weights: other.cap_weights,
+            ..*self
+        }
+    }
+
+    /// Becomes at least as slow to trust a disk as `other` is.
+    pub fn take_caution_of(&mut self, other: &Self) {
+        self.strict |= other.strict;
+        self.rejoin_grace_ms = self.rejoin_grace_ms.max(other.rejoin_grace_ms);
+        self.lost_after_ms = match (self.lost_after_ms, other.lost_after_ms) {
+            (Some(ours), Some(theirs)) => Some(ours.max(theirs)),
+            (None, _) | (_, None) => None,
+        };
     }
 
     /// The name and value of each setting that has one.
@@ -231,7 +276,10 @@ impl Settings {
             (self.wallets_max <= 100_000_000, "wallets_max must be at most 100000000"),
             (self.holds_max <= 20_000_000, "holds_max must be at most 20000000"),
             (self.assets_max <= 1_000, "assets_max must be at most 1000"),
-            (self.cap_weights.0.len() <= 1_000, "cap_weights may name at most 1000 assets"),
+            (
+                self.cap_weights.0.len() <= Self::WEIGHTS_MAX,
+                "cap_weights may name at most 1000 assets",
+            ),
             (
                 self.cap_weights.0.iter().all(|(asset, &weight)| !asset.is_default() && weight > 0),
                 "each of cap_weights needs an asset's code, and must be at least 1",

@@ -54,7 +54,7 @@ pub struct ReplicaStatus {
     /// False if it has rejoined, but a restart would undo that. It gets no mark until it has a commit
     /// of a leader that serves, and a disk that was doubted needs one more sync to say that it is not.
     pub is_reconciled: bool,
-    /// What it goes by: the cluster file's settings when it started, and its books' overrides.
+    /// What it goes by: its shard's rules and overrides, and otherwise the file that it started with.
     pub settings: Settings,
     /// The names of the settings that are overridden.
     pub overridden: Vec<String>,

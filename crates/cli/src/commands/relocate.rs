@@ -147,7 +147,7 @@ impl Common {
                 "Run `tollgate cert rotate` next, so that a removed machine's key is refused."
             );
         }
-        println!("Done: the cluster is at revision {}.", reshaper.cluster().revision);
+        println!("Done.");
         warn_of_single_points(reshaper.cluster());
         Ok(Exit::Done)
     }

@@ -97,7 +97,7 @@ fn restore(
     backup.check_target(cluster)?;
     cluster.machine(machine).with_context(|| format!("the cluster has no machine {machine}"))?;
     ensure!(
-        cluster.revision == 1,
+        cluster.is_unrevised(),
         "this cluster has run before, for its file has been revised; an empty replica is filled by \
          its peers, so just run `tollgate up`"
     );

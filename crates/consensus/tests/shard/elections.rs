@@ -115,6 +115,30 @@ fn a_reset_connection_replaces_no_leader_within_its_lease() {
 }
 
 #[test]
+fn a_leader_with_a_longer_timeout_has_only_the_lease_that_its_followers_grant() {
+    let mut shard = Shard::format(1, Config::new(0, 5));
+    shard.machines[0].config.election_timeout = ms(1_000);
+    shard.start_all();
+    shard.commit();
+    assert_eq!(shard.leader(), Some(0));
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    outlive_lease(&mut shard);
+}
+
+#[test]
+fn followers_that_restart_with_a_shorter_timeout_honour_the_lease_that_they_granted() {
+    let mut shard = Shard::found(1, Config { election_timeout: ms(3_000), ..Config::new(0, 5) });
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    for id in 1..5 {
+        shard.crash(id);
+        let config = Config::new(id as u8, 5);
+        shard.machines[id].config = Config { may_have_changed: true, grace: ms(0), ..config };
+        shard.start(id);
+    }
+    outlive_lease(&mut shard);
+}
+
+#[test]
 fn a_successor_that_is_not_running_replaces_no_leader_within_its_lease() {
     let mut shard = five();
     shard.cut(&[0], &[1, 2, 3, 4]);

@@ -4,8 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, Asset, Attempt, Batch, Cap, Grant, HoldEnd, Op, Reason, Receipt, Report, Scope,
-    Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId, WalletId,
+    Acceptance, Asset, Attempt, Batch, Cap, FileSettings, Grant, HoldEnd, Op, Reason, Receipt,
+    Report, Scope, Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId, WalletId,
 };
 
 stored_as! {
@@ -13,6 +13,7 @@ stored_as! {
     Op => StoredOp,
     Acceptance => StoredAcceptance,
     Stretch => StoredStretch,
+    FileSettings => StoredFileSettings,
     Stage => StoredStage,
     Grant => StoredGrant,
     Scope => StoredScope,
@@ -55,6 +56,14 @@ enum StoredOp {
     Limit([u8; 32], Box<TokenLimits>),
     Act(String),
     OpenAs(Vec<WalletId>, Asset),
+    Configure(FileSettings),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "FileSettings")]
+struct StoredFileSettings {
+    revision: u64,
+    text: String,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! What a replica does about [versions](tollgate_wire::upgrade).
 
-use tollgate_ledger::{Archive, Books, FIRST_VERSION, Op, Stage, Versions};
+use tollgate_ledger::{Archive, Books, FIRST_VERSION, Op, Stage, VERSION_18, Versions};
 use tollgate_wire::{Refusal, Trouble, upgrade::VersionStatus};
 
 use super::Replica;
@@ -80,6 +80,9 @@ impl<A: Archive> Replica<A> {
         } else if stage != self.versioning.announced {
             self.versioning.announced = stage;
             self.state.out.accepted = Some(stage.accepted);
+            if stage.accepted >= VERSION_18 {
+                self.consensus.begin_stating_lease();
+            }
         }
     }
 

@@ -10,6 +10,7 @@
 //! | which of a shard's replicas the other shards can find | the shard's `heard_of` | that shard, with a move |
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
+//! | the settings | the `revision` | the operator who edits them |
 //!
 //! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
 //! It may even be given a seat, by a lie or by a move that crossed the removal. It then stays listed at
@@ -31,6 +32,12 @@ impl Cluster {
         let joinings = self.shards.iter().map(|shard| &shard.joining_version);
         let versions = self.machine_versions.values().chain(joinings).copied().map(u64::from);
         1 + self.moves() + versions.sum::<u64>()
+    }
+
+    /// Whether it has had no revision and no move, and no machine has been added or removed.
+    pub fn is_unrevised(&self) -> bool {
+        let has_seat = |name: &String| self.nodes().any(|node| self.is_on(node, name));
+        self.revision == 1 && self.moves() == 0 && self.machine_versions.keys().all(has_seat)
     }
 
     /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
@@ -71,14 +78,12 @@ impl Cluster {
     pub fn add_machine(&mut self, machine: Machine) {
         self.raise_version(&machine.name);
         self.machines.push(machine);
-        self.revision = self.revision.saturating_add(1);
     }
 
     /// Removes a machine that has no seats.
     pub fn remove_machine(&mut self, name: &str) {
         self.raise_version(name);
         self.machines.retain(|machine| machine.name != name);
-        self.revision = self.revision.saturating_add(1);
     }
 
     /// Whether `other` is a copy of this cluster's file, and so can be merged with it.
@@ -143,8 +148,7 @@ impl Cluster {
         };
         merged.machines = self.machines.iter().chain(added).filter_map(latest).collect();
 
-        // An edit of a copy that had missed a move may as well have missed other edits.
-        if (other.moves(), other.revision) > (self.moves(), self.revision) {
+        if other.revision > self.revision {
             (merged.revision, merged.settings) = (other.revision, other.settings.clone());
         }
         merged
@@ -179,10 +183,14 @@ impl Cluster {
             return Err(BadCluster(flaw.into()));
         }
         self.check_removals(given)?;
-        if given.revision < self.revision {
+        if (given.revision, given.moves()) < (self.revision, self.moves()) {
             return Ok(self.merged(given));
         }
         let mut next = given.merged(self);
+        // An edit of a copy that had missed a move may as well have missed other edits.
+        if given.revision == self.revision || given.moves() < self.moves() {
+            (next.revision, next.settings) = (self.revision, self.settings.clone());
+        }
         let mut is_readdressed = next.machine(machine) != self.machine(machine);
         for node in self.nodes() {
             let [old, new] = [self, &next].map(|file| file.placement(node).expect("same shape"));

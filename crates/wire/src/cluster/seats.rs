@@ -79,7 +79,6 @@ impl Cluster {
         placement.seal = Some(self.seal(node, &placement, &self.mac(node, &placement, key)));
         self.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = placement;
         self.end_joining(node.shard);
-        self.revision = self.revision.saturating_add(1);
     }
 
     /// How the replica `node` introduces itself, if there is such a replica.

@@ -73,6 +73,17 @@ fn by_name(settings: impl Serialize) -> String {
     toml::to_string(&Named { settings }).expect("TOML can hold any number")
 }
 
+impl Settings {
+    /// The text that a log and the books keep.
+    pub fn to_stored(&self) -> String {
+        by_name(self)
+    }
+
+    pub fn from_stored(text: &str) -> Result<Self, BadCluster> {
+        parse_toml(text, Self::RETIRED).map(|Named { settings }| settings)
+    }
+}
+
 impl Cluster {
     /// The bytes that a log keeps.
     pub fn to_stored(&self) -> Box<[u8]> {
@@ -98,7 +109,7 @@ fn read<S: DeserializeOwned>(
     let Ok((stored, [])) = postcard::take_from_bytes::<StoredCluster<S>>(bytes) else {
         return Err(BadCluster("its bytes cannot be decoded".into()));
     };
-    let Named { settings } = parse_toml(&to_text(stored.settings), Settings::RETIRED)?;
+    let settings = Settings::from_stored(&to_text(stored.settings))?;
     Ok(Cluster {
         id: stored.id,
         revision: stored.revision,

@@ -1,0 +1,81 @@
+//! Settings that change while a shard runs.
+
+use tollgate_wire::{Call, Request};
+
+use super::{trio::*, *};
+
+impl Shard {
+    fn revise(&mut self, seat: usize, edit: impl FnOnce(&mut Settings)) {
+        let (mut file, now) = (Cluster::clone(self.replicas[seat].cluster()), self.now());
+        file.revision += 1;
+        edit(&mut file.settings);
+        assert!(self.replicas[seat].handle_cluster(now, &file));
+        self.pass(200);
+    }
+
+    fn assert_forgets_nothing(&mut self) {
+        let horizon_ms = self.replicas[0].books().horizon().at_ms();
+        for _ in 0..2 * RETENTION_MS / 200 {
+            assert!(self.issue(0));
+        }
+        assert_eq!(self.replicas[0].books().horizon().at_ms(), horizon_ms);
+    }
+
+    /// Asks twice, as a client must, and does not wait for the commit.
+    fn set_weights(&mut self, assets: std::ops::Range<usize>) {
+        let changes = assets.map(|it| (format!("cap_weights.A{it}"), Some(5))).collect();
+        let (request, now) = (Request::Set(changes), self.now());
+        for number in 0..2 {
+            self.replicas[0].handle_call(now, 1, Call::Request(number, request.clone()));
+        }
+    }
+}
+
+#[test]
+fn a_leader_that_hears_of_a_longer_retention_goes_by_it_without_a_restart() {
+    let mut shard = Shard::new(0);
+    assert!(shard.issue(0));
+    shard.revise(1, |settings| settings.retention_hours = Some(720.0));
+    shard.assert_forgets_nothing();
+}
+
+#[test]
+fn so_does_its_successor_although_it_has_never_seen_that_file() {
+    let mut shard = Shard::new(0);
+    assert!(shard.issue(0));
+    shard.loses_files = true;
+    shard.revise(0, |settings| {
+        settings.retention_hours = Some(720.0);
+        settings.holds_max = 7;
+    });
+    shard.send(Request::HandOver(Some(1)));
+    assert!(shard.replicas[1].is_leader() && shard.replicas[1].cluster().revision == 1);
+    shard.assert_forgets_nothing();
+    assert_eq!(shard.replicas[1].settings().holds_max, 7);
+}
+
+#[test]
+fn a_running_replica_becomes_more_cautious_about_disks_and_never_less() {
+    let mut shard = Shard::new(0);
+    shard.revise(1, |settings| {
+        *settings = Settings { strict: false, rejoin_grace_ms: 9_000, ..Settings::default() };
+    });
+    let settings = shard.replicas[2].settings();
+    assert_eq!((settings.strict, settings.rejoin_grace_ms), (true, 9_000));
+}
+
+#[test]
+fn weights_that_do_not_fit_are_refused_even_while_others_are_uncommitted() {
+    let mut shard = Shard::new(0);
+    for first in (0..980).step_by(20) {
+        shard.set_weights(first..first + 20);
+        shard.pass(50);
+    }
+    shard.set_weights(2_000..2_021);
+    shard.set_weights(980..1_000);
+    shard.set_weights(3_000..3_001);
+    shard.pass(50);
+    let leader = &shard.replicas[0];
+    assert_eq!(leader.books().overrides().len(), Settings::WEIGHTS_MAX);
+    assert_eq!(leader.settings().cap_weights.0.len(), Settings::WEIGHTS_MAX);
+}
