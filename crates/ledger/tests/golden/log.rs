@@ -207,6 +207,10 @@ pub fn log() -> Vec<Batch> {
         assets(),
         refunds(attempt),
         vec![Op::Upgrade(tollgate_ledger::Stage { accepted: 2_800, active: 17 })],
+        vec![Op::Configure(tollgate_ledger::FileSettings {
+            revision: 7,
+            text: "[settings]".into(),
+        })],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }
