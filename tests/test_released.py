@@ -126,7 +126,15 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
             cluster.run("restore", "backup", f"--machine={machine}", f"--dir={machine}")
         start(cluster)
         saved = (tmp_path / RECORD).read_text()
-        check(cluster, Record(**json.loads(saved, object_hook=without_old_root)))
+        record = Record(**json.loads(saved, object_hook=without_old_root))
+        # One payment came after the backup. It may have completed, so its ticket decides nothing.
+        in_flight = tuple(f"/v1/transfers/{it}?" for it in record.in_flight)
+        [ticket] = [
+            path for path in record.reads if path.startswith(in_flight) and "ticket=" in path
+        ]
+        lost = ticket.partition("?")[0]
+        record.reads |= {ticket: {"code": "invalid_input"}, lost: {"code": "not_found"}}
+        check(cluster, record)
 
 
 @pytest.mark.parametrize("has_key", [True, False], ids=["with ca.key", "without"])

@@ -150,6 +150,7 @@ def test_counts_and_balances_survive_crashes_lost_disks_and_a_chain_of_backups(t
         for machine in cluster.machines:
             cluster.run("restore", backups / "last", f"--machine={machine}", f"--dir={machine}")
         start(cluster)
+        cluster.run("set", "--reset", "recovering")
         market.gateway = cluster.connect()
         market.trade()
         market.check()

@@ -40,6 +40,7 @@ def each_asset_has_its_own_limits_also_after_a_restore(it):
     it.cluster.power_off()
     it.cluster.restore(backup)
     it.heal()
+    it.cluster.end_recovery()
     expect_limits()
     everything = {"key": new_key(), "from": wallets["JPY"], "amount": str(SHARE), "asset": "JPY"}
     expect(it.insist("POST", "/v1/redemptions", everything), status="completed")

@@ -140,6 +140,7 @@ def what_came_after_the_cut_is_recovered_in_order(it):
     try:
         new.restore(backup, is_split=True)
         it.heal()
+        new.end_recovery()
         for path, body, answer in calls[40:]:
             expect(it.insist("POST", path, body), status=answer.get("status"), reason=answer.get("reason"))
         assert outcomes() == before

@@ -81,6 +81,7 @@ def one_price_is_held_or_spent_once_and_stays_frozen_through_a_restore(it):
     it.cluster.power_off()
     it.cluster.restore(backup)
     it.heal()
+    it.cluster.end_recovery()
     for buyer, capture in races:
         path = f"/v1/wallets/{buyer}"
         expect(settle(it, it.payment(buyer, bank, 1)), reason="payer_frozen")

@@ -120,6 +120,7 @@ def a_chain_of_backups_restores_statements_holds_and_refunds(it):
     it.cluster.power_off()
     it.cluster.restore(chain / "3")
     it.heal()
+    it.cluster.end_recovery()
     # The new cluster has a root token of its own, and knows the old one only by its ID.
     before = [[line | {"by": line["by_id"]} if "by" in line else line for line in statement] for statement in before]
     assert it.run("backup", folder / "foreign", "--base", chain / "3"), "another cluster's backup was taken for a base"

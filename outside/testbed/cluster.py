@@ -138,6 +138,13 @@ class Cluster:
             part = self._part_of(backup, name) if is_split else backup
             self._on_machine(name, self.folder / name, "restore", part)
 
+    def end_recovery(self) -> None:
+        """Lets a restored cluster reject transfers again, as soon as all its shards have leaders."""
+        deadline = time.monotonic() + 60
+        while (done := self.operate("set", "--reset", "recovering")).returncode:
+            assert time.monotonic() < deadline, done.stderr
+            time.sleep(0.2)
+
     def override(self, shard, seat):
         """Builds before the mark took the command over the network, and they are worth checking too."""
         is_local = "--dir" in self.operate("trust-disk", "--help").stdout

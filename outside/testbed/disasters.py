@@ -69,6 +69,7 @@ async def restore_backup(bed, leader, _, halt):
     cluster.restore(backup)
     bed.api.connect(cluster.urls, cluster.ca, cluster.token)
     cluster.heal()
+    await asyncio.to_thread(cluster.end_recovery)
     return began
 
 

@@ -20,7 +20,7 @@ use tokio::{
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
-use tollgate_ledger::{Amount, Fact, Kind, Reason, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{Amount, Fact, Kind, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, FaultRequest, birth, read_cluster};
 use tollgate_wire::{
     Cluster, Feed, FeedItem, Node, Refusal, Reply,
@@ -116,7 +116,7 @@ async fn a_backup_under_load_restores_its_ids_and_resolves_its_escrow() {
 }
 
 #[tokio::test]
-async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_reverted() {
+async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_left_undecided() {
     let kept = TempDir::new().unwrap();
     let mut dev = Dev::start(2, 3).await;
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
@@ -129,11 +129,16 @@ async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_reverted() 
         handle.settled().await.unwrap();
 
         dev = replace(dev, &backup).await;
-        let lost = Status::Reverted { reason: Reason::LeaderLost, cause: None };
-        for (told, status) in [(before, Status::Completed), (after, lost)] {
+        for (told, is_kept) in [(before, true), (after, false)] {
             assert_eq!(told.ticket.as_ref().unwrap().seal.term >> 32, generation - 1);
-            let now = dev.client.lookup(told.transfer.id, told.ticket, Tier::Safe).await;
-            assert_eq!(now.unwrap().status, status);
+            let now = dev.client.lookup(told.transfer.id.clone(), told.ticket, Tier::Safe).await;
+            if is_kept {
+                assert_eq!(now.unwrap().status, Status::Completed);
+            } else {
+                assert!(now.unwrap_err().to_string().contains("from before a restore"));
+                let unused = dev.client.lookup(told.transfer.id, None, Tier::Safe).await;
+                assert_eq!(unused.unwrap_err().refusal(), Some(&Refusal::NotFound));
+            }
         }
         assert_eq!(dev.finals([alice, bob]).await, [100 - 10 * generation, 10 * generation]);
     }

@@ -194,6 +194,7 @@ async fn a_restore_and_a_replay_end_a_halt_and_reject_what_was_spent_twice() {
     assert_eq!(loss.dev.run("audit --json").await.says(3, "halted").json()["issued"], -60);
 
     let dev = replace(loss.dev, &backup).await;
+    dev.run("set --reset recovering").await.says(0, "");
     let (done, declined) = (Status::Completed, Status::Rejected(Reason::InsufficientFunds));
     for (transfer, status) in records.iter().zip([&done, &done, &declined, &done]) {
         assert_eq!(&send(&dev, transfer).await, status);

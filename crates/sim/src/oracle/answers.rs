@@ -144,6 +144,17 @@ impl Oracle {
                 let decided = self.truth.fate(id).is_some_and(|it| it.decided < question.asked);
                 ensure!(!decided, "linearizable", "{id} was decided, and then not found");
             }
+            // Only a ticket from before a restore, whose payment's end the books do not tell.
+            (Refusal::Invalid(_), Request::Lookup { id, ticket: Some(ticket), .. }) => {
+                let epoch = |term: u64| term >> tollgate_ledger::EPOCH_SHIFT;
+                let is_old = epoch(ticket.seal.term) < epoch(self.logs[0].last().term);
+                let is_told = self.truth.fate(id).is_some_and(|it| {
+                    it.decided < question.asked
+                        && it.transfer == ticket.transfer
+                        && !matches!(it.status, Status::Rejected(_))
+                });
+                ensure!(is_old && !is_told, "P6", "the ticket for {id} was refused: {refusal}");
+            }
             // The world checks that a move which is not refused was safe to make.
             (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
             // The old release may have been put back since the operator looked.
