@@ -9,12 +9,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
-use tollgate_ledger::{FIRST_VERSION, Version, Versions};
+use tollgate_ledger::{EPOCH_SHIFT, FIRST_VERSION, Version, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{Backup, flaw};
 
-const EPOCH_SHIFT: u32 = 32;
 /// Follows the backup's ID in the cluster file if its tokens stay valid. That choice is in the
 /// file because every replica must begin with the same books.
 const WITH_TOKENS: &str = "+tokens";
@@ -70,6 +69,9 @@ impl Backup {
             let mut books = self.books(node.shard)?;
             books.forget_terms();
             books.forget_file_settings();
+            if cluster.is_restored_under_version_18() {
+                books.begin_recovery();
+            }
             if cluster.restored_from != Some(self.origin(true)) {
                 books.revoke_tokens();
             }

@@ -63,7 +63,7 @@ pub use journal::SnapshotId;
 pub use legs::{LEGS_MAX, Leg, LegPlace, PartId};
 pub use marker::{FoundMarkers, Marker, Rewind};
 pub use money::Amount;
-pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
+pub use names::{Attempt, BadName, EPOCH_SHIFT, Key, Nonce, ShardId, Term, TransferId, WalletId};
 pub use op::{Acceptance, Batch, Commit, FileSettings, Op, Stretch};
 pub use period::{Period, Span, SpanSearch};
 pub use posting::{Account, Change, Destination, Posting};

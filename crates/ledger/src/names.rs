@@ -16,6 +16,8 @@ pub type ShardId = u16;
 
 /// A leader's term. A restored cluster starts above every term of its ancestor.
 pub type Term = u64;
+/// The bits of a term from this one up count the restores that its cluster descends from.
+pub const EPOCH_SHIFT: u32 = 32;
 
 /// A leader's random number, or 0 if it is not known. A shard that has lost its past can give a term
 /// again, and only this tells the two leaders apart.

@@ -9,8 +9,8 @@ mod entry;
 
 use foldhash::HashSet;
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, Op, Outcome, PartOutcome, Reason,
-    Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, EPOCH_SHIFT, Op, Outcome, PartOutcome,
+    Reason, Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -25,6 +25,9 @@ use crate::{
     split::SplitProgress,
     watcher::{Inquiry, Interest, Stopwatch, Submission, Wait, Watcher},
 };
+
+const RESTORED_SINCE: &str = "that ticket is from before a restore, and the backup lacks its payment; \
+    look the ID up without the ticket, and send the payment again if it is not found";
 
 pub(crate) struct InFlightTable {
     /// Tickets are sealed with these.
@@ -372,6 +375,12 @@ impl InFlightTable {
             Some(ticket) if ticket.transfer.id != id || !ticket.is_genuine(&self.secret) => {
                 return Err(Refusal::ForgedTicket);
             }
+            Some(ticket) if self.was_lost_in_restore(cx, &ticket) => {
+                return Err(match self.entries.get(&id) {
+                    Some(resend) if !resend.debited => Refusal::Undecided,
+                    Some(_) | None => Refusal::Invalid(RESTORED_SINCE.into()),
+                });
+            }
             Some(ticket) if cx.books.is_superseded(&ticket.transfer, cx.archive) => {
                 return Ok(answer_superseded(cx, permit.caller, ticket.transfer));
             }
@@ -391,6 +400,19 @@ impl InFlightTable {
             Wait::Keep => Need::ReadIndex(permit, inquiry),
             Wait::Done => Need::Nothing,
         })
+    }
+
+    /// Whether the ticket is from before a restore, and the books do not tell its payment's end. That
+    /// payment may have completed, so it must not be called reverted, and may be sent again.
+    fn was_lost_in_restore(&self, cx: &Context, Ticket { transfer, seal }: &Ticket) -> bool {
+        seal.term >> EPOCH_SHIFT != self.term >> EPOCH_SHIFT
+            && match cx.books.outcome(&transfer.id, cx.archive) {
+                Some((decided, status, _)) => {
+                    transfer.is_superseded_by(&decided, &status)
+                        && !cx.books.has_recorded_superseded(transfer, cx.archive)
+                }
+                None => !cx.books.horizon().bars(&transfer.id),
+            }
     }
 
     /// Goes on with an inquiry, now that this is known to have been the leader when it was made.

@@ -186,6 +186,9 @@ impl Transfers {
                 None => {
                     return Err(Delay::Payment(payment.transfer.wallet.shard(cx.books.shards())));
                 }
+                Some(Err(reason)) if cx.books.is_recovering() => {
+                    return Ok(Decision::Refused(Refusal::Recovering(reason)));
+                }
                 Some(Err(reason)) => {
                     commons.reject(cx.now, sender.caller, transfer, reason, sender.downgraded);
                     return Ok(Decision::Rejected);
@@ -232,6 +235,14 @@ impl Transfers {
             // Nobody has asked about that funding, so the resend is tried in this one's place.
             Decision::Unfunded if self.inflight.has_resend_naming_more(&submission) => {
                 self.refuse(cx, commons, submission, Refusal::FundsPending(None));
+            }
+            Decision::Unfunded if cx.books.is_recovering() => {
+                self.refuse(
+                    cx,
+                    commons,
+                    submission,
+                    Refusal::Recovering(Reason::InsufficientFunds),
+                );
             }
             Decision::Unfunded => {
                 let Submission { transfer, sender, .. } = submission;

@@ -200,6 +200,11 @@ impl Cluster {
         self.first_version.map(Stage::at).unwrap_or_default()
     }
 
+    /// Whether it began with a backup, and no program from before version 18 has been part of it.
+    pub fn is_restored_under_version_18(&self) -> bool {
+        self.restored_from.is_some() && self.first_stage().active >= tollgate_ledger::VERSION_18
+    }
+
     /// Every replica.
     pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
         let seats = self.seat_count();

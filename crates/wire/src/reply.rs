@@ -330,4 +330,10 @@ pub enum Refusal {
          if you mean to, ask again, over HTTP with \"freeze_version\": {0}"
     )]
     StaleFreeze(u64),
+    #[error(
+        "this transfer would be rejected as {}, but the cluster is recovering from a restore, so its \
+         key is unused; an operator ends the recovery with `tollgate set --reset recovering`",
+        .0.name()
+    )]
+    Recovering(tollgate_ledger::Reason),
 }

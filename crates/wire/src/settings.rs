@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::Asset;
+use tollgate_ledger::{Asset, Books};
 use toml::{Table, Value};
 
 use crate::{Caps, Weights};
@@ -144,7 +144,7 @@ impl Settings {
 
     /// Says why the setting called `name` cannot be overridden, if it cannot.
     pub fn check_changeable(name: &str) -> Result<(), String> {
-        if Self::CHANGEABLE.contains(&name) {
+        if Self::CHANGEABLE.contains(&name) || name == Books::RECOVERING {
             return Ok(());
         }
         if let Some(code) = Self::weighted_asset(name) {
@@ -168,6 +168,9 @@ impl Settings {
     /// These settings with one overridden, unless that cannot be done or cannot work.
     pub fn with_override(&self, name: &str, value: u64) -> Result<Self, String> {
         Self::check_changeable(name)?;
+        if name == Books::RECOVERING {
+            return Err(format!("only a restore sets that, and `set --reset {name}` ends it"));
+        }
         let changed = self.with(&format!("{name}={value}"));
         let changed = changed.map_err(|_| format!("{value} is too large for {name}"))?;
         changed.flaw().map_or(Ok(changed), |flaw| Err(flaw.into()))

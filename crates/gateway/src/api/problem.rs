@@ -61,6 +61,8 @@ pub enum Code {
     AssetMismatch,
     /// A shard would have more wallets than the setting `wallets_max` or a server's memory allows.
     WalletLimit,
+    /// The transfer would be rejected, but the cluster is recovering from a restore, so its key is unused.
+    Recovering,
     /// A cap on instant transfers is reached, and the request forbade a downgrade.
     Capped,
     /// Too many transfers are waiting for the payee's shard.
@@ -95,7 +97,8 @@ impl Code {
             | Self::WalletNotEmpty
             | Self::WalletClosed
             | Self::AssetMismatch
-            | Self::WalletLimit => StatusCode::CONFLICT,
+            | Self::WalletLimit
+            | Self::Recovering => StatusCode::CONFLICT,
             Self::Capped
             | Self::WindowFull
             | Self::FundsReserved
@@ -251,6 +254,7 @@ impl From<Refusal> for Problem {
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
             Refusal::WalletLimit(_) => Code::WalletLimit,
+            Refusal::Recovering(_) => Code::Recovering,
             Refusal::OtherAsset(..) => Code::AssetMismatch,
             Refusal::ForgedTicket => Code::InvalidTicket,
             Refusal::Expired | Refusal::ForgottenTime => Code::Expired,

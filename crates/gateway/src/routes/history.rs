@@ -4,8 +4,9 @@ use std::{fmt, str::FromStr};
 
 use serde::Deserialize;
 use tollgate_ledger::{Period, WalletId};
-use tollgate_wire::{Order, StatementQuery};
+use tollgate_wire::{Cluster, Order, StatementQuery};
 use utoipa::IntoParams;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     api::{Code, Event, History, Positive, Problem, Text},
@@ -25,10 +26,22 @@ struct HistoryCursor {
     /// Cursors that the first release gave have none.
     wallet: Option<WalletId>,
     order: Order,
+    /// The [`origin`] of the cluster that gave it, which goes in front with a dot.
+    origin: Option<u32>,
+}
+
+/// What sets a restored cluster's cursors apart, since it gives its ancestor's numbers to other events.
+fn origin(cluster: &Cluster) -> Option<u32> {
+    cluster.is_restored_under_version_18().then(|| xxh3_64(cluster.id.as_bytes()) as u32)
 }
 
 impl HistoryCursor {
-    fn event_of(self, wallet: WalletId, order: Order) -> Result<u64, Problem> {
+    fn event_of(self, wallet: WalletId, order: Order, origin: Option<u32>) -> Result<u64, Problem> {
+        if self.origin != origin {
+            let detail =
+                "that cursor is from before a restore, or from another cluster; start over";
+            return Err(Problem::new(Code::InvalidCursor, detail));
+        }
         if self.order != order {
             let detail = "that cursor is of the other order; repeat the first page's parameters";
             return Err(Problem::new(Code::InvalidCursor, detail));
@@ -45,9 +58,11 @@ impl FromStr for HistoryCursor {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (text, order) =
             text.strip_suffix(OLDEST).map_or((text, Order::Newest), |it| (it, Order::Oldest));
+        let (origin, rest) = text.split_once('.').unzip();
+        let (origin, text) = (origin.map(str::parse).transpose(), rest.unwrap_or(text));
         let (event, wallet) = text.split_once('-').unzip();
-        match (event.unwrap_or(text).parse(), wallet.map(str::parse).transpose()) {
-            (Ok(event), Ok(wallet)) => Ok(Self { event, wallet, order }),
+        match (event.unwrap_or(text).parse(), wallet.map(str::parse).transpose(), origin) {
+            (Ok(event), Ok(wallet), Ok(origin)) => Ok(Self { event, wallet, order, origin }),
             _ => Err("pass a page's `next` as it was given"),
         }
     }
@@ -55,6 +70,7 @@ impl FromStr for HistoryCursor {
 
 impl fmt::Display for HistoryCursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.origin.map_or(Ok(()), |origin| write!(f, "{origin}."))?;
         write!(f, "{}", self.event)?;
         self.wallet.map_or(Ok(()), |wallet| write!(f, "-{wallet}"))?;
         f.write_str(if self.order == Order::Oldest { OLDEST } else { "" })
@@ -100,12 +116,13 @@ pub async fn history(
     }
     let (period, order) =
         (Period { from_ms: paging.from_ms, to_ms: paging.to_ms }, paging.order.unwrap_or_default());
-    let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet, order)).transpose()?;
+    let origin = origin(&client.cluster());
+    let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet, order, origin)).transpose()?;
     let page = client.statement(StatementQuery { wallet, period, order, from, limit }).await?;
     Ok(Json(History {
         next: page
             .next
-            .map(|event| HistoryCursor { event, wallet: Some(wallet), order }.to_string()),
+            .map(|event| HistoryCursor { event, wallet: Some(wallet), order, origin }.to_string()),
         opening_balance: page.opening.into(),
         closing_balance: page.closing.into(),
         complete: page.is_complete,

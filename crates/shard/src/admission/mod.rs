@@ -137,6 +137,7 @@ impl Admission {
             }
             Verdict::Posted => Ok(Decision::Posted),
             Verdict::Rejected => Ok(Decision::Rejected),
+            Verdict::Spared(reason) => Ok(Decision::Refused(Refusal::Recovering(reason))),
             Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
             Verdict::Blocked(obstacle) => {

@@ -14,6 +14,7 @@ mod new_streams;
 mod operations;
 mod outage;
 mod quiet_readers;
+mod recovery;
 mod references;
 mod refunds;
 mod retention;

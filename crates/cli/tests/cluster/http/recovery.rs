@@ -1,0 +1,90 @@
+//! Bringing back what a backup lacks.
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::{Http, has};
+use crate::{
+    backup::replace,
+    harness::{Dev, until},
+};
+
+async fn back_up(dev: &Dev) -> TempDir {
+    let kept = TempDir::new().unwrap();
+    dev.run(&format!("backup {}/backup", kept.path().display())).await.says(0, "balanced");
+    kept
+}
+
+async fn restore(old: Dev, kept: &TempDir) -> (Dev, Http) {
+    let dev = replace(old, &kept.path().join("backup")).await;
+    let http = Http::new(&dev);
+    (dev, http)
+}
+
+#[tokio::test]
+async fn nothing_uses_up_an_id_until_the_recovery_is_ended() {
+    let dev = Dev::start(1, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(0));
+    dev.run(&format!("wallet freeze {alice}")).await.says(0, "");
+    let kept = back_up(&dev).await;
+    let (dev, http) = restore(dev, &kept).await;
+    dev.run("status").await.says(0, "set --reset recovering");
+
+    let rent = json!({"key": "rent", "from": alice, "to": bob, "amount": 60});
+    let change = json!({"key": "change", "from": bob, "to": alice, "amount": 5});
+    let refund = json!({"key": "back", "from": bob, "to": alice, "amount": 1, "refund_of": format!("{alice}:rent")});
+    let is_spared = async |transfer, reason: &str| {
+        let problem = http.post("/v1/transfers", transfer).await.problem(409, "recovering");
+        assert!(problem["detail"].as_str().unwrap().contains(reason), "{problem}");
+    };
+    is_spared(&rent, "unknown_payee").await;
+    is_spared(&change, "unknown_payer").await;
+    http.post("/v1/wallets", json!({"id": bob})).await.ok();
+    is_spared(&rent, "payer_frozen").await;
+    is_spared(&change, "insufficient_funds").await;
+    is_spared(&refund, "payment").await;
+    dev.run(&format!("wallet unfreeze {alice}")).await.says(0, "");
+    for transfer in [&rent, &change, &refund] {
+        has(&http.post("/v1/transfers", transfer).await.ok(), json!({"status": "completed"}));
+    }
+    assert_eq!(dev.finals([alice, bob]).await, [46, 54]);
+
+    dev.run("set --reset recovering").await.says(0, "");
+    has(&http.pay("overdraft", bob, alice, 55, "safe").await, json!({"status": "rejected"}));
+}
+
+#[tokio::test]
+async fn a_capture_comes_back_although_its_hold_has_expired() {
+    let dev = Dev::start(1, 3).await;
+    let (alice, bob, http) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await, Http::new(&dev));
+    let hold = json!({"key": "cart", "from": alice, "amount": 60, "expires_in_ms": 3_000});
+    http.post("/v1/holds", hold).await.ok();
+    let kept = back_up(&dev).await;
+    let (dev, http) = restore(dev, &kept).await;
+    let path = format!("/v1/holds/{alice}:cart");
+    until(async || http.get(&path).await.ok(), |hold| hold["status"] == "expired").await;
+
+    let capture = json!({"key": "parcel", "from": alice, "to": bob, "amount": 60, "hold": format!("{alice}:cart")});
+    http.post("/v1/transfers", capture).await.problem(409, "recovering");
+    has(&http.pay("parcel", alice, bob, 60, "safe").await, json!({"status": "completed"}));
+    assert_eq!(dev.finals([alice, bob]).await, [40, 60]);
+}
+
+#[tokio::test]
+async fn a_history_cursor_does_not_outlive_a_restore() {
+    let mut dev = Dev::start(1, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let (mut http, mut backups) = (Http::new(&dev), Vec::new());
+    http.pay("rent", alice, bob, 1, "safe").await;
+    let first = format!("/v1/wallets/{alice}/history?order=oldest&limit=1");
+    for _ in 0..2 {
+        let page = http.get(&first).await.ok();
+        let second = format!("{first}&cursor={}", page["next"].as_str().unwrap());
+        assert_eq!(http.get(&second).await.ok()["events"][0]["key"], "rent");
+        let kept = back_up(&dev).await;
+        (dev, http) = restore(dev, &kept).await;
+        backups.push(kept);
+        http.get(&second).await.problem(422, "invalid_cursor");
+    }
+    dev.stop().await;
+}
