@@ -68,7 +68,7 @@ fn presence(status: &ClusterStatus, node: Node) -> Presence {
     let shard = &status.shards[usize::from(node.shard)];
     let replica = &shard.replicas[usize::from(node.seat)];
     match replica.trouble.as_ref().map(|trouble| &*trouble.code) {
-        _ if !replica.up => Presence::Down,
+        code if !replica.up && code != Some("refused") => Presence::Down,
         _ if shard.leader.is_some() => Presence::Led,
         Some("strict") => Presence::Waiting,
         _ => Presence::Leaderless,

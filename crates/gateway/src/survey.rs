@@ -1,13 +1,14 @@
 //! Asking replicas how they are, no more often than they can bear.
 //!
 //! A survey is made with one caller's token and then shown to others, so each caller's token is
-//! first checked by a replica: the gateway cannot do that itself.
+//! first checked by a replica: the gateway cannot do that itself. If any replica refuses a survey,
+//! that says something of the token, so it is shown only to callers with the same one.
 //!
 //! A replica takes a connection's requests in order. So a survey has its own connections, or a leader
 //! with a queue of the gateway's payments would seem to be down.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -20,9 +21,9 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use tokio::sync::Mutex;
+use tokio::{sync::Mutex, time::sleep};
 use tollgate_client::Client;
-use tollgate_ledger::{Scope, ShardId};
+use tollgate_ledger::{Scope, ShardId, TokenId};
 use tollgate_wire::{
     Cluster, Node, Refusal, ReplicaStatus, Reply, Request, Seat, Settings, clock, upgrade,
 };
@@ -36,8 +37,10 @@ use crate::{
 const FRESH: Duration = Duration::from_millis(400);
 /// A replica that takes longer counts as down.
 pub const REPLICA_WAIT: Duration = Duration::from_secs(1);
-/// How many replicas are asked to check a token when a leader will not.
+/// How many replicas are asked at once to check a token when a leader will not.
 const TOKEN_CHECKERS: usize = 8;
+/// The time over which the others are asked too, until one gives a verdict.
+const CHECKERS_SPREAD: Duration = Duration::from_millis(400);
 
 /// What some replicas said.
 #[derive(Clone)]
@@ -48,6 +51,8 @@ pub struct Survey {
     pub at_ms: u64,
     /// Each one asked, and its answer if it gave one.
     pub replicas: BTreeMap<Node, Option<Box<ReplicaStatus>>>,
+    /// Those that run, but would not answer this caller.
+    pub refused: BTreeSet<Node>,
     /// The latest checkpoint summed, if it falls to this survey to tell it.
     pub checkpoint: Option<Checkpoint>,
     /// The number of a later checkpoint, which no token that has asked so far may add up.
@@ -56,11 +61,15 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Adds up the later checkpoint, unless the caller's token is tied to wallets.
+    /// Adds up the later checkpoint, unless the caller's token is tied to wallets, or a shard refuses it.
     async fn summed_by(mut self, caller: &Client) -> Self {
         let Some(number) = self.unsummed else { return self };
         match sum(caller, number).await {
-            Err(error) if matches!(error.refusal(), Some(Refusal::OutOfRange(_))) => {}
+            Err(error)
+                if matches!(
+                    error.refusal(),
+                    Some(Refusal::OutOfRange(_) | Refusal::Unauthenticated | Refusal::Forbidden(_))
+                ) => {}
             summed => (self.checkpoint, self.unsummed) = (summed.ok().or(self.checkpoint), None),
         }
         self
@@ -100,7 +109,8 @@ pub struct Surveyor {
     /// Carries no payments.
     client: Client,
     machine: Option<String>,
-    latest: Mutex<Option<Arc<Survey>>>,
+    /// The latest that anyone may be shown, and the fresh ones that are for one token only.
+    latest: Mutex<BTreeMap<Option<TokenId>, Arc<Survey>>>,
     turn: AtomicUsize,
 }
 
@@ -126,16 +136,20 @@ impl Surveyor {
     async fn recent(&self, caller: &Client) -> Arc<Survey> {
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
-        if let Some(survey) =
-            latest.as_mut().filter(|survey| clock::now() - survey.finished < FRESH)
-        {
+        let is_fresh = |survey: &Survey| clock::now() - survey.finished < FRESH;
+        latest.retain(|owner, survey| owner.is_none() || is_fresh(survey));
+        let token = Some(caller.token_id());
+        let owner = token.filter(|_| latest.contains_key(&token));
+        if let Some(survey) = latest.get_mut(&owner).filter(|survey| is_fresh(survey)) {
             if survey.unsummed.is_some() {
                 *survey = Survey::clone(survey).summed_by(caller).await.into();
             }
             return survey.clone();
         }
-        let known = latest.as_ref().and_then(|survey| survey.checkpoint.clone());
-        latest.insert(Arc::new(self.ask_all(caller, known).await)).clone()
+        let known = latest.get(&None).and_then(|survey| survey.checkpoint.clone());
+        let survey = Arc::new(self.ask_all(caller, known).await);
+        latest.insert(token.filter(|_| !survey.refused.is_empty()), survey.clone());
+        survey
     }
 
     /// Only a leader is sure to know of the latest revocation. But status matters most when there
@@ -146,16 +160,15 @@ impl Surveyor {
                 .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))
         };
         let cluster = caller.cluster();
-        let (first, nodes) = (self.take_turn(&cluster), cluster.nodes().collect::<Vec<_>>());
-        let spread = nodes
-            .iter()
-            .cycle()
-            .skip_while(|&&node| node != first)
-            .step_by(nodes.len() / TOKEN_CHECKERS + 1);
-        let mut replies: FuturesUnordered<_> = spread
-            .take(TOKEN_CHECKERS)
-            .map(|&node| caller.ask_node(node, Request::Status))
-            .collect();
+        let mut nodes = Vec::from_iter(cluster.nodes());
+        let (count, turn) = (nodes.len(), self.turn.fetch_add(1, Ordering::Relaxed));
+        nodes.rotate_left(turn % count);
+        let pause = CHECKERS_SPREAD / count.div_ceil(TOKEN_CHECKERS) as u32;
+        let ask = async |(place, node): (usize, Node)| {
+            sleep(pause * (place / TOKEN_CHECKERS) as u32).await;
+            caller.ask_node(node, Request::Status).await
+        };
+        let mut replies: FuturesUnordered<_> = nodes.into_iter().enumerate().map(ask).collect();
         while let Some(reply) = replies.next().await {
             if let Some(verdict) = verdict(reply) {
                 return verdict;
@@ -180,24 +193,34 @@ impl Surveyor {
             self.machine.is_none()
                 || self.machine.as_ref() == cluster.placement(node).map(|place| &place.machine)
         };
-        let ask = async |node| match direct.ask_node(node, Request::Status).await {
-            // If the seat has moved meanwhile, either of its holders may have answered.
-            Ok(Reply::Status(status)) if !direct.cluster().has_moved(node, &cluster) => {
-                (node, Some(status))
-            }
-            _ => (node, None),
-        };
+        let ask = async |node| (node, direct.ask_node(node, Request::Status).await);
         // For the next survey: a replica that has moved here is this machine's to report.
         let (refresher, node) = (caller.clone(), self.take_turn(&cluster));
         tokio::spawn(async move { refresher.refresh_cluster(node).await });
 
         let at_ms = crate::unix_ms();
-        let replicas =
-            join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
+        let (mut replicas, mut refused) = (BTreeMap::new(), BTreeSet::new());
+        for (node, reply) in join_all(cluster.nodes().filter(is_ours).map(ask)).await {
+            let status = replicas.entry(node).or_default();
+            match reply {
+                // If the seat has moved meanwhile, either of its holders may have answered.
+                _ if direct.cluster().has_moved(node, &cluster) => {}
+                Ok(Reply::Status(answer)) => *status = Some(answer),
+                Err(error) if error.refusal().is_some() => _ = refused.insert(node),
+                Ok(_) | Err(_) => {}
+            }
+        }
         caller.learn_cluster(&direct.cluster());
         let finished = clock::now();
-        let mut survey =
-            Survey { cluster, at_ms, replicas, checkpoint: None, unsummed: None, finished };
+        let mut survey = Survey {
+            cluster,
+            at_ms,
+            replicas,
+            refused,
+            checkpoint: None,
+            unsummed: None,
+            finished,
+        };
 
         // Among the machines, the one that leads shard 0 tells the equation.
         if self.machine.is_none() || survey.leader(0).is_some() {
@@ -246,10 +269,17 @@ mod tests {
         let (cluster, replicas) = (client.cluster(), BTreeMap::new());
         // It stays fresh however slowly this runs.
         let finished = Instant::now() + Duration::from_secs(3_600);
-        let survey =
-            Survey { cluster, at_ms: 0, replicas, checkpoint: None, unsummed: None, finished };
+        let survey = Survey {
+            cluster,
+            at_ms: 0,
+            replicas,
+            refused: BTreeSet::new(),
+            checkpoint: None,
+            unsummed: None,
+            finished,
+        };
         let surveyor = Surveyor::new(client.clone(), None);
-        *surveyor.latest.lock().await = Some(Arc::new(survey));
+        surveyor.latest.lock().await.insert(None, Arc::new(survey));
 
         let mut moved = Cluster::clone(&client.cluster());
         moved.move_seat(Node { shard: 0, seat: 0 }, "new", 2, &[0; 32]);

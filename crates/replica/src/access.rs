@@ -62,6 +62,10 @@ impl Access {
         self.check(books, session, Some(Scope::Transfer)) != Err(Refusal::Unauthenticated)
     }
 
+    pub fn has_shown_token(&self, session: Session) -> bool {
+        self.tokens.contains_key(&session)
+    }
+
     /// Whether the books list the session's token, even as expired or revoked.
     pub fn is_listed(&self, books: &Books, session: Session) -> bool {
         self.tokens.get(&session).is_some_and(|token| books.grants().contains_key(token))

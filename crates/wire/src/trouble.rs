@@ -73,6 +73,8 @@ pub enum Trouble {
     DeclaredLost,
     /// Its program is too old or too new for books at this stage.
     WrongVersion { speaks: Versions, stage: Stage },
+    /// It answers, but has refused its status to the caller. Only a survey can tell this.
+    Refused,
 }
 
 /// Why a disk is doubted.
@@ -91,6 +93,7 @@ impl Trouble {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Unreachable => "unreachable",
+            Self::Refused => "refused",
             Self::NoMajority { .. } => "no_majority",
             Self::Grace { .. } => "grace",
             Self::Strict { .. } => "strict",
@@ -129,6 +132,7 @@ impl Trouble {
             Self::Unreachable => {
                 "Check that its machine is up and runs `tollgate up`, and read its log there."
             }
+            Self::Refused => "Ask with the root token, which even an empty replica knows.",
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
             Self::Grace { .. } | Self::CatchingUp => "Wait. It rejoins by itself.",
             Self::SeekingHistory => {
@@ -234,6 +238,10 @@ impl fmt::Display for Trouble {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (reason, silent): (_, &[Node]) = match self {
             Self::Unreachable => ("It does not answer.", &[]),
+            Self::Refused => (
+                "It runs, but does not report to this token, of which it may not have heard yet.",
+                &[],
+            ),
             Self::NoMajority { silent } => {
                 ("It has restarted, and does not hear from a majority of its shard.", silent)
             }

@@ -1,11 +1,13 @@
-//! The status is true while payments queue.
+//! The status is true while payments queue, and during outages.
 
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
     sync::mpsc,
 };
+use tollgate_ledger::{Grant, Scope};
 use tollgate_local::write_cluster;
+use tollgate_wire::{Node, Request, Token};
 
 use super::Http;
 use crate::harness::{Daemon, Dev, patiently, until};
@@ -57,4 +59,55 @@ async fn a_leader_with_a_queue_of_the_gateways_payments_is_not_shown_as_missing(
         paid = http.pay(KEY, alice, bob, 1, "safe") => panic!("it did not wait: {paid}"),
         status = status => assert_eq!(status["shards"][0]["leader"], 0),
     }
+}
+
+/// The root, and a reader whose token only shard 0 knows.
+async fn root_and_reader(dev: &Dev) -> [Http; 2] {
+    let token = Token::from("reader");
+    let grant = Grant { token: token.hash(), name: "reader".into(), scopes: vec![Scope::Read] };
+    dev.client.ask(0, Request::Grant(grant.into())).await.unwrap();
+    for node in dev.cluster().nodes() {
+        dev.caught_up(node).await;
+    }
+    [dev.root_token().unwrap(), &token]
+        .map(|it| Http::new(dev).with("authorization", format!("Bearer {}", it.expose())))
+}
+
+#[tokio::test]
+async fn an_empty_replica_calls_no_token_invalid() {
+    let dev = Dev::start_with(1, 3, |config| config.secure = true).await;
+    let [root, reader] = root_and_reader(&dev).await;
+    for node in dev.cluster().nodes() {
+        dev.kill(node).await;
+    }
+    let empty = Node { shard: 0, seat: 2 };
+    dev.wipe(empty).await.unwrap();
+    dev.resume(empty).await;
+    root.get("/v1/status").await.ok();
+    reader.once("GET /v1/status", "").await.problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn one_live_replica_is_enough_for_a_status() {
+    let dev = Dev::start_with(4, 3, |config| config.secure = true).await;
+    let [root, _] = root_and_reader(&dev).await;
+    for node in dev.cluster().nodes().skip(1) {
+        dev.kill(node).await;
+    }
+    // Each request begins at another replica. A busy machine may fail one, so the round is repeated.
+    let ask = async |_| root.once("GET /v1/status", "").await.status;
+    let round = async || futures::future::join_all((0..12).map(ask)).await;
+    until(round, |statuses| statuses.iter().all(|&it| it == 200)).await;
+}
+
+#[tokio::test]
+async fn a_token_that_one_shard_refuses_changes_nobody_elses_status() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let [root, reader] = root_and_reader(&dev).await;
+    let trouble = async |http: &Http| {
+        let answer = until(async || http.get("/v1/status").await, |it| it.status == 200).await;
+        answer.ok()["shards"][1]["replicas"][0]["trouble"]["code"].clone()
+    };
+    until(async || trouble(&reader).await, |code| code == "refused").await;
+    assert_ne!(trouble(&root).await, "refused");
 }
