@@ -534,6 +534,11 @@ fn tell_outcome(
 
 /// Answers a ticket whose ID a later request has decided.
 fn answer_superseded(cx: &mut Context, caller: Caller, transfer: Transfer) -> Need {
+    // A hold keeps its ID beyond the retention, where the books neither find a revert nor record one.
+    if !cx.books.knows(&transfer.id, cx.archive) {
+        cx.answer(caller, Err(Refusal::Expired));
+        return Need::Nothing;
+    }
     if !cx.books.has_recorded_superseded(&transfer, cx.archive) {
         cx.answer(caller, Err(Refusal::Undecided));
         return Need::Supersede(transfer);
