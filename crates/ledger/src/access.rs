@@ -203,6 +203,7 @@ impl Books {
 
     pub(crate) fn note_admin_act(&mut self, what: &str) {
         let Front { admin_acts, clock_ms, requester, .. } = &mut self.front;
+        let admin_acts = Arc::make_mut(admin_acts);
         if admin_acts.len() >= ADMIN_ACTS_KEPT {
             admin_acts.pop_front();
         }

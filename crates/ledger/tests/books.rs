@@ -86,6 +86,15 @@ fn escrow(ours: &Shard, theirs: &Shard) -> u128 {
 }
 
 #[test]
+fn a_clone_copies_no_tokens_and_no_acts() {
+    let books = Books::new(0, 1);
+    let clone = books.clone();
+    assert!(std::ptr::eq(books.grants(), clone.grants()));
+    assert!(std::ptr::eq(books.token_limits(), clone.token_limits()));
+    assert!(std::ptr::eq(books.admin_acts(), clone.admin_acts()));
+}
+
+#[test]
 fn a_breach_changes_nothing() {
     let table = [
         (post(pay(ALICE, "k", BOB, 101)), "an overdraft"),

@@ -426,6 +426,7 @@ impl Transfers {
             }
             ChannelItem::Report(report) => {
                 commons.peers.get_mut(peer).channel.take_report(report);
+                commons.peers.get_mut(peer).link.resume(now);
                 self.settle(cx, commons, peer);
             }
             ChannelItem::Reported(sequence) => {

@@ -51,7 +51,7 @@ pub(super) fn read_front(mut page: &[u8]) -> Result<Front, BadPage> {
         term: old.term,
         horizon: old.horizon,
         secret: old.secret,
-        grants: old.grants,
+        grants: old.grants.into(),
         overrides: old.overrides,
         ..Front::default()
     };

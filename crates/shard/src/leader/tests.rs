@@ -654,6 +654,70 @@ fn the_answer_to_a_superseded_ticket_names_its_asset() {
     assert_eq!((answer.status.reason(), answer.asset), (Some(Reason::Superseded), euros));
 }
 
+/// Books of shard 0 of two in which wallet 2 is funded, and has then made these transfers of one unit.
+fn books_after(kinds: impl IntoIterator<Item = Kind>) -> (Books, MemoryArchive) {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let post = |key, kind, amount| {
+        let transfer = Transfer::new(format!("2:{key}").parse().unwrap(), kind, Amount(amount));
+        Op::Post(transfer, tollgate_ledger::Acceptance::Durable)
+    };
+    let open = Op::Open(vec!["2".parse().unwrap()]);
+    let first = [Op::Begin(1, [0; 32], 0), open, post(0, Kind::Issue, 100_000)];
+    for op in first.into_iter().chain((1..).zip(kinds).map(|(key, kind)| post(key, kind, 1))) {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    (books, archive)
+}
+
+#[test]
+fn a_ticket_expires_although_a_hold_keeps_its_id_beyond_the_retention() {
+    let (mut books, mut archive) = books_after([Kind::Hold { expires_in_ms: 1_000_000 }]);
+    for (at_ms, op) in (10..).zip([Op::Forget(1), Op::Begin(2, [0; 32], 0), Op::Forget(11)]) {
+        books.apply(&op, at_ms, &mut archive).unwrap();
+    }
+    let (id, payee): (TransferId, _) = ("2:1".parse().unwrap(), "1".parse().unwrap());
+    assert!(books.hold(&id).is_some() && !books.knows(&id, &archive));
+    let mut sinks = Sinks::default();
+    let cx = &mut sinks.at(Instant::now(), &books, &archive);
+    let mut leader = Leader::new(cx, 0, 2, (0, 1), &Settings::default());
+
+    let transfer = Transfer::new(id.clone(), Kind::Payment(payee), Amount(80));
+    let seal = Seal::new(books.secret().unwrap(), 0, &transfer, None);
+    let permit = leader.commons.budgets.admit(caller(0), Class::FollowUp, 0).unwrap();
+    let ticket = Some(Ticket { transfer, seal }.into());
+    let need = leader.transfers.inflight().lookup(cx, permit, id, ticket, Tier::Safe).unwrap();
+    leader.transfers.meet(cx, &mut leader.commons, need);
+    assert_eq!(cx.responses.pop().unwrap().1.result, Err(Refusal::Expired));
+    assert_eq!(leader.commons.proposer.queued(), []);
+}
+
+#[test]
+fn a_link_opens_with_a_run_of_receipts_for_each_report_and_nothing_overtakes_them() {
+    let (books, archive) = books_after([Kind::Payment("1".parse().unwrap()); 10_000]);
+    let (mut sinks, now, mut sent) = (Sinks::default(), Instant::now(), Vec::new());
+    let mut leader =
+        Leader::new(&sinks.at(now, &books, &archive), 0, 1, (0, 1), &Settings::default());
+    let (mut message, mut through) = (LinkMessage::Hello(1, Some(0)), Head::default());
+    for (sequence, last) in (0..).zip([4_096, 8_192, 10_000]) {
+        let cx = &mut Context { network: &mut sent, ..sinks.at(now, &books, &archive) };
+        leader.handle_link(cx, Node { shard: 1, seat: 0 }, message);
+        leader.commons.peers.flush(cx, 0, None);
+        let Some((_, LinkMessage::Frame(frame))) = sent.pop() else { panic!("no frame") };
+        let mut is_answered = false;
+        for item in &frame.items {
+            is_answered |= matches!(item, Item::Roll(_));
+            if let Item::Channel(ChannelItem::Receipt(receipt, _)) = item {
+                assert!(receipt.follows(through));
+                through = receipt.head;
+            }
+        }
+        assert_eq!((through.sequence, is_answered), (last, last == 10_000));
+        // It waits for a return, which may be among the receipts that the peer itself withholds.
+        let items = vec![ChannelItem::Report(Report { through, last_return: 1 }).into()];
+        message = LinkMessage::Frame(Frame { sequence, items, ..frame });
+    }
+}
+
 /// The caps are bounded so that no sum of pending units can overflow, and a weight must not undo that.
 #[test]
 fn the_lightest_assets_under_the_widest_caps_overflow_no_sum() {

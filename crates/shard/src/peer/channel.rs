@@ -4,6 +4,7 @@
 
 use std::{
     collections::VecDeque,
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -15,6 +16,10 @@ use super::message::ChannelItem;
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most reports that wait for their returns to commit. A later one covers the earlier.
 const REPORTS_MAX: usize = 64;
+/// How many old receipts the new links from all other shards together put before a leader at once,
+/// and the least that each may. A leader takes a frame in one turn, and must not miss its heartbeats.
+const OPENING_RECEIPTS_MAX: u64 = 8_192;
+const OPENING_RUN_MIN: u64 = 256;
 
 /// The two ends of a channel differ on the receipts so far.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,6 +34,8 @@ pub(crate) struct ChannelEnd {
     queued: u64,
     reported: u64,
     returned: u64,
+    /// The last of our receipts that was written before the present link opened.
+    opened_with: u64,
     /// The peer's reports that cover a return which has not committed here.
     reports: VecDeque<Report>,
     /// Set until the peer first answers in this term, or this time has come. It may have counted this
@@ -51,6 +58,7 @@ impl ChannelEnd {
             queued: sent,
             reported: channel.settled(),
             returned: 0,
+            opened_with: 0,
             reports: VecDeque::new(),
             first_contact_by: Some(now + FIRST_CONTACT_TIMEOUT),
             received: channel.received,
@@ -90,8 +98,15 @@ impl ChannelEnd {
     }
 
     /// A new link must carry every unreported receipt again.
-    pub(super) fn rewind(&mut self) {
-        self.queued = self.reported;
+    pub(super) fn rewind(&mut self, channel: &Channel) {
+        (self.queued, self.opened_with) = (self.reported, channel.sent.sequence);
+    }
+
+    /// Those of them that wait until the peer has reported more. Any report counts, since one that
+    /// waits for a return may be waiting for the peer's own withheld receipts.
+    pub(super) fn withheld(&self, shards: u16) -> RangeInclusive<u64> {
+        let run = (OPENING_RECEIPTS_MAX / u64::from(shards)).max(OPENING_RUN_MIN);
+        self.taken().1.saturating_add(run + 1)..=self.opened_with
     }
 
     pub(super) fn has_unsent(&self, channel: &Channel) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! A link is named by its sender's term and a number, and is addressed to one term of the receiver.
 //! Its frames are numbered, and the receiver takes them only in order. Nothing is ever sent again:
-//! after a gap the sender opens a new link, whose first frame says all that still matters.
+//! after a gap the sender opens a new link, which begins with all that still matters.
+//! If that is many receipts, they go a run at a time, and all else waits behind them.
 //!
 //! Terms fence. Once a peer's later term has been heard from, here or in the books, its earlier
 //! ones are ignored, or a deposed leader's offer could show money that is already final.
@@ -13,13 +14,16 @@
 //! A leader's first fence is random. Our own disks may have gone back too, and the frame may have
 //! been meant for an earlier leader of this very term.
 
-use std::time::{Duration, Instant};
+use std::{
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::Term;
 use tollgate_wire::{Leadership, Seat};
 
-use super::message::Item;
+use super::message::{ChannelItem, Item};
 
 /// The pause between hellos. It grows each time that all the seats have been tried in vain.
 const HELLO_PAUSE: Duration = Duration::from_millis(40);
@@ -311,6 +315,13 @@ impl Link {
         }
     }
 
+    /// Sends on what the last frame left behind, as far as that may go now.
+    pub fn resume(&mut self, now: Instant) {
+        if self.owed.is_none() && !self.items.is_empty() {
+            self.owe_frame(now, Priority::Awaited);
+        }
+    }
+
     /// Lets whatever a payee would see leave at once.
     pub(super) fn hurry(&mut self, now: Instant) {
         if matches!(self.owed, Some((Priority::Visible, _))) {
@@ -334,8 +345,16 @@ impl Link {
         Some(ScheduleChange { from, to: self.owed, hello_at: self.hello_at() })
     }
 
-    /// Makes the frame that is owed, once the pacer has said so.
-    pub(super) fn take_frame(&mut self, committed: u64, checkpoint: u64) -> Frame {
+    /// Makes the frame that is owed, once the pacer has said so. It ends before the first receipt
+    /// that is `withheld`.
+    pub(super) fn take_frame(
+        &mut self,
+        committed: u64,
+        checkpoint: u64,
+        withheld: RangeInclusive<u64>,
+    ) -> Frame {
+        let is_withheld = |item: &Item| matches!(item, Item::Channel(ChannelItem::Receipt(it, _)) if withheld.contains(&it.head.sequence));
+        let end = if withheld.is_empty() { None } else { self.items.iter().position(is_withheld) };
         let State::Open { next_frame } = &mut self.state else { unreachable!("no link is open") };
         self.owed = None;
         self.usual_items = self.items.len().max(self.usual_items * 3 / 4).min(ITEMS_RESERVED_MAX);
@@ -348,7 +367,10 @@ impl Link {
             sequence: std::mem::replace(next_frame, *next_frame + 1),
             committed,
             checkpoint,
-            items: std::mem::take(&mut self.items),
+            items: match end {
+                Some(end) => self.items.drain(..end).collect(),
+                None => std::mem::take(&mut self.items),
+            },
         }
     }
 

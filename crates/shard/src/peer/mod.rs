@@ -121,7 +121,7 @@ impl Peer {
     }
 
     fn open_link(&mut self, now: Instant, books: &Books) {
-        self.channel.rewind();
+        self.channel.rewind(books.channel(self.shard));
         self.keepalive.reset(now);
         self.sources_told = 0;
         // They may be from an earlier leader, whose times would mislead this one.

@@ -268,7 +268,8 @@ impl Peers {
         strain: Option<Duration>,
     ) {
         let peer = &mut self.all[usize::from(shard)];
-        let mut frame = peer.link.take_frame(committed, cx.books.checkpoint());
+        let withheld = peer.channel.withheld(cx.books.shards());
+        let mut frame = peer.link.take_frame(committed, cx.books.checkpoint(), withheld);
         let items = &mut frame.items;
         if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..)))) {
             let sources = self.sources.tell(cx.books, shard, &mut peer.sources_told);
