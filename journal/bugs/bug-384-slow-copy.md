@@ -11,10 +11,12 @@
 - Slices, and so pieces, are bounded in bytes. That replaces the window's own limit in bytes.
 - A piece that arrives after its stream was given up doubles the wait, up to 256 s. Silence alone does not, so a dead donor is still left after a second.
 - While it waits, the asker answers every second, so the donor keeps its books frozen.
-- A stream begins with one full piece, and its window grows as pieces are taken. Holding back small pieces too was tried, and dropped, since a small copy then took several round trips.
+- The donor's window begins with one piece of 32 KiB. It grows, in pieces and then in their size, only while they do not queue.
+
+A first attempt began each stream with one full piece. That passed at 40 Mbit/s, but at 3 Mbit/s the abandoned first pieces filled the link faster than the waits grew, and nothing was copied in 300 s.
 
 The messages are unchanged. The same case now takes 8 s and 37 MB.
 
-**Cost.** A large copy takes three more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends.
+**Cost.** A large copy takes about six more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends.
 
-**Tests.** `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.
+**Tests.** `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout`, `little_waits_on_a_slow_path_and_a_long_one_is_filled` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.

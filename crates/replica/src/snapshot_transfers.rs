@@ -8,6 +8,8 @@
 //! not to delay the other traffic on their connection. What the shard writes meanwhile comes on top of
 //! the pace, so that the copy gains at any rate.
 
+mod window;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
@@ -19,6 +21,7 @@ use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Books, Event, PAGES, PendingRead, Query};
 use tollgate_wire::Seat;
 
+use self::window::Window;
 use crate::{
     Allowance, Snapshot, Urgency,
     fetch::{Ask, CatchUp, Content, Piece, Seam, leader_of},
@@ -30,13 +33,10 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
-const PACED_PIECE_BYTES: usize = 32 << 10;
+const SMALL_PIECE_BYTES: usize = 32 << 10;
 /// A paced snapshot transfer may send so many events' bytes beyond its pace for each new event. That is more than
 /// the event and its part of the log take, so a copy of the books also outruns the log.
 const BONUS_PER_EVENT: usize = 4;
-/// The most pieces that are sent and not yet taken. A connection's queue holds that. A stream begins with
-/// one full piece and adds one for each that is taken, so one that is given up leaves little on a slow path.
-const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
 const SNAPSHOT_TRANSFER_LIFE: Duration = Duration::from_secs(5);
 /// How often a donor that waits for its disk says so. It is well within the asker's timeout.
@@ -51,11 +51,7 @@ struct SnapshotTransfer {
     lent: Snapshot,
     /// What the asker will lack once it has all that was sent. None after the last piece.
     rest: Option<Ask>,
-    /// How many pieces of this stream have been sent, and how many the asker has taken.
-    sent: u32,
-    taken: u32,
-    /// Whether any of them was full.
-    is_bulky: bool,
+    window: Window,
     /// How many events a slice is expected to hold, going by the last piece.
     slice_events: usize,
     heard_at: Instant,
@@ -141,9 +137,7 @@ impl SnapshotTransfers {
         let snapshot_transfer = SnapshotTransfer {
             lent,
             rest: Some(ask),
-            sent: 0,
-            taken: 0,
-            is_bulky: false,
+            window: Window::new(),
             slice_events: self.slice_bytes.div_ceil(EVENT_BYTES),
             heard_at: now,
             sent_at: now,
@@ -170,7 +164,7 @@ impl SnapshotTransfers {
         let is_current =
             |it: &&mut SnapshotTransfer| it.rest.as_ref().is_none_or(|it| it.stream == stream);
         if let Some(snapshot_transfer) = self.by_asker.get_mut(&asker).filter(is_current) {
-            snapshot_transfer.taken = count.clamp(snapshot_transfer.taken, snapshot_transfer.sent);
+            snapshot_transfer.window.note_taken(now, count);
             snapshot_transfer.heard_at = now;
             snapshot_transfer.rest.iter_mut().for_each(|rest| rest.urgency = urgency);
         }
@@ -212,6 +206,7 @@ impl SnapshotTransfers {
             }
             if let Some(piece) = snapshot_transfer.advance(books, archive, self.slice_bytes) {
                 snapshot_transfer.sent_at = now;
+                snapshot_transfer.window.note_sent(now, encoded_bytes(&piece));
                 send(asker, CatchUp::Piece(piece));
             }
         }
@@ -258,10 +253,7 @@ impl SnapshotTransfer {
     }
 
     fn can_advance(&self) -> bool {
-        let window = if self.is_bulky { self.taken + 1 } else { WINDOW_PIECES };
-        self.rest.is_some()
-            && self.sent - self.taken < WINDOW_PIECES.min(window)
-            && !self.is_reading()
+        self.rest.is_some() && self.window.has_room() && !self.is_reading()
     }
 
     /// Makes one slice, and gives the piece if that completes it.
@@ -279,15 +271,15 @@ impl SnapshotTransfer {
             if far || rest.last_event < books.horizon().forgotten() {
                 self.lent = Snapshot { position, books: books.clone() };
             }
-            let bytes_max = self.slice_time.map_or(PIECE_BYTES, |_| PACED_PIECE_BYTES);
+            let bytes_max =
+                self.slice_time.map_or(self.window.piece_bytes(), |_| SMALL_PIECE_BYTES);
             let slices_max = SLICES_PER_PIECE.min(bytes_max / slice_bytes);
-            Draft { slices_max, ..Draft::new(&self.lent, archive, rest, self.sent) }
+            Draft { slices_max, ..Draft::new(&self.lent, archive, rest, self.window.sent()) }
         });
         if draft.grow(&self.lent.books, archive, slice_bytes, self.slice_events) {
             return None;
         }
-        let Draft { piece, next, slices, slices_max, .. } = self.draft.take()?;
-        self.is_bulky |= slices >= slices_max;
+        let Draft { piece, next, .. } = self.draft.take()?;
         match &piece.content {
             Content::Events { first, slices, .. } => {
                 let each = slices.iter().map(Bytes::len).sum::<usize>() / (next - first) as usize;
@@ -300,7 +292,6 @@ impl SnapshotTransfer {
             Content::Pages { .. } | Content::Nothing => self.rest = None,
             Content::Reading => unreachable!("a notice is never drafted"),
         }
-        self.sent += 1;
         Some(piece)
     }
 }
@@ -386,13 +377,16 @@ impl Draft {
     }
 }
 
+fn encoded_bytes(value: &impl serde::Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("it is plain data")
+}
+
 /// Takes the first events, until there are `limit` of them or they come to `bytes_max`.
 fn take_events(events: &mut VecDeque<Event>, limit: usize, bytes_max: usize) -> Vec<Event> {
     let mut bytes = 0;
     let taken = (0..limit).map_while(|_| {
         let event = (bytes < bytes_max).then(|| events.pop_front())??;
-        bytes +=
-            postcard::serialize_with_flavor(&event, Size::default()).expect("it can be encoded");
+        bytes += encoded_bytes(&event);
         Some(event)
     });
     taken.collect()
@@ -447,7 +441,7 @@ mod tests {
         }
         let bytes: usize = sizes.iter().sum();
         assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
-        assert!(sizes.iter().all(|&size| size < 2 * PACED_PIECE_BYTES), "{sizes:?}");
+        assert!(sizes.iter().all(|&size| size < 2 * SMALL_PIECE_BYTES), "{sizes:?}");
     }
 
     #[test]
@@ -563,10 +557,33 @@ mod tests {
                 sizes.push(postcard::to_stdvec(&piece).unwrap().len());
             });
             // The asker stops taking them once the window is wide open.
-            snapshot_transfers.handle_taken(now, 1, (1, WINDOW_PIECES), urgency);
+            snapshot_transfers.handle_taken(now, 1, (1, 20), urgency);
         }
-        assert_eq!(sizes.len(), 2 * WINDOW_PIECES as usize);
-        assert!(sizes.iter().all(|size| (PIECE_BYTES..528 << 10).contains(size)), "{sizes:?}");
+        assert_eq!(sizes.len(), 20 + window::WINDOW_PIECES);
+        assert!(sizes[27] > PIECE_BYTES && sizes.iter().all(|&size| size < 528 << 10), "{sizes:?}");
+    }
+
+    /// Bug 384: what queued on a slow path held up every other stream, until those were given up too.
+    #[test]
+    fn little_waits_on_a_slow_path_and_a_long_one_is_filled() {
+        for (bytes_per_s, least_bytes, most_bytes) in [(1e5, 1, 200 << 10), (1e9, 2 << 20, 4 << 20)]
+        {
+            let (mut window, mut now, mut path) = (Window::new(), Instant::now(), VecDeque::new());
+            let (mut free_at, mut peak) = (now, 0);
+            for taken in 1..200 {
+                while window.has_room() {
+                    let bytes = window.piece_bytes();
+                    window.note_sent(now, bytes);
+                    free_at =
+                        free_at.max(now) + Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+                    path.push_back((free_at + Duration::from_millis(300), bytes));
+                }
+                peak = peak.max(path.iter().map(|(_, bytes)| bytes).sum());
+                (now, _) = path.pop_front().unwrap();
+                window.note_taken(now, taken);
+            }
+            assert!((least_bytes..most_bytes).contains(&peak), "{peak}");
+        }
     }
 
     /// Sixteen pages of a very large shard would not fit in a frame.
