@@ -278,3 +278,30 @@ async fn nor_do_those_of_another_cluster_that_was_restored_too() {
     let log = until(log, |log| is_refused(log) || log.matches(" leading").count() > 1).await;
     assert!(is_refused(&log), "it serves the other cluster's books");
 }
+
+/// Bug 385. A process that reads the unmapped start of its own memory gets EIO, as from a bad sector.
+#[tokio::test]
+async fn a_file_that_the_disk_cannot_read_is_repaired() {
+    for name in ["log-", "snapshot", "archive/events/tables/"] {
+        let (dev, load) = loaded().await;
+        let dir = dev.dir_of(VICTIM);
+        let is_it = |file: &PathBuf| {
+            file.extension().is_none()
+                && file.strip_prefix(&dir).unwrap().to_str().unwrap().starts_with(name)
+        };
+        until(
+            async || ["snapshot", "archive/events/tables/0"].map(|it| dir.join(it).exists()),
+            |it| *it == [true; 2],
+        )
+        .await;
+        dev.kill(VICTIM).await;
+        let files = Vec::from_iter(files_in(&dir).into_iter().filter(is_it));
+        assert!(!files.is_empty(), "{name}");
+        for file in &files {
+            fs::remove_file(file).and_then(|()| symlink("/proc/self/mem", file)).unwrap();
+        }
+        dev.resume(VICTIM).await;
+        until(async || files.iter().any(|it| it.is_symlink()), |is_left| !is_left).await;
+        recovers(&dev, load).await;
+    }
+}
