@@ -6,13 +6,16 @@ use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluster, write_cluster};
 use tollgate_storage::in_parallel;
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, durable};
 
 use super::dev::{paced, processes};
 use crate::{
     exit::Exit,
     output::{counted, note, println, warn},
 };
+
+/// This file says that the data beside it is from a restore that has not finished.
+const UNFINISHED: &str = "restoring";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -103,6 +106,10 @@ fn restore(
     );
     let _lock = folder.lock()?;
     let data = [Layout::Shared, Layout::ProcessPerReplica].map(|layout| folder.data(layout));
+    let unfinished = folder.path().join(UNFINISHED);
+    if unfinished.exists() && !has_started(folder)? {
+        data.iter().filter(|path| path.exists()).try_for_each(fs::remove_dir_all)?;
+    }
     for path in [folder.cluster_file()].into_iter().chain(data) {
         ensure!(!path.exists(), "{} exists; restore into a new --dir", path.display());
     }
@@ -112,6 +119,7 @@ fn restore(
         let shards = BTreeSet::from_iter(nodes.iter().map(|node| node.shard));
         in_parallel(&Vec::from_iter(shards), |&shard| backup.check_history(shard))?;
     }
+    fs::write(&unfinished, "").and_then(|()| durable::sync_folder(folder.path()))?;
     in_parallel(&servers, |server| {
         backup.restore(cluster, server, &folder.server(cluster, server))
     })
@@ -119,7 +127,15 @@ fn restore(
     .inspect_err(|_| _ = fs::remove_dir_all(folder.data(layout)))?;
     // The cluster file comes last, so a folder that has one is whole.
     write_cluster(&folder.cluster_file(), cluster)?;
+    fs::remove_file(unfinished).and_then(|()| durable::sync_folder(folder.path()))?;
     Ok(nodes.len() as u64)
+}
+
+/// Whether the restore was whole, or `up` or any server has started here since. Each saves the cluster file first.
+fn has_started(folder: &Folder) -> Result<bool> {
+    let has_file =
+        |dir: &PathBuf| Folder::new(dir).cluster_file().exists() || Folder::is_in_use(dir);
+    Ok(folder.cluster_file().exists() || folder.server_folders()?.iter().any(has_file))
 }
 
 /// `tollgate dev` replaces these ports with free ones each time that it starts.
