@@ -16,8 +16,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_ledger::{
-    Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, TokenId, Transfer,
-    WalletId,
+    Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, TokenId,
+    Transfer, WalletId,
 };
 use tollgate_wire::durable;
 
@@ -40,6 +40,14 @@ pub struct Exported {
 const UNSYNCED_ROWS_MAX: u64 = 16_384;
 
 const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
+
+/// Whether an export may write a file of this name.
+pub(crate) fn is_name(name: &str) -> bool {
+    matches!(
+        name.split_once('.'),
+        Some(("balances" | "history" | "escrow" | "holds" | "frozen", "csv" | "draft"))
+    )
+}
 
 impl Backup {
     /// Writes the files into `dir`.
@@ -107,17 +115,20 @@ fn write_holds(table: &mut Table, books: &Books) -> Result<()> {
 /// A row of `history.csv` that is about no transfer.
 fn write_bare(
     table: &mut Table,
-    (wallet, change): (WalletId, i128),
+    (wallet, change, asset): (WalletId, i128, Option<Asset>),
     step: &str,
     event: Option<&Event>,
     number: u64,
 ) -> Result<()> {
     let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
-    table.row(format_args!("{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},,"))
+    table.row(format_args!(
+        "{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},{},",
+        Blank(asset)
+    ))
 }
 
 /// The balances before the first of `events`, which end at `books`.
-fn bring_forward(
+pub(crate) fn bring_forward(
     table: &mut Table,
     books: &Books,
     events: impl Iterator<Item = Result<Event>>,
@@ -133,7 +144,8 @@ fn bring_forward(
     }
     let number = books.horizon().forgotten();
     balances.into_iter().filter(|&(_, balance)| balance != 0).try_for_each(|(wallet, balance)| {
-        write_bare(table, (wallet, balance), "brought_forward", None, number)
+        let asset = books.wallet(wallet).map(|it| it.asset);
+        write_bare(table, (wallet, balance, asset), "brought_forward", None, number)
     })
 }
 
@@ -148,7 +160,7 @@ pub(crate) fn write_event(
         Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
         Fact::Freeze(wallet, frozen, _) => {
             let step = if frozen { "frozen" } else { "unfrozen" };
-            return write_bare(table, (wallet, 0), step, Some(event), number);
+            return write_bare(table, (wallet, 0, None), step, Some(event), number);
         }
         Fact::Term(..) => return Ok(()),
     };

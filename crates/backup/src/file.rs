@@ -2,20 +2,16 @@
 
 use std::{
     fs::File,
-    io::{ErrorKind, Read, Seek},
+    io::{Read, Seek},
     marker::PhantomData,
-    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::AsyncWriteExt;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{
-    durable,
-    frame::{self, FRAME_BYTES_MAX},
-};
+use tollgate_wire::frame::{self, FRAME_BYTES_MAX};
 
 const READ_BYTES: u64 = 1 << 20;
 
@@ -32,6 +28,12 @@ pub(crate) enum Part {
 }
 
 impl Part {
+    /// Whether a shard's file may have this name.
+    pub fn is_name(name: &str) -> bool {
+        let parts = name.strip_prefix("shard-").and_then(|rest| rest.split_once('.'));
+        matches!(parts, Some((shard, "books" | "events")) if shard.parse::<ShardId>().is_ok())
+    }
+
     pub fn path(self, dir: &Path, shard: ShardId) -> PathBuf {
         dir.join(match self {
             Self::Books => format!("shard-{shard}.books"),
@@ -127,28 +129,6 @@ impl<T: DeserializeOwned> Iterator for Reader<T> {
     fn next(&mut self) -> Option<Result<T>> {
         self.read().with_context(|| unreadable(&self.path)).transpose()
     }
-}
-
-/// Creates a folder to write into, unless something is in it already.
-pub fn create_empty(dir: &Path) -> Result<()> {
-    let entries = durable::create_folder(dir, 0o777).and_then(|()| dir.read_dir());
-    let is_empty = entries.with_context(|| unwritable(dir))?.next().is_none();
-    ensure!(is_empty, not_empty(dir));
-    Ok(())
-}
-
-/// Takes an empty folder for one backup, by creating its first file. Of two backups that have both
-/// found it empty, one fails here, before it has written anything.
-pub(crate) fn claim(dir: &Path) -> Result<()> {
-    let path = Part::Books.path(dir, 0);
-    match File::options().write(true).create_new(true).mode(PRIVATE).open(&path) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => bail!(not_empty(dir)),
-        created => created.map(drop).with_context(|| unwritable(&path)),
-    }
-}
-
-fn not_empty(dir: &Path) -> String {
-    format!("{} is not empty; name a new folder", dir.display())
 }
 
 pub(crate) fn unwritable(path: &Path) -> String {

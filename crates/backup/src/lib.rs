@@ -18,6 +18,7 @@
 mod chain;
 mod export;
 mod file;
+mod folder;
 mod history;
 mod manifest;
 mod period;
@@ -32,7 +33,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 pub use chain::Base;
 pub use export::{Exported, Quoted};
-pub use file::create_empty;
+pub use folder::ExportFolder;
 pub use manifest::{Manifest, ShardManifest};
 pub use period::{ExportedPeriod, export_period};
 use tollgate_client::Checkpoint;

@@ -17,6 +17,7 @@ use crate::{
 };
 
 const NAME: &str = "manifest.json";
+pub(crate) const DRAFT: &str = "manifest.draft";
 
 /// The format of everything in the folder at the first version. Each later version has the next number.
 const FIRST_FORMAT: u32 = 9;
@@ -114,7 +115,7 @@ impl Manifest {
             backup: self,
             passed_over,
         })?;
-        let (draft, path) = (dir.join("manifest.draft"), dir.join(NAME));
+        let (draft, path) = (dir.join(DRAFT), dir.join(NAME));
         let write = || {
             let mut file =
                 File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;

@@ -1,4 +1,6 @@
 //! The export of one period, which is its rows of `history.csv`.
+//!
+//! A period without a start also has all that a retention has forgotten, as balances that are brought forward.
 
 use std::path::Path;
 
@@ -10,8 +12,9 @@ use tollgate_wire::{Refusal, durable};
 
 use crate::{
     Backup,
-    export::{Table, create_history, write_event},
+    export::{Table, bring_forward, create_history, write_event},
     file::unwritable,
+    reminder::Reminder,
     take::{after, fetch_page},
 };
 
@@ -24,13 +27,30 @@ pub struct ExportedPeriod {
 }
 
 /// Exports a period of a running cluster into `dir`. It reads no wallet, and no event of another period.
-pub async fn export_period(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
+///
+/// Only the books list all wallets. So if balances must be brought forward, it takes a backup into `scratch`.
+pub async fn export_period(
+    client: &Client,
+    period: Period,
+    dir: &Path,
+    scratch: &Path,
+) -> Result<ExportedPeriod> {
     let shards = client.shard_count();
     let failed = |shard: ShardId| move || format!("cannot export shard {shard}");
     let span = async |shard| client.span(shard, period).await.with_context(failed(shard));
     let spans = try_join_all((0..shards).map(span)).await?;
+    if period.from_ms.is_none() && spans.iter().any(|span| span.after > 0) {
+        let taken = Backup::take(client, scratch).await;
+        let (backup, _) = taken.context(
+            "cannot bring forgotten history forward, which takes a backup; a period with --since needs none",
+        )?;
+        return backup.export_period(period, dir);
+    }
+    let apart = client.apart()?;
+    let remind = |(shard, span): (_, &Span)| Reminder::of_events(&apart, shard, after(span.after));
+    let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
     let mut table = create_history(dir)?;
-    for (shard, span) in (0..).zip(&spans) {
+    for ((shard, span), _reminder) in (0..).zip(&spans).zip(reminders) {
         let mut cursor = after(span.after);
         while cursor.event < span.through {
             let page = fetch_page(client, shard, span.through, cursor)
@@ -58,6 +78,9 @@ impl Backup {
         let (starts, spans): (Vec<_>, Vec<_>) = (0..shards).map(find).collect::<Result<_>>()?;
         let mut table = create_history(dir)?;
         for ((shard, start), span) in (0..).zip(starts).zip(&spans) {
+            if period.from_ms.is_none() && start > 0 {
+                bring_forward(&mut table, &self.books(shard)?, self.events(shard)?)?;
+            }
             for (number, event) in (start + 1..=span.through).zip(self.events(shard)?) {
                 let event = event?;
                 if number > span.after {

@@ -10,7 +10,7 @@
 //! if it is of another history, and the last must end at an event of the same leader. Two histories
 //! can also be served by turns, so the books that are read back must name that leader too.
 
-use std::{mem, path::Path, time::Duration};
+use std::{fs::File, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,8 +21,8 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Base, Manifest, ShardManifest,
     chain::WITHOUT_BASE,
-    file::{Part, Writer, claim, create_empty},
-    flaw, history,
+    file::{Part, Writer},
+    flaw, folder, history,
     reminder::Reminder,
 };
 
@@ -56,8 +56,9 @@ impl Backup {
             None => Ok(vec![after(0); cluster.shard_count().into()]),
         });
         let starts = starts.await??;
-        create_empty(dir)?;
-        let (checkpoint, shards, ends) = fetch(client, dir, &starts).await?;
+        folder::create_for_backup(dir)?;
+        let mut lock = None;
+        let (checkpoint, shards, ends) = fetch(client, dir, &mut lock, &starts).await?;
         let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
         let describe = |base: &Self| {
             anyhow::Ok(Base {
@@ -91,10 +92,11 @@ impl Backup {
 async fn fetch(
     client: &Client,
     dir: &Path,
+    lock: &mut Option<File>,
     starts: &[Cursor],
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
-    let (apart, mut is_claimed) = (client.apart()?, false);
+    let apart = client.apart()?;
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
@@ -108,8 +110,8 @@ async fn fetch(
         });
         let Some(starts) = starts.await? else { continue };
         // Only now, so that a cluster which does not answer leaves the folder empty.
-        if !mem::replace(&mut is_claimed, true) {
-            claim(dir)?;
+        if lock.is_none() {
+            *lock = Some(folder::claim_for_backup(dir)?);
         }
         // Every shard runs to its end, so that no write is under way when its file is made anew.
         let books = each_shard(&checkpoint, |shard, cut| {

@@ -1,11 +1,10 @@
 //! `tollgate export`: balances, history and escrow at one checkpoint, or the history of a period, as CSV.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
-use tempfile::TempDir;
-use tollgate_backup::{Backup, Exported, ExportedPeriod, create_empty, export_period};
+use tollgate_backup::{Backup, ExportFolder, Exported, ExportedPeriod, export_period};
 use tollgate_ledger::Period;
 use tollgate_local::Remote;
 
@@ -32,14 +31,16 @@ pub struct Args {
 
 pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exit> {
     let period = period.period()?;
-    create_empty(&dir)?;
-    let scratch = claim(&dir)?;
+    let folder = ExportFolder::claim(&dir)?;
     let line = |name, rows: u64| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));
     if period != Period::default() {
         let ExportedPeriod { rows, is_complete } = match from {
             Some(from) => Backup::open(&from)?.export_period(period, &dir)?,
-            None => export_period(&remote.connect().await?, period, &dir).await?,
+            None => {
+                export_period(&remote.connect().await?, period, &dir, &folder.scratch()).await?
+            }
         };
+        folder.finish()?;
         let report = json!({ "from_ms": period.from_ms, "to_ms": period.to_ms,
             "complete": is_complete, "rows": { "history": rows } });
         format.report(&report, line("history.csv", rows));
@@ -51,10 +52,11 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
             let backup = Backup::open(&from)?;
             backup.verify().map(|checkpoint| (backup, checkpoint))?
         }
-        None => Backup::take(&remote.connect().await?, scratch.path()).await?,
+        None => Backup::take(&remote.connect().await?, &folder.scratch()).await?,
     };
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
     let Exported { balances, history, escrow, holds, frozen } = backup.export(&dir)?;
+    folder.finish()?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let lines = [
         format!("checkpoint {checkpoint} at {}", time(Some(at_ms))),
@@ -74,28 +76,21 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
     Ok(Exit::unless(flaw.is_none()))
 }
 
-/// Takes an empty folder for one export, by making its scratch folder there. Of two exports that
-/// have both found it empty, at most one gets past this.
-fn claim(dir: &Path) -> Result<TempDir> {
-    // Beside the output, since the usual place for temporary files may be small, or in memory.
-    let scratch = TempDir::with_prefix_in("backup-", dir)?;
-    ensure!(dir.read_dir()?.count() == 1, "{} is not empty; name a new folder", dir.display());
-    Ok(scratch)
-}
-
 #[cfg(test)]
 mod tests {
+    use tempfile::TempDir;
+
     use super::*;
 
     #[test]
     fn an_export_takes_no_folder_in_which_another_runs_or_has_finished() {
         let dir = TempDir::new().unwrap();
-        let scratch = claim(dir.path()).unwrap();
-        assert!(claim(dir.path()).is_err());
+        let scratch = ExportFolder::claim(dir.path()).unwrap();
+        assert!(ExportFolder::claim(dir.path()).is_err());
 
         std::fs::write(dir.path().join("balances.csv"), "").unwrap();
-        drop(scratch);
-        assert!(claim(dir.path()).is_err());
+        scratch.finish().unwrap();
+        assert!(ExportFolder::claim(dir.path()).is_err());
         assert_eq!(dir.path().read_dir().unwrap().count(), 1);
     }
 }

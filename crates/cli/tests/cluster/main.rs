@@ -23,6 +23,7 @@ mod marks;
 mod overload;
 mod payroll;
 mod readme;
+mod reruns;
 mod rollback;
 mod saved_files;
 mod security;

@@ -1,0 +1,13 @@
+# Bugs 374 and 391: under a retention, exports did not reconcile
+
+**Found by** independent testers of the operator's tools (models).
+
+**How it showed.** With `--until` alone, a wallet of 9,975 had rows that added up to -13, and the export said `complete`. With 16 shards, 6 exports of 20 failed. A whole export's `brought_forward` rows named no asset.
+
+**Cause.** The export of a period never brought balances forward. It read the shards in turn, and only the one being read held its horizon.
+
+**Fix.** A period without a start gets `brought_forward` rows, with their assets. Only the books list every wallet, so a live export takes a temporary backup if anything is forgotten. Any other period reminds the waiting shards of its events, as a backup does. Bug 399 covers the rerun.
+
+**Cost.** That one case needs the `admin` scope, and room for the backup. Asking for the opening balances of the wallets in the rows would need only `read`, but would leave out every quiet wallet.
+
+**Test.** `reruns::an_export_without_a_start_brings_forgotten_history_forward_with_its_asset`.
