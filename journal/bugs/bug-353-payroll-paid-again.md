@@ -8,6 +8,8 @@
 
 **Fix.** A run also reads its payers' histories. A due row is ambiguous if the payroll's holds have paid somebody who has left the file, or if its payee last got its amount from a payroll that was keyed the other way. The run then pays nobody without `--pay-ambiguous`. A hold's reference says how its payroll is keyed; for the holds of `288e0d4b` that is inferred from the keys. Deriving one key for both schemes was no option, since released keys must stay. Totals are found by their sum together with a word in any cell, or with empty cells, and above the rows too.
 
+A second tester showed that this missed rows which another run paid between the survey and the takeover. A run now surveys again if the old hold has paid anything since it was read.
+
 **Cost.** A run with due rows reads up to 250,000 events of each payer, and a few more for each row. A switch after more events than that is not noticed.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.

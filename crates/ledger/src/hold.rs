@@ -113,6 +113,11 @@ impl Transfer {
         Some(Takeover { hold, may_grow: stored.keep })
     }
 
+    /// Whether it is a takeover that adds no free money, which even a frozen wallet may make.
+    pub fn only_renews(&self) -> bool {
+        self.takeover().is_some_and(|it| !it.may_grow)
+    }
+
     /// Makes this authorisation a [`Takeover`] of its wallet's `hold`, which needs version 18. That is
     /// encoded as a capture is, so version 17 can read the request, and refuses it as invalid.
     #[must_use]

@@ -113,7 +113,7 @@ impl Books {
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         let (id, remaining) = (authorization.id.wallet, authorization.amount);
-        require(!self.is_frozen(id), "a hold on a frozen wallet")?;
+        require(!self.is_frozen(id) || authorization.only_renews(), "a hold on a frozen wallet")?;
         let (old, available) = match authorization.takeover() {
             None => (None, self.unheld(id)),
             Some(Takeover { hold, may_grow }) => {

@@ -50,6 +50,7 @@ impl Payroll {
             if payer.active_hold().is_none() {
                 find_renamed_hold(client, payer, &rows, &recent).await?;
             }
+            payer.note_whose_hold(rows.iter().map(|row| &row.payment.id.key));
             if seeks_ambiguous {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
             }
@@ -110,7 +111,7 @@ async fn find_renamed_hold(
 ) -> Result<()> {
     let row_keys = || rows.iter().map(|row| &row.payment.id.key);
     let (own, others): (Vec<_>, Vec<_>) =
-        recent.active.iter().partition(|key| recent.labels[*key].has_any(row_keys()));
+        recent.active.iter().partition(|key| recent.labels[*key].count_among(row_keys()) > 0);
     let paid_from = HashSet::<_>::from_iter(rows.iter().filter_map(|row| row.paid_from.as_ref()));
     let wallet = payer.wallet;
     // The holds of its own series were read before the rows, and must not be read anew after them.

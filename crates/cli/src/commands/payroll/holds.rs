@@ -16,7 +16,12 @@ use crate::output::warn;
 impl Payroll {
     /// Holds the sum of each payer's due rows. If it cannot, it leaves held only what a payroll that
     /// has begun needs.
-    pub(super) async fn secure(&mut self, client: &Client, lifetime: Duration) -> Result<Secured> {
+    pub(super) async fn secure(
+        &mut self,
+        client: &Client,
+        lifetime: Duration,
+        quiet: Duration,
+    ) -> Result<Secured> {
         let mut sums = BTreeMap::<WalletId, Amount>::new();
         for row in self.rows.iter().filter(|row| row.is_due()) {
             let sum = sums.entry(row.payer()).or_default();
@@ -28,7 +33,7 @@ impl Payroll {
         let (failure, secured) = (OnceCell::new(), Cell::new(Secured::Held));
         let secure = async |(payer, sum): (&mut Payer, Amount)| {
             if failure.get().is_none() {
-                match payer.secure(client, sum, lifetime).await {
+                match payer.secure(client, sum, lifetime, quiet).await {
                     Ok(Secured::Held) => {}
                     Ok(Secured::SurveyAgain) => secured.set(Secured::SurveyAgain),
                     Err(error) => _ = failure.set(error),
@@ -53,7 +58,10 @@ impl Payroll {
     pub(super) async fn release_finished(&mut self, client: &Client) {
         let unfinished = self.rows.iter().filter(|row| row.state.needs_hold());
         let kept = BTreeSet::from_iter(unfinished.map(Row::payer));
-        self.release(client, |payer| !kept.contains(&payer.wallet)).await;
+        self.release(client, |payer| !payer.keeps_rest && !kept.contains(&payer.wallet)).await;
+        for hold in self.payers.values().filter(|it| it.keeps_rest).filter_map(Payer::active_hold) {
+            warn(format_args!("{} still holds money for another file's rows", hold.transfer.id));
+        }
     }
 
     async fn release(&mut self, client: &Client, is_released: impl Fn(&Payer) -> bool) {

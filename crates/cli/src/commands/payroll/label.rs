@@ -66,11 +66,22 @@ impl Label {
         !self.is_keyed() && (self.repeats.is_some() || !self.run.is_empty())
     }
 
-    /// Whether its sample has one of these keys.
-    pub fn has_any<'a>(&self, mut keys: impl Iterator<Item = &'a Key>) -> bool {
-        let Some(sample) = &self.sample else { return false };
+    /// How many of these keys its sample has.
+    pub fn count_among<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> usize {
+        let Some(sample) = &self.sample else { return 0 };
         let sample = HashSet::<_>::from_iter(sample.as_bytes().chunks(DIGITS));
-        keys.any(|key| sample.contains(fingerprint(key).as_bytes()))
+        keys.filter(|key| sample.contains(fingerprint(key).as_bytes())).count()
+    }
+
+    /// Whether a file with these keys seems to be an extract of its file, rather than a correction.
+    pub fn is_wider_than<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> bool {
+        self.sample.as_ref().is_some_and(|it| 2 * self.count_among(keys) <= it.len() / DIGITS)
+    }
+
+    pub fn take_sample_of(&mut self, other: Self) {
+        if self.is_keyed() && other.is_keyed() {
+            self.sample = other.sample;
+        }
     }
 }
 

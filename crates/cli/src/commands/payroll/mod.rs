@@ -45,8 +45,10 @@ use crate::{
 
 /// How many requests are under way at once. A connection's share of a leader's budget holds that many.
 const WINDOW: usize = 4_096;
-/// How often a run starts over because another has come between, before it leaves the payroll to that one.
-const RESTARTS_MAX: u32 = 4;
+/// How often a run starts over with no more rows paid, before it gives up.
+const RESTARTS_MAX: u32 = 8;
+/// Another run is taken to have ended once its hold has not changed for so long.
+const QUIET: Duration = Duration::from_secs(2);
 
 pub struct Payroll {
     /// None if each row has its own key.
@@ -113,26 +115,31 @@ impl Payroll {
         })
     }
 
-    /// Goes on under new holds if one has ended early, for as long as that gets more rows paid.
+    /// Goes on under new holds if one has ended early, for as long as more rows get paid.
     async fn settle(&mut self, client: &Client, terms: &Terms) -> Result<()> {
-        let (mut paid_before, mut restarts) = (None, 0);
-        while restarts <= RESTARTS_MAX {
+        let (mut paid_before, mut restarts) = (0, 0);
+        loop {
+            let began = Instant::now();
             if !self.survey(client, terms).await? {
                 return Ok(());
             }
-            if self.secure(client, terms.hold_for).await? == Secured::SurveyAgain {
-                restarts += 1;
-                continue;
-            }
-            self.pay(client, terms.tier).await?;
-            let paid = Some(self.rows.iter().filter(|row| row.is_paid()).count());
-            if paid == paid_before || !self.resume() {
-                self.release_finished(client).await;
-                return Ok(());
-            }
+            let paid = self.rows.iter().filter(|row| row.is_paid()).count();
+            restarts = if paid > paid_before { 0 } else { restarts + 1 };
             paid_before = paid;
+            if restarts > RESTARTS_MAX {
+                break;
+            }
+            // Another run pays nothing while it surveys, which takes it about as long as it took this one.
+            let quiet = QUIET + 2 * began.elapsed();
+            if self.secure(client, terms.hold_for, quiet).await? == Secured::Held {
+                self.pay(client, terms.tier).await?;
+                if !self.resume() {
+                    self.release_finished(client).await;
+                    return Ok(());
+                }
+            }
         }
-        warn("another run of this payroll is under way");
+        warn("another run of this payroll is under way, or its holds keep ending early");
         Ok(())
     }
 }

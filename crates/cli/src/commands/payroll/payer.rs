@@ -3,19 +3,17 @@
 use std::{
     cell::Cell,
     collections::HashMap,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail};
 use tollgate_client::{Client, Outcome, authorization};
-use tollgate_ledger::{Amount, Key, Kind, Reason, TransferId, WalletId};
+use tollgate_ledger::{Amount, Hold, Key, Kind, Reason, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{file::NamedAsset, keys, label::Label, patiently, survey::look_up};
 use crate::exit::Declined;
 
-/// Another run is taken to have ended once its hold has not changed for so long.
-const QUIET: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Payer {
@@ -34,6 +32,10 @@ pub struct Payer {
     pub captured: HashMap<Key, Amount>,
     /// Whether an earlier run had left money held.
     has_inherited: bool,
+    /// From the first survey on, the active hold that this run has last seen to be at rest, if any.
+    at_rest: Option<Option<Key>>,
+    /// Whether its hold may be for rows that this file lacks: it was a later run's, or a wider file's.
+    pub keeps_rest: bool,
     /// The active holds of what seem to be its other payrolls.
     pub other_holds: Vec<TransferId>,
     /// Set once the rest of its rows would only fail as the last one did.
@@ -59,6 +61,8 @@ impl Payer {
             granted_at_ms: None,
             captured: HashMap::new(),
             has_inherited: false,
+            at_rest: None,
+            keeps_rest: false,
             other_holds: Vec::new(),
             is_halted: Cell::new(false),
         }
@@ -108,34 +112,66 @@ impl Payer {
         Ok(())
     }
 
+    /// Ends a survey of the file with these `keys`.
+    pub fn note_whose_hold<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
+        self.at_rest.get_or_insert(self.active_key());
+        let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
+        if let Some(label) = label.filter(|it| *it != self.label)
+            && (self.has_new_hold() || label.is_wider_than(keys))
+        {
+            self.keeps_rest = true;
+            self.label.take_sample_of(label);
+        }
+    }
+
+    fn active_key(&self) -> Option<Key> {
+        self.active_hold().map(|hold| hold.transfer.id.key.clone())
+    }
+
+    fn has_new_hold(&self) -> bool {
+        self.at_rest != Some(self.active_key())
+    }
+
     /// Gets this run a hold of its own on `sum`. If that fails, an earlier hold stays as it is.
     pub async fn secure(
         &mut self,
         client: &Client,
         sum: Amount,
         lifetime: Duration,
+        quiet: Duration,
     ) -> Result<Secured> {
-        let mut request = authorization(self.hold_id(self.asked + 1), sum, lifetime)
-            .with_reference(Some(self.label.reference()));
+        let (id, reference) = (self.hold_id(self.asked + 1), Some(self.label.reference()));
+        let ask = |sum, lifetime| authorization(id, sum, lifetime).with_reference(reference);
         let (mut is_enough, mut if_granted) = (false, Secured::Held);
-        if let Some(old) = self.active_hold() {
+        let seen = self.active_hold().map_or(Amount::ZERO, remaining);
+        let request = if let Some(old) = self.active_hold() {
             let label = Label::of(&old.transfer).expect("it is a payroll's");
-            is_enough = remaining(old) >= sum;
-            if is_enough && label == self.label {
+            let (old, time_left) = (old.transfer.id.clone(), time_left(old));
+            is_enough = seen >= sum;
+            if label == self.label && is_enough {
                 return Ok(Secured::Held);
+            } else if label != self.label && self.has_new_hold() {
+                self.at_rest = Some(self.active_key());
+                return await_other_run(client, old, quiet).await;
             }
             // Until the takeover, rows of the other file can still be paid under this one's keys.
             if label.repeats != self.label.repeats {
                 if_granted = Secured::SurveyAgain;
             }
-            request = request.taking_over(old.transfer.id.key.clone(), !is_enough);
             self.has_inherited |= label != self.label;
-        }
+            let request = match self.keeps_rest {
+                true => ask(sum.max(seen), lifetime.max(time_left)),
+                false => ask(sum, lifetime),
+            };
+            request.taking_over(old.key, !is_enough)
+        } else {
+            ask(sum, lifetime)
+        };
         let old = request.takeover().map(|it| it.hold);
         let hold = match patiently(client, async || client.authorize(request.clone()).await).await {
             Ok(hold) => hold,
             Err(error) => match error.refusal() {
-                Some(Refusal::Conflict) => return await_other_run(client, request.id).await,
+                Some(Refusal::Conflict) => return await_other_run(client, request.id, quiet).await,
                 // Until version 18 is active, runs share a hold, and only a void makes way for a larger one.
                 Some(Refusal::Invalid(_))
                     if old.is_some() && is_enough && if_granted == Secured::Held =>
@@ -149,12 +185,20 @@ impl Payer {
             },
         };
         self.asked += 1;
-        match (hold.status.reason(), old) {
-            (None, _) => {
-                self.hold = Some(hold.into());
-                Ok(if_granted)
+        let reason = hold.status.reason();
+        if reason.is_none() {
+            self.hold = Some(hold.into());
+        }
+        let mut has_paid_since = false;
+        if let Some(old) = &old {
+            let state = look_up(client, old.clone()).await?.and_then(|it| it.hold);
+            has_paid_since = state.is_none_or(|it| it.remaining + it.released != seen);
+        }
+        match (reason, old) {
+            (None, _) => Ok(if has_paid_since { Secured::SurveyAgain } else { if_granted }),
+            (Some(reason), Some(old)) if has_paid_since || reason == Reason::ExceedsHold => {
+                await_other_run(client, old, quiet).await
             }
-            (Some(Reason::ExceedsHold), Some(old)) => await_other_run(client, old).await,
             (Some(Reason::HoldNotActive), _) => Ok(Secured::SurveyAgain),
             (Some(reason), _) => {
                 let mut why = format!("{}: {}", self.cannot_hold(sum), reason.name());
@@ -183,10 +227,17 @@ pub fn remaining(hold: &Outcome) -> Amount {
     hold.hold.as_ref().map_or(Amount::ZERO, |it| it.remaining)
 }
 
+fn time_left(hold: &Outcome) -> Duration {
+    let end =
+        UNIX_EPOCH + Duration::from_millis(hold.hold.as_ref().map_or(0, |it| it.expires_at_ms));
+    let left = end.duration_since(SystemTime::now()).unwrap_or_default();
+    left.min(Duration::from_millis(Hold::LIFETIME_MS_MAX))
+}
+
 /// Waits for as long as another run keeps paying from this hold.
-async fn await_other_run(client: &Client, hold: TransferId) -> Result<Secured> {
+async fn await_other_run(client: &Client, hold: TransferId, quiet: Duration) -> Result<Secured> {
     let (mut last, mut changed_at) = (Amount::ZERO, Instant::now());
-    while changed_at.elapsed() < QUIET {
+    while changed_at.elapsed() < quiet {
         let left = look_up(client, hold.clone()).await?.as_ref().map_or(Amount::ZERO, remaining);
         if left.is_zero() {
             break;

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tollgate_client::authorization;
 use tollgate_ledger::{Amount, TransferId};
+use tollgate_wire::Node;
 
 use super::{File, finals, wallets};
-use crate::harness::Dev;
+use crate::harness::{Daemon, Dev, patiently};
 
 fn id(key: &str) -> TransferId {
     format!("90:{key}").parse().unwrap()
@@ -69,4 +71,84 @@ async fn runs_that_overlap_claim_each_row_once() {
     let (a, b) = tokio::join!(dev.run(&line), dev.run(&line));
     let claims = [a, b].map(|ran| ran.says(0, "").stdout.matches("\"earlier\":false").count());
     assert_eq!(claims[0] + claims[1], ROWS as usize);
+}
+
+#[tokio::test]
+async fn a_frozen_payers_hold_is_renewed_but_does_not_grow() {
+    let (dev, file) = (half_paid(35, "jan.hold1", "jan.to900001").await, File::new());
+    dev.client.set_frozen(id("any").wallet, true).await.unwrap();
+    for more in ["", "900003,5\n"] {
+        let text = format!("to,amount\n900001,10\n900002,20\n{more}");
+        dev.run(&file.pay(&text, "--from 90 --key jan")).await.says(3, "payer_frozen");
+        assert_eq!(dev.client.hold(id("jan.hold2")).await.unwrap().hold.unwrap().remaining.0, 20);
+    }
+}
+
+/// So many rows of 1 take long enough for a run to be stopped on its way.
+const MANY: u64 = 40_000;
+
+async fn large_firm(rows: u64) -> Dev {
+    let dev = Dev::start(2, 1).await;
+    dev.client.open(wallets(rows).chain([id("any").wallet])).await.unwrap();
+    dev.run(&format!("issue --to 90 --amount {rows} --key funds")).await.says(0, "");
+    dev
+}
+
+async fn stopped_below(dev: &Dev, balance: u64, line: &str) -> Daemon {
+    let run = Daemon::start(dev.command(line));
+    patiently(async { while dev.balance(id("any").wallet).await.r#final.0 >= balance {} }).await;
+    run.signal(Signal::STOP);
+    run
+}
+
+async fn assert_all_is_held(dev: &Dev) {
+    let left = dev.balance(id("any").wallet).await;
+    assert_eq!(left.held, left.r#final);
+}
+
+#[tokio::test]
+async fn an_overtaken_run_leaves_its_successors_hold() {
+    let (dev, files) = (large_firm(2 * MANY).await, [File::new(), File::new()]);
+    let [short, long] = [0, 1].map(|place| {
+        let rows = wallets(MANY << place).map(|id| format!("{id},1\n"));
+        files[place].pay(&format!("to,amount\n{}", String::from_iter(rows)), "--from 90 --key jan")
+    });
+    let first = stopped_below(&dev, 2 * MANY, &short).await;
+    stopped_below(&dev, MANY, &long).await.stop(Signal::KILL).await;
+    assert_eq!(first.stop(Signal::CONT).await, Some(0));
+    assert_all_is_held(&dev).await;
+}
+
+#[tokio::test]
+async fn an_extract_leaves_the_rest_of_its_payroll_held() {
+    let (dev, file) = (large_firm(MANY).await, File::new());
+    let rows = Vec::from_iter(wallets(MANY).map(|id| format!("pay-{id},{id},1\n")));
+    let pay = |rows: &[String]| file.pay(&format!("key,to,amount\n{}", rows.concat()), "--from 90");
+    stopped_below(&dev, MANY, &pay(&rows)).await.stop(Signal::KILL).await;
+    dev.run(&pay(&rows[rows.len() - 1..])).await.says(0, "");
+    assert_all_is_held(&dev).await;
+    dev.run(&pay(&rows)).await.says(0, "");
+    assert!(finals(&dev, MANY).await.iter().all(|&it| it == 1));
+}
+
+#[tokio::test]
+async fn a_row_that_another_run_pays_during_the_survey_is_noticed() {
+    for (rows, code, words) in
+        [("900002,15\n900003,10", 0, "paid earlier: 2 rows"), ("900003,5", 3, "ambiguous")]
+    {
+        let (dev, file) = (half_paid(35, "jan.hold1", "jan.to900001").await, File::new());
+        let line = file.pay(&format!("to,amount\n900001,10\n{rows}\n"), "--from 90 --key jan");
+        // The survey ends with a look at the payees, which waits for this shard.
+        let node = Node { shard: 1, seat: 0 };
+        dev.pause(node).await;
+        let other_run = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let capture = "--key jan.to900002 --hold 90:jan.hold1 --keep";
+            dev.run(&format!("transfer --from 90 --to 900002 --amount 15 {capture}"))
+                .await
+                .says(0, "");
+            dev.resume(node).await;
+        };
+        tokio::join!(dev.run(&line), other_run).0.says(code, words);
+    }
 }
