@@ -10,8 +10,10 @@
 
 The leader no longer keeps a waiting freeze. It blocks the wallet's new debits for 2 s and tells the caller to ask again.
 
-**Cost.** A freeze takes one more read, and two through a gateway. A wallet that was ever frozen keeps an entry of 24 bytes. A bare HTTP request without the count gets a 409 for every change but the first. Until the upgrade is finalized, the bug remains.
+**Cost.** A freeze takes one more read, and two through a gateway. A wallet that was ever frozen keeps an entry of 24 bytes. A bare HTTP request without the count gets a 409 for every change but the first. Until the upgrade is finalized, the bug remains. A tester showed that a delay could span that moment, so a wallet that is frozen then starts at 1. A freeze whose delay spans it can still undo an unfreeze.
 
 **Rejected.** A deadline in the request would trust the client's clock, and would still leave a window. Accepting requests that name no count would keep the bug for everybody who changes nothing.
 
-**Tests.** `a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request` in `crates/cli/tests/cluster/http/holds.rs`, and `a_freeze_that_was_given_up_is_never_proposed` in `crates/speculation/tests/receipts.rs`.
+**Not changed.** A void that overtakes its authorisation still gets a 404, which is true, and the hold is then granted. Stopping that needs a new kind of record for a key with no transfer, and a mistyped void would use up a payment's key.
+
+**Tests.** `an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it` in `crates/shard/src/leader/tests.rs`, `a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request` in `crates/cli/tests/cluster/http/holds.rs`, and `a_freeze_that_was_given_up_is_never_proposed` in `crates/speculation/tests/receipts.rs`.

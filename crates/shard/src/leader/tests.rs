@@ -783,3 +783,22 @@ fn requests_that_wait_across_their_tokens_expiry_are_dropped() {
     let answers = Vec::from_iter(cx.responses.iter().map(|(_, it, _)| it.result.clone()));
     assert_eq!(answers, vec![Err(Refusal::Undecided); 3]);
 }
+
+/// Bug 340. Version 17 counted nothing, so every request of that time names 0.
+#[test]
+fn an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(VERSION_18));
+    let ops = [Op::Open(vec![wallet]), Op::Freeze(wallet, true), Op::Upgrade(stage)];
+    for op in [Op::Begin(1, [0; 32], 0)].iter().chain(&ops) {
+        books.apply(op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = sinks.at(Instant::now(), &books, &archive);
+    let mut speculation = Speculation::new(1, limits(&Settings::default()));
+    let results = [0, books.freeze_version(wallet)].map(|version| {
+        let unfreeze = tollgate_wire::Freeze { frozen: false, version };
+        holds::prepare_freeze(&cx, &mut speculation, wallet, unfreeze)
+    });
+    assert_eq!(results, [Err(Refusal::StaleFreeze(1)), Ok(())]);
+}
