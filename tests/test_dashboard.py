@@ -76,7 +76,7 @@ def test_paying_again_after_a_lost_answer_pays_once(dev, page):
     page.goto(dev.url)
     page.route("**/v1/transfers", lose_the_answer, times=1)
     pay(page, alice, bob, 10, "safe")
-    expect(page.locator("#dev-result")).to_contain_text("fetch")
+    expect(page.locator("#dev-result")).to_have_text("the gateway does not answer")
     page.get_by_role("button", name="Pay").click()
     expect(page.locator("#dev-result")).to_contain_text("Answered completed")
     assert dev.client().wallet(bob).final == 10
