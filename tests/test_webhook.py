@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -17,6 +18,7 @@ import httpx
 import pytest
 import trustme
 from conftest import BINARY, PATIENCE_S, ROOT, SHARDS, dev_cluster
+from released.fleet import SUBNET, Fleet
 from standardwebhooks import Webhook
 
 from tollgate import new_key
@@ -285,3 +287,30 @@ def test_the_guide_works_as_written(dev, tmp_path):
     env = {"PATH": path, "TOLLGATE_URL": dev.url}
     subprocess.run(["bash", "-c", script], cwd=tmp_path, env=env, check=True)
     assert "wallet 101 received 500" in (tmp_path / "out").read_text()
+
+
+def test_it_follows_a_cluster_that_moves_while_its_receiver_is_down(receiver, start, tmp_path):
+    with Fleet(BINARY, tmp_path) as fleet, ThreadPoolExecutor() as pool:
+        fleet.init("--shards=1")
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        fleet.client().open_wallets([1])
+        token = fleet.run("token", "create", "hook", "--scopes=read").strip()
+        access = {"TOLLGATE_CA": "secrets/ca.pem", "TOLLGATE_TOKEN": token}
+        start(receiver.url, TOLLGATE_URL=f"https://{SUBNET}.1:18400", **access)
+        receiver.answer = lambda _: (503, {"Retry-After": "1"})
+        fleet.client().issue(key="before", to=1, amount=1)
+        until(lambda: receiver.attempts)
+        for host, (old, new) in enumerate(["ad", "be", "cf"], 4):
+            replacing = pool.submit(
+                fleet.run, "replace", old, f"--with={new}={SUBNET}.{host}:18400"
+            )
+            until(lambda new=new: new in fleet.machines)
+            fleet.start(new)
+            replacing.result(PATIENCE_S)
+            fleet.kill([old])
+            # It asks every 2 s, and an empty cluster can move faster than that.
+            time.sleep(3)
+        receiver.answer = lambda _: (200, {})
+        fleet.client().issue(key="after", to=1, amount=2)
+        until(lambda: [it["amount"] for it in receiver.events() if it["type"] != "term"] == [1, 2])

@@ -11,6 +11,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpSocket, TcpStream, lookup_host},
+    sync::watch,
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
@@ -47,6 +48,8 @@ pub(crate) struct Target {
 pub(crate) struct Dialer {
     cluster: RwLock<Arc<Cluster>>,
     ca: Option<CaFile>,
+    /// Signalled while a shard answers at none of its addresses.
+    pub lost: watch::Sender<()>,
 }
 
 impl Dialer {
@@ -55,7 +58,11 @@ impl Dialer {
             (Some(_), None) => Err(Error::config("this cluster has TLS; give its ca.pem")),
             // Or whoever could forge a cluster file would be sent the token in the clear.
             (None, Some(_)) => Err(Error::config("a CA was given, but this cluster has no TLS")),
-            _ => Ok(Self { cluster: RwLock::new(Arc::new(cluster)), ca }),
+            _ => Ok(Self {
+                cluster: RwLock::new(Arc::new(cluster)),
+                ca,
+                lost: watch::Sender::new(()),
+            }),
         }
     }
 

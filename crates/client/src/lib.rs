@@ -45,6 +45,7 @@ mod client;
 mod conflict;
 mod connection;
 mod dial;
+mod discovery;
 mod driver;
 mod error;
 mod handle;

@@ -235,6 +235,7 @@ impl Pipeline {
     /// them may have moved too.
     fn search_for(&mut self, now: Instant, lost: usize) {
         self.next_search = now + SEARCH_GAP;
+        self.dialer.lost.send_replace(());
         let others = self.cluster.nodes().filter(|node| usize::from(node.shard) != lost);
         if let Some(Node { shard, seat }) = others.choose(&mut rand::rng()) {
             self.shards[usize::from(shard)].describe(now, seat);

@@ -168,6 +168,28 @@ async fn a_leader_that_has_moved_is_found() {
 }
 
 #[tokio::test]
+async fn the_gateway_is_asked_again_once_every_replica_has_moved() {
+    let mut file = cluster(&[&[DEAD, 2, 3]]);
+    let moved = with_leader_moved_to(replica(Ok(2), 0, completes).await);
+    let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", gateway.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = gateway.accept().await {
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n") {
+                request.push(socket.read_u8().await.unwrap());
+            }
+            let answer =
+                format!("HTTP/1.1 200 OK\r\n\r\n{}", serde_json::to_string(&file).unwrap());
+            socket.write_all(answer.as_bytes()).await.unwrap();
+            file = moved.clone();
+        }
+    });
+    let client = Client::connect(&url, Options::default()).await.unwrap();
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+}
+
+#[tokio::test]
 async fn a_former_holder_of_the_leaders_seat_does_not_keep_the_client() {
     let new_home = replica(Ok(2), 0, completes).await;
     let moved = with_leader_moved_to(new_home);

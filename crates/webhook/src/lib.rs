@@ -35,6 +35,9 @@ use crate::{message::Composer, progress::Progress};
 /// After a crash, what was delivered in about this long is delivered again.
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How often the replicas are asked where they are.
+const MOVES_INTERVAL: Duration = Duration::from_secs(2);
+
 /// What to deliver.
 pub struct Options {
     /// The folder that keeps the cursor.
@@ -87,6 +90,7 @@ pub async fn run(
     let shards = selection.shards.zip(followers);
     let mut shards: JoinSet<_> =
         shards.map(|(shard, follower)| webhook.clone().follow(shard, follower)).collect();
+    shards.spawn(follow_moves(client.clone()));
     let mut stop = pin!(stop);
     loop {
         let end = tokio::select! {
@@ -98,6 +102,16 @@ pub async fn run(
         progress.save(cursor)?;
         if let Some(end) = end {
             return end;
+        }
+    }
+}
+
+/// A client learns of moves only as it asks, and no page is asked for while the receiver is down.
+async fn follow_moves(client: Client) -> Result<Infallible> {
+    loop {
+        tokio::time::sleep(MOVES_INTERVAL).await;
+        if let Ok(cluster) = client.fetch_cluster().await {
+            client.learn_cluster(&cluster);
         }
     }
 }
