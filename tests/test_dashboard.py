@@ -3,7 +3,9 @@
 import os
 import re
 import shutil
+import time
 
+import httpx
 import pytest
 from conftest import BINARY, PATIENCE_S, dev_cluster
 from playwright.sync_api import expect, sync_playwright
@@ -20,6 +22,7 @@ def page():
         page, errors = browser.new_page(ignore_https_errors=True), []
         page.on("pageerror", lambda error: errors.append(error))
         yield page
+        page.unroute_all(behavior="ignoreErrors")
         browser.close()
         assert errors == []
 
@@ -222,3 +225,92 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
         fleet.start("a"), fleet.start("b")
         expect(page.locator("#advice code").first).to_have_text("tollgate lost c --dir DIR")
         expect(first).to_contain_text([f"c {SUBNET}.3", "0 of 3, no answer", "not ready"])
+
+
+def alter(page, path, change):
+    """From now on, the page gets `change` of each answer."""
+    page.route(f"**/v1/{path}", lambda route: route.fulfill(json=change(httpx.get(route.request.url, timeout=PATIENCE_S).json())))
+
+
+def test_a_double_click_pays_once(dev, page):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    page.clock.install()
+    page.goto(dev.url)
+    page.clock.pause_at(time.time() + PATIENCE_S)
+    pay(page, alice, bob, 10, "safe")
+    expect(page.locator("#dev-result")).to_contain_text("Answered completed")
+    page.clock.run_for(400)
+    page.get_by_role("button", name="Pay").evaluate("button => button.click()")
+    page.clock.resume()
+    expect(page.get_by_role("button", name="Pay")).to_be_enabled()
+    assert dev.client().wallet(bob).final == 10
+
+
+def test_nothing_is_kept_of_another_cluster(dev, page):
+    revert = {"id": "1:old", "amount": 5, "shard": 3, "reason": "leader_lost", "at_ms": 1}
+    reverts = [revert, revert | {"id": "2:old", "asset": "EUR"}]
+    alter(page, "reverts", lambda it: it | {"events": reverts})
+    page.goto(dev.url)
+    page.locator(".tile").nth(3).click()
+    expect(page.locator("#cascade-summary")).to_contain_text("value 5 EUR and 5")
+    reverts.clear()
+    alter(page, "status", lambda it: it | {"id": "another", "shards": it["shards"][:2]})
+    expect(page.locator(".tile")).to_have_count(2)
+    expect(page.locator("#cascade")).not_to_contain_text("old")
+
+
+def test_it_goes_on_after_a_status_that_it_cannot_draw(dev, page):
+    page.add_init_script("window.reportError = () => {}")
+    alter(page, "status", lambda it: it | {"latency_bounds_us": None})
+    page.goto(dev.url)
+    expect(page.locator("#health")).to_have_text("this page could not be drawn")
+    alter(page, "status", lambda it: it)
+    expect(page.locator("#health")).to_have_text("healthy")
+
+
+def test_what_a_silent_gateway_last_said_is_not_shown_as_current(dev, page):
+    page.goto(f"{dev.url}/#{dev.wallet(0, 100)}")
+    expect(page.locator("#health")).to_have_text("healthy")
+    expect(page.locator("#found")).to_contain_text("Final")
+    page.evaluate("() => { window.fetch = () => new Promise(() => {}) }")
+    expect(page.locator("#health")).to_contain_text("no news since")
+    expect(page.locator("#found")).to_have_text("Waiting for the answer.")
+
+
+def test_a_checkpoint_is_not_green_while_a_shard_has_no_leader(dev, page):
+    page.goto(dev.url)
+    expect(page.locator("#checkpoint .good")).to_have_text("balanced")
+    alter(page, "status", lambda it: it | {"shards": [each | {"leader": None} for each in it["shards"]]})
+    expect(page.locator("#checkpoint .unsure")).to_contain_text("before a leader was lost")
+
+
+def test_a_payment_on_screen_shows_a_new_refund_and_fits_the_page(dev, page):
+    alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
+    order = ledger.transfer(key="order", payer=alice, payee=bob, amount=100, reference="W" * 110)
+    page.goto(f"{dev.url}/#{order.id}")
+    expect(page.locator("#found td .pill")).to_have_text(["debited", "credited", "completed"])
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    ledger.transfer(key="back", payer=bob, refund_of=order.id, amount=30)
+    expect(page.locator("#found")).to_contain_text("70 left")
+    page.goto(f"{dev.url}/#{alice}&x")
+    expect(page.locator("#found .bad")).to_contain_text("&x")
+
+
+def test_a_capture_that_came_back_says_so(dev, page):
+    alice, ledger = dev.wallet(0, 100), dev.client()
+    hold = ledger.authorize(key="cart", payer=alice, amount=60)
+    ledger.transfer(key="parcel", payer=alice, payee=2**62 + 1, amount=25, hold=hold.id)
+    page.goto(f"{dev.url}/#{hold.id}")
+    expect(page.locator("#found tr", has_text=":parcel")).to_contain_text("came back")
+
+
+def test_a_token_that_is_refused_is_told_why_and_can_be_replaced(page):
+    # As over plain HTTP, away from localhost.
+    page.add_init_script("delete Crypto.prototype.randomUUID")
+    with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
+        root = (dev.dir / "secrets/root.token").read_text().strip()
+        page.goto(dev.url)
+        for token, words in [("wrong", "refused"), (f"\u201c{root}\u201d", "a character"), (root, "healthy")]:
+            page.get_by_label("API token").fill(token)
+            page.get_by_role("button", name="Sign in").click()
+            expect(page.locator("#health")).to_contain_text(words)

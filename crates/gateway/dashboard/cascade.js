@@ -82,14 +82,16 @@ function draw() {
 
   const dependents = all.filter((each) => each.caused_by).length;
   const shards = new Set(all.map((each) => each.shard)).size;
+  const values = [...Map.groupBy(all, ({ asset }) => asset ?? "")].map(([asset, list]) =>
+    `${whole(total(list.map((each) => each.amount)))} ${asset}`.trim());
   byId("cascade-summary").textContent =
     `${whole(all.length - dependents)} lost with a leader · ${whole(dependents)} in cascade · ` +
-    `${count(shards, "shard")} · value ${whole(total(all.map((each) => each.amount)))}`;
+    `${count(shards, "shard")} · value ${values.join(" and ")}`;
 }
 
-function line({ id, amount, shard, reason, at_ms }) {
+function line({ id, amount, asset, shard, reason, at_ms }) {
   const [day, today] = [new Date(at_ms), new Date()].map((date) => date.toLocaleDateString("en-GB"));
   const time = `${day === today ? "" : `${day} `}${clock(at_ms).slice(0, 8)}`;
   const why = h("span.pill.reverted", words(reason));
-  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)} · shard ${shard} · ${time}`)];
+  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)}${asset ? ` ${asset}` : ""} · shard ${shard} · ${time}`)];
 }

@@ -1,11 +1,12 @@
 // On a dev cluster: sending payments and making trouble.
 
-import { get, newKey, post } from "./api.js";
+import { get, newKey, post, sleep } from "./api.js";
 import { byId } from "./dom.js";
 import { tickets } from "./lookup.js";
 
 /** How long a leader that is cut off stays in office: time enough to pay through it by hand. */
 const HOLD_MS = 4000;
+const DOUBLE_CLICK_MS = 1000;
 const STAGE_WALLETS = 1_000_000_000;
 
 export function startDev() {
@@ -32,7 +33,11 @@ function onSubmit(form, act) {
 async function run(button, act) {
   const result = act().catch((error) => error.message);
   button.disabled = true;
+  // An answer can come between the two halves of a double click, or two presses of Enter.
+  const rest = sleep(DOUBLE_CLICK_MS);
+  byId("dev-result").textContent = "Waiting for the answer.";
   byId("dev-result").textContent = await result;
+  await rest;
   button.disabled = false;
 }
 

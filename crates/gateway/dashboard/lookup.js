@@ -1,4 +1,4 @@
-// A wallet or a transfer, named in the address after "#", and kept fresh while it may change.
+// A wallet or a transfer, named in the address after "#", and kept fresh.
 
 import { get } from "./api.js";
 import { byId, clock, fill, h, link, pill, table, whole, words } from "./dom.js";
@@ -6,34 +6,51 @@ import { byId, clock, fill, h, link, pill, table, whole, words } from "./dom.js"
 const HISTORY_SHOWN = 8;
 /** How far back in each wallet's history a transfer's steps are looked for. */
 const HISTORY_SEARCHED = 1000;
+/** What has ended is read less often. It can still be refunded. */
+const SETTLED_PERIOD_MS = 5000;
+const SLOW_MS = 2000;
 
 /** Tickets of the payments sent from this page, without which a lost one is only "not found". */
 export const tickets = new Map();
 let settled = null;
+const noteSettled = (name) => (settled = { name, until: performance.now() + SETTLED_PERIOD_MS });
+/** Readings are numbered, so that a slow one does not replace a later one. */
+let [readings, drawn] = [0, 0];
 
 /** Decoded as a query is, since decodeURIComponent throws on a stray "%". */
-const wanted = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
+const wanted = () => new URLSearchParams(`name=${location.hash.slice(1).replace(/[&+]/g, encodeURIComponent)}`).get("name");
 
 export function startLookup() {
   const input = byId("lookup").elements.name;
   byId("lookup").onsubmit = (event) => {
     event.preventDefault();
     location.hash = input.value.trim();
+    startAfresh();
   };
-  window.onhashchange = () => {
+  const startAfresh = () => {
     [input.value, settled] = [wanted(), null];
+    fill(byId("found"));
     refreshLookup();
   };
+  window.onhashchange = startAfresh;
   input.value = wanted();
 }
 
 export async function refreshLookup() {
   const name = wanted();
   if (!name) return fill(byId("found"));
-  if (name === settled) return;
+  if (name === settled?.name && performance.now() < settled.until) return;
+  const reading = ++readings;
+  const draw = (content) => {
+    if (name !== wanted() || reading < drawn) return;
+    drawn = reading;
+    fill(byId("found"), content);
+  };
+  const slow = setTimeout(draw, SLOW_MS, h("p.unsure", "Waiting for the answer."));
   const view = name.includes(":") ? transfer(name) : wallet(name);
   const content = await view.catch((error) => h("p.bad", error.message));
-  if (name === wanted()) fill(byId("found"), content);
+  clearTimeout(slow);
+  draw(content);
 }
 
 const history = async (id, limit) =>
@@ -76,11 +93,10 @@ async function transfer(id) {
   const steps = timeline(found, events);
   const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
   const refunds = events.filter((each) => each.type === "counted" && isRefund(each)).slice(0, HISTORY_SHOWN).reverse();
-  const cameBack = (refund) => events.some((each) => each.type === "refunded" && each.id === refund.id);
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
   const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);
-  if (hasEnded && !["tentative", "debited"].includes(found.status)) settled = id;
+  if (hasEnded && !["tentative", "debited"].includes(found.status)) noteSettled(id);
   return [
     h("h3", `${found.id} `, pill(found.status)),
     table(null, [
@@ -101,7 +117,7 @@ async function transfer(id) {
     ],
     refunds.length > 0 && [
       h("h3", "Latest refunds"),
-      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each) ? "came back" : `${whole(each.refundable)} left`])),
+      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each, events) ? "came back" : `${whole(each.refundable)} left`])),
     ],
     dependencies(found.depends_on),
     h("h3", "Timeline"),
@@ -117,7 +133,7 @@ async function hold(id) {
   const found = await get(`holds/${encodeURIComponent(id)}`);
   const events = await history(found.from, HISTORY_SEARCHED).catch(() => []);
   const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
-  if (found.status !== "active") settled = id;
+  if (found.status !== "active") noteSettled(id);
   return [
     h("h3", `Hold ${found.id} `, pill(found.status)),
     table(null, [
@@ -133,10 +149,12 @@ async function hold(id) {
     ].filter(Boolean)),
     captures.length > 0 && [
       h("h3", "Latest captures"),
-      table(null, captures.slice(-HISTORY_SHOWN).map((each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount)])),
+      table(null, captures.slice(-HISTORY_SHOWN).map((each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"])),
     ],
   ];
 }
+
+const cameBack = ({ id }, events) => events.some((each) => each.type === "refunded" && each.id === id);
 
 /** What events are about: each leg of a payment that has legs, or else the transfer itself. */
 const partsOf = (transfer) => transfer.legs ?? [transfer];

@@ -1,7 +1,7 @@
 // Asks for the status once a second, while the page is in view, and hands it to each part.
 
 import { showAdvice } from "./advice.js";
-import { get, signIn, sleep } from "./api.js";
+import { get, hasToken, signIn, sleep } from "./api.js";
 import { recallReverts, watchReverts } from "./cascade.js";
 import { startDev } from "./dev.js";
 import { byId, clock, count, total } from "./dom.js";
@@ -12,6 +12,8 @@ import { difference, showTraffic } from "./traffic.js";
 
 const PERIOD_MS = 1000;
 const MACHINES_PERIOD_MS = 5000;
+/** A period, and the second for which a gateway waits for a dead replica, with some to spare. */
+const CURRENT_MS_MAX = 3000;
 const ANSWER_MS_MAX = 8000;
 /** After a longer gap the page starts afresh, rather than read through all that it missed. */
 const GAP_MS_MAX = 30_000;
@@ -20,14 +22,18 @@ let last = null;
 /** The last status in which every shard had a leader. No other has a cursor for all shards. */
 let lastLed = null;
 let outside = null;
+let gatewayUrls = [];
+let staleTimer;
 let outsideAskedAt = -Infinity;
 
 function show(status) {
-  if (last?.id !== status.id || status.at_ms - last.at_ms > GAP_MS_MAX) last = null;
-  if (last?.at_ms === status.at_ms) return;
-  const change = last && difference(last, status);
+  // Every part of the page remembers something of its cluster.
+  if (last && last.id !== status.id) return location.reload();
+  if (status.at_ms - last?.at_ms > GAP_MS_MAX) last = null;
   showHeader(status);
   showTrouble(status);
+  if (last?.at_ms === status.at_ms) return;
+  const change = last && difference(last, status);
   recallReverts(last === null);
   showTraffic(status, change);
   showShards(status, change);
@@ -49,14 +55,15 @@ function showTrouble(status) {
 async function lookAtMachines() {
   if (performance.now() - outsideAskedAt < MACHINES_PERIOD_MS) return;
   outsideAskedAt = performance.now();
-  outside = await Promise.all([get("machines"), get("cluster")]).then(([it, { machines }]) => ({ ...it, machines }), () => outside);
+  outside = await Promise.all([get("machines"), get("cluster")]).then(([it, { machines }]) => ({ ...it, machines }), () => null);
+  gatewayUrls = outside?.gateways.map(({ url }) => url) ?? gatewayUrls;
 }
 
 /** Without its gateway the page knows nothing, and must not go on showing old advice. */
 function showSilence(error) {
   const since = last ? ` What is shown is from ${clock(last.at_ms).slice(0, 8)}.` : "";
   const findings = [{ subject: "This gateway", reason: `${error.code ? error.message : "It does not answer"}.${since}` }];
-  const others = outside?.gateways.map(({ url }) => url).filter((url) => url !== location.origin) ?? [];
+  const others = gatewayUrls.filter((url) => url !== location.origin);
   const example = others.length ? `, such as ${others.slice(0, 3).join(" or ")}` : "";
   const remedy = `Open the dashboard of another machine${example}. Or run \`tollgate status --cluster cluster.toml\`, which needs no gateway.`;
   showAdvice([{ severity: "impaired", findings, remedy }], []);
@@ -81,23 +88,35 @@ function showHealth(mood, text) {
   Object.assign(byId("health"), { className: `pill ${mood}`, textContent: text });
 }
 
+function showStale(mood, why) {
+  document.body.classList.add("stale");
+  showHealth(mood, why);
+}
+
 async function poll() {
   const status = await get("status", { signal: AbortSignal.timeout(ANSWER_MS_MAX) }).catch((error) => error);
   const failed = status instanceof Error;
   const needsToken = ["unauthenticated", "forbidden"].includes(status.code);
-  document.body.classList.toggle("stale", failed);
+  clearTimeout(staleTimer);
   byId("sign-in").hidden = !needsToken;
   if (!failed) {
+    document.body.classList.remove("stale");
+    staleTimer = setTimeout(showStale, CURRENT_MS_MAX, "unsure", `no news since ${clock(status.at_ms).slice(0, 8)}`);
     lookAtMachines();
     return show(status);
   }
   if (needsToken) showAdvice([], []);
   else showSilence(status);
-  showHealth("bad", needsToken ? "sign in to see the cluster" : status.code ? status.message : "the gateway does not answer");
+  const invitation = hasToken() ? `the token was refused: ${status.message}` : "sign in to see the cluster";
+  showStale("bad", needsToken ? invitation : status.message);
 }
 
 async function repeat(step) {
-  for (;;) await Promise.all([document.hidden || step(), sleep(PERIOD_MS)]);
+  const report = (error) => {
+    showStale("bad", "this page could not be drawn");
+    reportError(error);
+  };
+  for (;;) await Promise.all([document.hidden || step().catch(report), sleep(PERIOD_MS)]);
 }
 
 byId("sign-in").onsubmit = (event) => {

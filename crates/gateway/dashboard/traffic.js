@@ -83,7 +83,8 @@ function escrow(shards) {
 }
 
 function checkpoint({ checkpoint: last, shards }) {
-  if (!last && shards.some((shard) => shard.leader === null)) return h("p.quiet", "It cannot be read while a shard has no leader.");
+  const isLed = shards.every((shard) => shard.leader !== null);
+  if (!last && !isLed) return h("p.quiet", "It cannot be read while a shard has no leader.");
   if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
   const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
   const sign = (sums) => (BigInt(sums.final) + BigInt(sums.escrow) === BigInt(sums.issued) ? "=" : "≠");
@@ -95,7 +96,7 @@ function checkpoint({ checkpoint: last, shards }) {
     Object.entries(last.assets).map(([asset, sums]) =>
       h("p.quiet", `${asset}: ${whole(sums.final)} + ${whole(sums.escrow)} ${sign(sums)} ${whole(sums.issued)}`)),
     h("p.quiet",
-      last.balanced ? h("b.good", "balanced") : h("b.bad", "NOT BALANCED"),
+      last.balanced ? (isLed ? h("b.good", "balanced") : h("b.unsure", "balanced before a leader was lost")) : h("b.bad", "NOT BALANCED"),
       ` · #${last.number} · ${clock(last.at_ms).slice(0, 8)}`),
   ];
 }
