@@ -5,6 +5,7 @@ import csv
 import gc
 import inspect
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -176,7 +177,8 @@ def commands(binary: str, op: str, calls: list[Result], lanes: int) -> tuple[flo
 
 
 def main(interface: str) -> None:
-    blocking, awaited, loop = Client(), AsyncClient(), asyncio.new_event_loop()
+    urls = os.environ.get("TOLLGATE_URL", "").split()
+    blocking, awaited, loop = Client(urls), AsyncClient(urls), asyncio.new_event_loop()
     for step in map(json.loads, sys.stdin):
         gc.collect()
         if interface in ("threads", "tasks") and step["op"] == "export":

@@ -8,4 +8,4 @@
 
 **Fix.** A problem needs only the right ID. A failure after a response has begun is never a lasting fault, for streams and other calls alike.
 
-**Tests.** `tests/test_refusals.py` runs one table of calls and refusals through the Rust, Python and TypeScript clients on a real cluster. The last test in `clients/typescript/test/recovery.test.ts` cuts a stream. Both fail without their fixes. The table has one URL and no faults so far; each client still has its own tests for those.
+**Tests.** `tests/test_refusals.py` runs one table of calls and refusals through the Rust, Python and TypeScript clients on a real cluster. The last test in `clients/typescript/test/recovery.test.ts` cuts a stream. Both fail without their fixes. The table also runs behind a first URL that fails in seven ways, and after the crash of a machine, with one URL and with three.

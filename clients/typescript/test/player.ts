@@ -16,7 +16,7 @@ type Call = Payment &
     count: number;
   };
 
-const ledger = new Client();
+const ledger = new Client({ url: process.env.TOLLGATE_URL?.split(" ") });
 
 async function collect(events: AsyncIterable<object>, count = Infinity): Promise<object[]> {
   const all: object[] = [];
