@@ -6,7 +6,7 @@
 
 **Cause.** `up --found-if-new` guessed from the file's age, the marks and the peers. After such a reboot, all three are those of a first start. [The design](../one-start-command.md) knew that, and accepted it to save a step.
 
-**Fix.** The guess is gone. `tollgate found` founds one machine's folder and exits, and the operator runs it once. `up` still accepts the old flag, so that released boot scripts start their machines, but it founds nothing.
+**Fix.** The guess is gone. `tollgate found` founds one machine's folder and exits, and the operator runs it once. It records the machine's name, since a tester found that it otherwise took another machine's founded folder for its own. `up` still accepts the old flag, so that released boot scripts start their machines, but it founds nothing.
 
 A pod cannot be visited before it starts, so it waits in an init container, `await-founding`, until its folder is founded or a peer has seen an election. It is silent meanwhile, so no shard begins before every pod is founded.
 

@@ -139,3 +139,11 @@ async fn machines_that_all_reboot_onto_empty_folders_do_not_begin_afresh() {
     }
     site.assert_nothing_serves().await;
 }
+
+#[tokio::test]
+async fn a_founded_folder_is_not_taken_for_another_machines() {
+    let site = Site::init(ALL).await;
+    site.run("found --machine a --dir a").await.says(0, "is founded");
+    site.run("found --machine b --dir a").await.says(1, "holds the data of machine a");
+    site.run("found --machine a --dir a").await.says(0, "is founded");
+}
