@@ -328,7 +328,10 @@ async fn a_cursor_is_not_taken_from_a_replica_with_commits_that_its_shard_has_lo
     let http = Http::new(&dev);
     let shows_all = |status: &Value| {
         let shard = &status["shards"][0];
-        shard["leader"].is_u64() && shard["replicas"][usize::from(holder.seat)]["diverged"] == true
+        let replicas = shard["replicas"].as_array().unwrap();
+        let follows = |it: &Value| it["role"] == "follower" && it["diverged"] == false;
+        let has_majority = shard["leader"].is_u64() && replicas.iter().any(follows);
+        has_majority && replicas[usize::from(holder.seat)]["diverged"] == true
     };
     let status = until(async || http.get("/v1/status").await.ok(), shows_all).await;
     let query = format!("wallet={alice}&cursor={}", status["cursor"].as_str().unwrap());
