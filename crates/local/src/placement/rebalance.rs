@@ -71,6 +71,7 @@ struct Route<'a> {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     crowds_a_machine: bool,
+    gives_a_zone_the_majority: bool,
     /// Two for each move, and more if the leader is not the row's, or if a zone is crowded.
     effort: usize,
 }
@@ -80,7 +81,7 @@ impl<'a> Route<'a> {
     /// without sharing one for a while, and then the shard rather keeps the leader that it has.
     fn best(group: &[&'a Machine], row: &[&'a Machine]) -> Self {
         let route = Self::new(group, row, true);
-        if !route.cost.crowds_a_machine {
+        if !(route.cost.crowds_a_machine || route.cost.gives_a_zone_the_majority) {
             return route;
         }
         let mut relaxed = Self::new(group, row, false);
@@ -110,7 +111,11 @@ impl<'a> Route<'a> {
         };
         let (start, end) = (worst(group), worst(row));
         let (mut group, mut moves) = (group.to_vec(), Vec::new());
-        let mut cost = Cost { crowds_a_machine: false, effort: 2 * left.len() };
+        let mut cost = Cost {
+            crowds_a_machine: false,
+            gives_a_zone_the_majority: false,
+            effort: 2 * left.len(),
+        };
         while !left.is_empty() {
             let harm = |&(seat, to): &(usize, &Machine)| {
                 let others = group.iter().enumerate().filter(|it| it.0 != seat).map(|it| *it.1);
@@ -122,6 +127,7 @@ impl<'a> Route<'a> {
             moves.push((seat, to));
             let (on_machine, in_zone) = worst(&group);
             cost.crowds_a_machine |= on_machine > start.0.max(end.0);
+            cost.gives_a_zone_the_majority |= in_zone > start.1.max(end.1).max(group.len() / 2);
             cost.effort += usize::from(in_zone > start.1.max(end.1));
         }
         Self { moves, cost }
@@ -160,6 +166,27 @@ mod tests {
         let count = |it: &Machine| nodes_on(cluster, &it.name).into_iter().filter(counts).count();
         let counts = || machines.iter().map(count);
         [counts().min().unwrap(), counts().max().unwrap()]
+    }
+
+    #[test]
+    fn no_zone_gets_a_majority_on_the_way_to_two_more_machines() {
+        let mut all = machines(7, 1);
+        for (machine, zone) in all.iter_mut().zip("east east west west north east west".split(' '))
+        {
+            machine.zone = zone.into();
+        }
+        for (count, (from, to)) in [16, 64].into_iter().flat_map(|it| [(it, (5, 7)), (it, (7, 5))])
+        {
+            let shards = place(&all[..from], count, 5, 7401).unwrap();
+            let mut cluster = crate::birth::cluster(all.clone(), shards, Default::default());
+            for step in rebalance(&cluster, &all[..to]) {
+                take(&mut cluster, &step);
+                assert!(
+                    single_points_of_failure(&cluster).1.is_empty(),
+                    "{count} shards, {step:?}"
+                );
+            }
+        }
     }
 
     #[test]
