@@ -1,7 +1,15 @@
 //! Logs, for the commands that keep running.
 
-use std::io::{self, IsTerminal};
+use std::{
+    fs::File,
+    io::{self, IsTerminal},
+    os::fd::AsFd,
+    sync::{Mutex, PoisonError, mpsc},
+    thread,
+    time::Duration,
+};
 
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{
     EnvFilter, Layer, fmt::writer::BoxMakeWriter, layer::SubscriberExt, util::SubscriberInitExt,
 };
@@ -9,6 +17,10 @@ use tracing_subscriber::{
 /// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more. Those of `h2`
 /// are left out, because any caller can cause one with every frame that it sends.
 const DEFAULT_FILTER: &str = "warn,h2=off,tollgate=info";
+/// How many lines wait for a reader that has stalled. Later ones are dropped.
+const WAITING_LINES_MAX: usize = 16_384;
+
+static WRITING_THREAD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 
 #[derive(clap::Args)]
 pub struct Logging {
@@ -20,14 +32,16 @@ pub struct Logging {
 impl Logging {
     /// Logs to standard error.
     pub fn start(&self) {
-        self.start_with(BoxMakeWriter::new(io::stderr), io::stderr().is_terminal());
+        self.start_with(io::stderr());
     }
 
     pub fn start_on_stdout(&self) {
-        self.start_with(BoxMakeWriter::new(io::stdout), io::stdout().is_terminal());
+        self.start_with(io::stdout());
     }
 
-    fn start_with(&self, writer: BoxMakeWriter, is_terminal: bool) {
+    fn start_with(&self, stream: impl AsFd) {
+        let Ok(output) = stream.as_fd().try_clone_to_owned().map(File::from) else { return };
+        let (is_terminal, writer) = (output.is_terminal(), writer(output));
         let filter =
             EnvFilter::try_from_env("TOLLGATE_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
         // Complaining that a log is on a full disk would panic, since that goes to the same log.
@@ -39,4 +53,27 @@ impl Logging {
         };
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
+}
+
+/// A file is written at once, so that it has the last lines before a crash. All else has a reader,
+/// for whom nothing may wait.
+fn writer(output: File) -> BoxMakeWriter {
+    if output.metadata().is_ok_and(|it| it.is_file()) {
+        return BoxMakeWriter::new(output);
+    }
+    let (writer, thread) =
+        NonBlockingBuilder::default().buffered_lines_limit(WAITING_LINES_MAX).finish(output);
+    *WRITING_THREAD.lock().unwrap_or_else(PoisonError::into_inner) = Some(thread);
+    BoxMakeWriter::new(writer)
+}
+
+/// Gives the lines that still wait about a second to be written.
+pub fn finish() {
+    let Some(guard) = WRITING_THREAD.lock().unwrap_or_else(PoisonError::into_inner).take() else {
+        return;
+    };
+    // With a full queue the guard complains on standard output, which may be what has stalled.
+    let (done, wait) = mpsc::channel::<()>();
+    thread::spawn(move || drop((guard, done)));
+    wait.recv_timeout(Duration::from_secs(1)).ok();
 }
