@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-const RUNS_MAX: usize = 16;
 /// Reverts share a run if so few events are between them, and the run stays this short.
 const GAP_MAX: u64 = 128;
 const RUN_EVENTS_MAX: u64 = 512;
@@ -14,6 +13,9 @@ const RUN_EVENTS_MAX: u64 = 512;
 pub struct RevertRuns(Vec<RangeInclusive<u64>>);
 
 impl RevertRuns {
+    /// With this many, older ones may have been forgotten.
+    pub const MAX: usize = 16;
+
     /// Adds events that begin no earlier than those before them, and forgets the oldest.
     pub fn note(&mut self, events: RangeInclusive<u64>) {
         let (first, last) = events.into_inner();
@@ -24,7 +26,7 @@ impl RevertRuns {
             }
             run => {
                 let first = run.map_or(first, |run| first.max(run.end() + 1));
-                self.0.drain(..(self.0.len() + 1).saturating_sub(RUNS_MAX));
+                self.0.drain(..(self.0.len() + 1).saturating_sub(Self::MAX));
                 self.0.push(first..=last);
             }
         }
@@ -59,6 +61,6 @@ mod tests {
     #[test]
     fn only_the_latest_are_kept() {
         let latest = RevertRuns::latest([&runs((1..=100).map(|it| it * 1_000))].into_iter());
-        assert_eq!((latest.len(), &latest[0]), (RUNS_MAX, &(100_000..=100_000)));
+        assert_eq!((latest.len(), &latest[0]), (RevertRuns::MAX, &(100_000..=100_000)));
     }
 }

@@ -161,6 +161,9 @@ pub struct Counters {
     pub leading_since_ms: u64,
     /// The latest reverts that it has applied, as a follower too.
     pub reverts: crate::RevertRuns,
+    /// Whether no event has come to it in a snapshot.
+    #[serde(default)]
+    pub has_applied_all: bool,
     /// Snapshots fetched from a peer.
     pub snapshots_fetched: u64,
     /// Rounds of the echo that confirmed a read index.

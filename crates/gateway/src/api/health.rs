@@ -113,7 +113,7 @@ fn by_name<S: Serializer>(kind: &Kind, serializer: S) -> Result<S::Ok, S::Error>
 pub struct Reverts {
     /// Newest first.
     pub events: Vec<Event>,
-    /// Whether earlier ones were left out, since there were too many.
+    /// Whether earlier ones may be missing, since there were too many or the replicas have restarted.
     pub truncated: bool,
     /// The shards that have reverts which cannot be read now.
     pub unreachable: Vec<u16>,

@@ -48,12 +48,12 @@ pub async fn reverts(
 ) -> Result<Json<Reverts>, Problem> {
     tokens::authorize(&client, Scope::Read).await?;
     let survey = gateway.everywhere.survey(&client).await?;
+    let mut truncated = false;
     let reads = (0..client.shard_count()).map(|shard| {
-        read(
-            &client,
-            shard,
-            RevertRuns::latest(survey.of_shard(shard).map(|it| &it.counters.reverts)),
-        )
+        let counters = || survey.of_shard(shard).map(|it| &it.counters);
+        let runs = RevertRuns::latest(counters().map(|it| &it.reverts));
+        truncated |= runs.len() == RevertRuns::MAX || !counters().any(|it| it.has_applied_all);
+        read(&client, shard, runs)
     });
     let (mut events, mut unreachable) = (Vec::new(), Vec::new());
     for (shard, found) in (0..).zip(join_all(reads).await) {
@@ -64,7 +64,7 @@ pub async fn reverts(
         }
     }
     events.sort_by_key(|it| Reverse((it.at_ms, it.number)));
-    let truncated = events.len() > REVERTS_MAX;
+    truncated |= events.len() > REVERTS_MAX;
     events.truncate(REVERTS_MAX);
     Ok(Json(Reverts { events, truncated, unreachable }))
 }
@@ -76,7 +76,10 @@ async fn read(
 ) -> Result<Vec<Event>, Error> {
     let mut found = Vec::new();
     for run in runs {
-        let mut cursor = Cursor { event: run.start().saturating_sub(1), ..Cursor::default() };
+        // Past every notice, since those could fill a page.
+        let notice = (u64::MAX, 0);
+        let mut cursor =
+            Cursor { event: run.start().saturating_sub(1), notice, ..Cursor::default() };
         while cursor.event < *run.end() {
             let limit = u16::try_from(run.end() - cursor.event).unwrap_or(u16::MAX);
             let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {

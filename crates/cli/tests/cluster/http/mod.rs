@@ -18,6 +18,7 @@ mod recovery;
 mod references;
 mod refunds;
 mod retention;
+mod reverts;
 mod survey;
 mod threads;
 mod transfers;
