@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Books, books::Front};
+use crate::{Books, Op, Stage, VERSION_18, books::Front};
 
 /// The books' clock stands still for a leader whose own is this little behind it. If the gap is
 /// larger, one of the two was wrong, and to wait would misdate every event until the gap had closed.
@@ -109,6 +109,15 @@ pub struct SpanSearch {
 }
 
 impl Books {
+    /// The op that must come before an upgrade to this stage, if that activates version 18.
+    ///
+    /// `d3b4137` noted no steps back. So a replica that has replayed its log may know of one that a peer with a
+    /// later snapshot does not, and nothing in the log says which release wrote it.
+    pub fn align_setbacks(&self, to: Stage) -> Option<Op> {
+        let activates = self.version() < VERSION_18 && to.active >= VERSION_18;
+        activates.then(|| Op::Setbacks(self.front.setbacks.clone()))
+    }
+
     /// Begins to look for the events of a period. One without a start has all that is not forgotten.
     pub fn search_span(&self, period: Period) -> SpanSearch {
         let (fall, now) =
@@ -137,5 +146,42 @@ impl SpanSearch {
     pub fn found(&self) -> Option<Span> {
         let [after, through] = self.ends.map(|end| (end.low >= end.sure_from).then_some(end.low));
         Some(Span { after: after?, through: through?, is_complete: self.is_complete })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Archive, MemoryArchive};
+
+    /// Bug 350.
+    #[test]
+    fn replicas_that_differ_on_a_step_back_agree_from_version_18() {
+        let (mut replayed, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        for (term, at_ms) in (1..).zip([10_000, 600_000, 20_000, 30_000, 40_000]) {
+            replayed.apply(&Op::Begin(term, [0; 32], 0), at_ms, &mut archive).unwrap();
+        }
+        let mut from_old_snapshot = replayed.clone();
+        from_old_snapshot.front.setbacks.clear();
+        let answers = |books: &Books| {
+            let mut search =
+                books.search_span(Period { from_ms: Some(15_000), to_ms: Some(35_000) });
+            while let Some(number) = search.needs() {
+                search.take(archive.read(number, 1)[0].at_ms);
+            }
+            (search.found(), books.cut().digest)
+        };
+        let (before, to) = ([replayed, from_old_snapshot], Stage::at(VERSION_18));
+        assert_ne!(answers(&before[0]).0, answers(&before[1]).0);
+        for leader in &before {
+            let after = before.clone().map(|mut books| {
+                for op in leader.align_setbacks(to).into_iter().chain([Op::Upgrade(to)]) {
+                    books.apply(&op, 50_000, &mut MemoryArchive::default()).unwrap();
+                }
+                assert_eq!(books.align_setbacks(to), None);
+                answers(&books)
+            });
+            assert_eq!(after[0], after[1]);
+        }
     }
 }

@@ -105,13 +105,14 @@ impl Admin {
 
     pub fn upgrade(
         &mut self,
-        now: Instant,
+        cx: &Context,
         commons: &mut Commons,
         caller: Caller,
         stage: Stage,
     ) -> Result<(), Refusal> {
         self.begin(commons.budgets.admit(caller, Class::Admin, 0)?, None);
-        self.record(now, commons, caller, describe_upgrade(stage));
+        self.record(cx.now, commons, caller, describe_upgrade(stage));
+        cx.books.align_setbacks(stage).into_iter().for_each(|op| commons.proposer.push_urgent(op));
         commons.proposer.push_urgent(Op::Upgrade(stage));
         Ok(())
     }

@@ -315,9 +315,7 @@ impl Leader {
             Request::Set(changes) => {
                 self.admin.set(cx, &mut self.commons, caller, changes)?;
             }
-            Request::Upgrade(stage) => {
-                self.admin.upgrade(cx.now, &mut self.commons, caller, stage)?
-            }
+            Request::Upgrade(stage) => self.admin.upgrade(cx, &mut self.commons, caller, stage)?,
             Request::Checkpoint(number) => {
                 self.cuts.check_number(number)?;
                 let permit = self.commons.budgets.admit(caller, Class::Audit, 0)?;
@@ -663,6 +661,7 @@ impl Leader {
             Op::Cut(_) => self.cuts.applied(cx.books, &self.commons.peers),
             Op::Act(_) => self.admin.recorded(),
             Op::TrimGrants(..)
+            | Op::Setbacks(_)
             | Op::By(_)
             | Op::Limit(..)
             | Op::Settle(..)

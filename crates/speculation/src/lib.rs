@@ -427,6 +427,7 @@ impl Speculation {
             | Op::Limit(..)
             | Op::Act(_)
             | Op::TrimGrants(..)
+            | Op::Setbacks(_)
             | Op::Set(_)
             | Op::Configure(_)
             | Op::Upgrade(_)

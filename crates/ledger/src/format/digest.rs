@@ -29,9 +29,11 @@ impl Books {
         Digest { version: VERSION, hash }
     }
 
-    /// It leaves out the clock's steps back. `d3b4137` noted none, so a replica that replays its log may know
-    /// of one that a peer with a later snapshot does not.
+    /// It leaves out the clock's steps back until they have been [aligned](Self::align_setbacks).
     fn hash_front(&self) -> u64 {
+        if self.version() >= crate::VERSION_18 {
+            return xxh3_64(&write_front(&self.front));
+        }
         xxh3_64(&write_front(&Front { setbacks: Vec::new(), ..self.front.clone() }))
     }
 }

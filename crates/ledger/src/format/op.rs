@@ -57,6 +57,7 @@ enum StoredOp {
     Act(String),
     OpenAs(Vec<WalletId>, Asset),
     Configure(FileSettings),
+    Setbacks(Vec<(u64, u64)>),
 }
 
 #[derive(Serialize, Deserialize)]
