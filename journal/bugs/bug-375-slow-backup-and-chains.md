@@ -11,7 +11,7 @@
 - The backup reminds each shard of its books, and then of its events, every 2 s. It uses connections of its own, since a server does not read one whose replies are queued. Audits no longer displace books that a backup is reading.
 - A connection that is in the middle of a large reply is not silent.
 - A base is sought wherever a move of a common folder could have put it, and is recognised by its ID. That also finds the bases of old backups.
-- A manifest has copies of those that only lead to others. They are outside its ID, so `288e0d4b` reads it.
+- A manifest has copies of those that only lead to others. They are outside its ID, so `288e0d4b` reads it. A tester found two flaws in the first form of this: a copy hid the place from which the next base is sought, and `--verify` did not check the copies.
 
 The same backup now takes 23 s and 22 MB.
 

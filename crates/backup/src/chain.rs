@@ -6,7 +6,7 @@
 //! beyond such a backup, so each later one keeps a copy of its manifest.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -33,7 +33,10 @@ pub struct Base {
 /// A backup whose events a later one needs.
 #[derive(Clone, Debug)]
 pub(crate) struct Link {
+    /// If it has been deleted, that of the next backup that is there.
     dir: PathBuf,
+    /// If it has been deleted, the folders that it may have been in.
+    near: Vec<PathBuf>,
     manifest: Manifest,
     /// By shard: how many of its last events are needed.
     needed: Vec<u64>,
@@ -64,15 +67,19 @@ impl Link {
         let here = self.dir.canonicalize()?;
         let beside = here.with_file_name(name);
         let is_it = |it: &Manifest| it.id() == *id && it.shards.len() == needed.len();
-        if let Some(manifest) = copies.get(id).cloned().filter(is_it) {
-            // Its folder serves only as the place from which its own base is sought.
-            let link = Self { dir: self.dir.clone(), manifest, needed: needed.clone() };
+        let read = |dir: &Path| Some((dir.into(), Manifest::read(dir).ok().filter(is_it)?));
+        let near =
+            Vec::from_iter(here.parent().map(PathBuf::from).into_iter().chain(self.near.clone()));
+        let found = places(&near, path.as_ref()).find_map(|dir| read(&dir));
+        if let (None, Some(manifest)) = (&found, copies.get(id).cloned().filter(is_it)) {
+            let above =
+                places(&near, path.as_ref()).filter_map(|it| it.parent()?.canonicalize().ok());
+            let near = BTreeSet::from_iter(above).into_iter().collect();
+            let link = Self { dir: self.dir.clone(), near, manifest, needed: needed.clone() };
             if link.is_passed_over() {
                 return Ok(Some(link));
             }
         }
-        let read = |dir: &Path| Some((dir.into(), Manifest::read(dir).ok().filter(is_it)?));
-        let found = places(&here, path.as_ref()).find_map(|dir| read(&dir));
         let (dir, manifest) = found.with_context(|| {
             let found = match Manifest::read(&beside) {
                 Ok(other) => format!("{} is backup {}", beside.display(), other.id()),
@@ -81,7 +88,7 @@ impl Link {
             let dir = self.dir.display();
             format!("{dir} adds to backup {id}, which was in {path}, and {found}; put it in either place")
         })?;
-        Ok(Some(Self { dir, manifest, needed }))
+        Ok(Some(Self { dir, near: Vec::new(), manifest, needed }))
     }
 
     fn events(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
@@ -93,17 +100,20 @@ impl Link {
     }
 }
 
-/// Where a folder that was at `former` may be, if it has moved together with the one that is `here` now. That is
-/// some end of its path, below some folder above this one. The nearest come first, and the last is `former` itself.
-fn places<'a>(here: &'a Path, former: &'a Path) -> impl Iterator<Item = PathBuf> + 'a {
+/// Where a folder that was at `former` may be, if it has moved together with one that is now in any of the folders `near`.
+/// That is some end of its path, below one of those or a folder above. The nearest come first, and `former` is among them.
+fn places<'a>(near: &'a [PathBuf], former: &'a Path) -> impl Iterator<Item = PathBuf> + 'a {
     let ends = former.ancestors().skip(1).filter_map(|above| former.strip_prefix(above).ok());
-    here.ancestors().skip(1).flat_map(move |above| ends.clone().map(|end| above.join(end)))
+    near.iter()
+        .flat_map(|it| it.ancestors())
+        .flat_map(move |above| ends.clone().map(|end| above.join(end)))
 }
 
 /// A backup, and then each earlier one that it needs.
 pub(crate) fn find(dir: &Path, manifest: &Manifest) -> Result<Vec<Link>> {
     let needed = manifest.shards.iter().map(|it| it.events).collect();
-    let mut chain = vec![Link { dir: dir.into(), manifest: manifest.clone(), needed }];
+    let mut chain =
+        vec![Link { dir: dir.into(), near: Vec::new(), manifest: manifest.clone(), needed }];
     let mut copies = BTreeMap::new();
     loop {
         let last = &chain[chain.len() - 1];
@@ -155,6 +165,17 @@ impl Backup {
     /// The manifests of the earlier backups that only lead to others.
     pub(crate) fn passed_over(&self) -> Vec<&Manifest> {
         self.chain[1..].iter().filter(|it| it.is_passed_over()).map(|it| &it.manifest).collect()
+    }
+
+    /// Fails unless the copies of those in its own manifest are sound.
+    pub(crate) fn check_copies(&self) -> Result<()> {
+        let (_, copies) = Manifest::read_with(&self.dir)?;
+        ensure!(
+            copies.is_empty() || copies.iter().eq(self.passed_over()),
+            "the manifest in {} is damaged; use another copy",
+            self.dir.display()
+        );
+        Ok(())
     }
 
     /// Where each shard's events end, provided that a backup of `cluster` can add to this one.

@@ -74,6 +74,7 @@ impl Backup {
     /// Reads all of it, and gives the checkpoint as added up anew from its books. Events that do
     /// not lead to their books are an error, unless the manifest already names a flaw.
     pub fn verify(&self) -> Result<Checkpoint> {
+        self.check_copies()?;
         match self.read_back(&[], None)? {
             (_, Some(shard)) if self.manifest.flaw.is_none() => bail!(history::refusal(shard)),
             (checkpoint, _) => Ok(checkpoint),

@@ -152,9 +152,18 @@ async fn a_chain_in_nested_folders_survives_a_move_and_the_loss_of_a_backup_that
 
     fs::rename(&root, &moved).unwrap();
     run(&moved, "backup 02/01 --verify").await.says(0, "issued 200");
+    // Only the middle backup's place leads from this one to the first.
+    dev.run(&adding(kept.path(), "apart/next", "moved/01/31")).await.says(0, "balanced");
+    let manifest = moved.join("02/01/manifest.json");
+    let sound = fs::read_to_string(&manifest).unwrap();
+    let (own, copy) = sound.rsplit_once("\"at_ms\": 1").unwrap();
+    fs::write(&manifest, format!("{own}\"at_ms\": 3{copy}")).unwrap();
+    run(&moved, "backup 02/01 --verify").await.says(1, "is damaged");
+    fs::write(&manifest, sound).unwrap();
+
     fs::remove_dir_all(moved.join("01/31")).unwrap();
     dev.run(&adding(&moved, "02/02", "02/01")).await.says(0, "balanced");
-    for name in ["02/01", "02/02"] {
+    for name in ["02/01", "02/02", "../apart/next"] {
         run(&moved, &format!("backup {name} --verify")).await.says(0, "issued 200");
     }
 }
