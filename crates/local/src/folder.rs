@@ -152,6 +152,11 @@ impl Folder {
         file.exists().then(|| read_cluster(&file)).transpose()
     }
 
+    /// Writes the cluster file, as a supervisor would.
+    pub fn save_cluster(&self, cluster: &Cluster) -> Result<()> {
+        crate::own_copy::OwnCopy::default().save(self.cluster_file(), cluster)
+    }
+
     /// Fails if another machine has run here. Its replicas' data would lie unused beside empty ones.
     pub(crate) fn check_machine(&self, name: &str) -> Result<()> {
         let saved = self.machine_files().map(|file| fs::read_to_string(file).unwrap_or_default());

@@ -1,8 +1,9 @@
 //! The supervisor's copy of the cluster file, which its processes are started with.
 
 use std::{
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
+    time::SystemTime,
 };
 
 use anyhow::Result;
@@ -10,9 +11,11 @@ use tollgate_wire::Cluster;
 
 use crate::{folder::write_whole, write_cluster};
 
-/// The file, and the text that it was last given.
+/// The file, the text that it was last given, and its time then.
 #[derive(Default)]
-pub(crate) struct OwnCopy(Mutex<Option<(PathBuf, String)>>);
+pub(crate) struct OwnCopy(Mutex<Option<Saved>>);
+
+type Saved = (PathBuf, String, Option<SystemTime>);
 
 impl OwnCopy {
     pub fn save(&self, path: PathBuf, cluster: &Cluster) -> Result<()> {
@@ -22,22 +25,34 @@ impl OwnCopy {
         }
         let (mut saved, text) = (self.lock(), cluster.sealed());
         write_whole(&path, &text)?;
-        *saved = Some((path, text));
+        let time = modified(&path);
+        *saved = Some((path, text, time));
         Ok(())
     }
 
     /// Writes it again if it is damaged. A process that starts would take the damage for an operator's edit.
     pub fn repair(&self) -> Result<()> {
-        if let Some((path, text)) = &*self.lock()
+        if let Some((path, text, time)) = &mut *self.lock()
             && !matches!(Cluster::read_sealed(path), Ok(Some(_)))
         {
             tracing::warn!("writing {} again, since it is damaged", path.display());
             write_whole(path, text)?;
+            *time = modified(path);
         }
         Ok(())
     }
 
-    fn lock(&self) -> MutexGuard<'_, Option<(PathBuf, String)>> {
+    /// The same, unless somebody has written to it. It may also be the file that an operator gives to `up`.
+    pub fn repair_unless_edited(&self) -> Result<()> {
+        let is_edited = self.lock().as_ref().is_some_and(|(path, _, time)| modified(path) != *time);
+        if is_edited { Ok(()) } else { self.repair() }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Option<Saved>> {
         self.0.lock().expect("no holder panics")
     }
+}
+
+fn modified(path: &Path) -> Option<SystemTime> {
+    path.metadata().and_then(|file| file.modified()).ok()
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
-use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluster, write_cluster};
+use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluster};
 use tollgate_storage::in_parallel;
 use tollgate_wire::{Cluster, durable};
 
@@ -126,7 +126,7 @@ fn restore(
     // So that it can be tried again. It was not there before, so all that is in it is ours.
     .inspect_err(|_| _ = fs::remove_dir_all(folder.data(layout)))?;
     // The cluster file comes last, so a folder that has one is whole.
-    write_cluster(&folder.cluster_file(), cluster)?;
+    folder.save_cluster(cluster)?;
     fs::remove_file(unfinished).and_then(|()| durable::sync_folder(folder.path()))?;
     Ok(nodes.len() as u64)
 }

@@ -27,6 +27,15 @@ async fn flipped_bits_in_a_machines_own_files_are_repaired() {
     assert!(are_sound().await);
     assert_eq!(fs::read_to_string(folder.join("machine")).unwrap(), "a\n");
 
+    // A disk's damage leaves the file's time as it was.
+    let (copy, rotten) = (folder.join(copies[0]), folder.join("rotten"));
+    fs::copy(&copy, &rotten).unwrap();
+    flip("rotten", "first_version = 1");
+    let time = copy.metadata().unwrap().modified().unwrap();
+    fs::File::open(&rotten).unwrap().set_modified(time).unwrap();
+    fs::rename(rotten, copy).unwrap();
+    until(are_sound, |&are_sound| are_sound).await;
+
     // A server that crashes is not started with a damaged copy.
     flip(copies[0], "first_version = 1");
     let is_server = |(_, line): &(u32, String)| line.contains("server --machine a");
