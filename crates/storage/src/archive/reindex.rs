@@ -40,12 +40,15 @@ pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> 
     fs::write(disk.dir.join(MARKER), [])?;
     disk::sync_folder(&disk.dir)?;
     for part in [DATED_FOLDER, UNDATED_FOLDER] {
-        remove_folder(&disk.dir.join(part))?;
+        // Deleting takes long, and the earlier release cannot take over until the head is replaced.
+        if disk.dir.join(part).try_exists()? {
+            fs::rename(disk.dir.join(part), draft.join(part).with_extension("old"))?;
+        }
         fs::rename(draft.join(part), disk.dir.join(part))?;
     }
-    remove_folder(&draft)?;
     disk::sync_folder(&disk.dir)?;
     events.replace_head(&head)?;
+    remove_folder(&draft)?;
     fs::remove_file(disk.dir.join(MARKER))?;
     disk::sync_folder(&disk.dir)?;
     Ok(events)
