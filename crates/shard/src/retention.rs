@@ -7,9 +7,13 @@
 //! - It first takes a date when that time and a client's key agree to within the retention.
 //! - After that it follows that time, but no faster than the monotonic clock runs. It catches up a
 //!   little faster only as far as the clients' keys show that it is behind.
-//! - It never passes a transfer that has been accepted and is not yet in the books.
+//! - It never passes a transfer that has been accepted and is not yet in the books, or whose sender may
+//!   still be waiting for its answer.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use tollgate_ledger::{Books, Horizon, Op, TransferId};
 use tollgate_wire::{Refusal, Settings};
@@ -17,6 +21,9 @@ use tollgate_wire::{Refusal, Settings};
 /// A horizon that bars undated keys, and no date yet.
 const UNDATED: u64 = 1;
 const STEP_MAX: Duration = Duration::from_secs(60);
+/// How long an accepted ID is kept, however old its key. That outlasts a request and its resends.
+/// A new leader does not know those IDs, but takes as long to make its first step.
+const GRACE_MAX: Duration = STEP_MAX;
 /// How far ahead a new key may be dated. Everything after it is kept that much longer.
 const LEAD_MAX: Duration = Duration::from_secs(3_600);
 /// How long the horizon waits for a reader of the oldest events to ask for more.
@@ -32,6 +39,9 @@ pub(crate) struct Retention {
     proposed_ms: u64,
     stepped_at: Instant,
     read_at: Option<Instant>,
+    /// The oldest date that was accepted since the last tick, and that of each tick within the grace.
+    oldest_accepted_ms: u64,
+    graces: VecDeque<(Instant, u64)>,
 }
 
 impl Retention {
@@ -50,12 +60,35 @@ impl Retention {
 
     fn starting(now: Instant, period: Option<Duration>, proposed_ms: u64) -> Self {
         let floor_ms = if period.is_some() { proposed_ms.max(UNDATED) } else { proposed_ms };
-        Self { period, floor_ms, reached_ms: floor_ms, proposed_ms, stepped_at: now, read_at: None }
+        Self {
+            period,
+            floor_ms,
+            reached_ms: floor_ms,
+            proposed_ms,
+            stepped_at: now,
+            read_at: None,
+            oldest_accepted_ms: u64::MAX,
+            graces: VecDeque::new(),
+        }
+    }
+
+    /// A transfer with this ID has been accepted, or its rejection proposed.
+    #[inline]
+    pub fn note_accepted(&mut self, id: &TransferId) {
+        self.oldest_accepted_ms = self.oldest_accepted_ms.min(id.key.date_ms());
+    }
+
+    fn renew_graces(&mut self, now: Instant, period: Duration) {
+        // It ends well before a fresh key would expire, so those never hold the horizon back.
+        let until = now + GRACE_MAX.min(period * 7 / 8);
+        self.graces.push_back((until, std::mem::replace(&mut self.oldest_accepted_ms, u64::MAX)));
+        while self.graces.pop_front_if(|(until, _)| *until <= now).is_some() {}
     }
 
     /// Raises the floor, if it is time to.
     pub fn step(&mut self, now: Instant, wall_ms: u64, horizon: &Horizon) {
         let Some(period) = self.period else { return };
+        self.renew_graces(now, period);
         let (period_ms, elapsed) = (period.as_millis() as u64, now - self.stepped_at);
         let mut goal_ms = wall_ms.saturating_sub(period_ms);
         let by_keys_ms = horizon.youngest_ms().saturating_sub(period_ms);
@@ -91,8 +124,11 @@ impl Retention {
         if self.proposed_ms >= self.floor_ms {
             return None;
         }
-        let undecided = undecided.into_iter().filter(|_| !planted::bug("horizon-passes-accepted"));
-        let at_ms = undecided.map(|id| id.key.date_ms()).fold(self.floor_ms, u64::min);
+        let recent = self.graces.iter().map(|&(_, date_ms)| date_ms);
+        let dates = undecided.into_iter().map(|id| id.key.date_ms()).chain(recent);
+        let at_ms = dates
+            .filter(|_| !planted::bug("horizon-passes-accepted"))
+            .fold(self.floor_ms, u64::min);
         if at_ms <= self.proposed_ms {
             return None;
         }

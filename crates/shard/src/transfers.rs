@@ -218,6 +218,9 @@ impl Transfers {
         submission: Submission,
         decision: Decision,
     ) {
+        if !matches!(decision, Decision::Refused(_)) {
+            self.retention.note_accepted(&submission.transfer.id);
+        }
         match decision {
             Decision::Tentative(depends_on) => {
                 let Submission { transfer, sender, .. } = submission;
