@@ -105,6 +105,12 @@ impl Transfer {
         self.capture().map(|it| TransferId { wallet: self.id.wallet, key: it.hold.clone() })
     }
 
+    /// The hold that it captures or takes over.
+    #[inline]
+    pub fn drawn_hold(&self) -> Option<TransferId> {
+        self.captured_hold().or_else(|| Some(self.takeover()?.hold))
+    }
+
     /// The hold that this authorisation takes over.
     #[inline]
     pub fn takeover(&self) -> Option<Takeover> {

@@ -115,6 +115,14 @@ impl Speculation {
         Duration::MAX
     }
 
+    /// Whether `transfer` draws on a hold that has not committed. Only the commit fixes its expiry.
+    #[inline(always)]
+    pub(crate) fn is_expiry_unknown(&self, books: &Books, transfer: &Transfer) -> bool {
+        transfer.drawn_hold().is_some_and(|id| {
+            books.hold(&id).is_none() && !self.holds.remaining(books, &id).is_zero()
+        })
+    }
+
     /// Why the hold with this ID cannot pay `amount`. If its time has run out, this expires it first,
     /// however many others are due before it.
     pub(crate) fn uncapturable(

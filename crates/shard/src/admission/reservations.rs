@@ -30,13 +30,9 @@ impl Reservations {
 
     /// What is reserved of the balance, and of the hold that `transfer` draws on.
     pub fn against(&self, transfer: &Transfer) -> [Amount; 2] {
-        let of_hold = drawn_hold(transfer).and_then(|hold| self.of_holds.get(&hold).copied());
+        let of_hold = transfer.drawn_hold().and_then(|hold| self.of_holds.get(&hold.key).copied());
         [self.of_balance, of_hold.unwrap_or(0)].map(|it| Amount(it.try_into().unwrap_or(u64::MAX)))
     }
-}
-
-fn drawn_hold(transfer: &Transfer) -> Option<Key> {
-    Some(transfer.captured_hold().or_else(|| Some(transfer.takeover()?.hold))?.key)
 }
 
 fn of_balance(transfer: &Transfer) -> u128 {
@@ -48,7 +44,7 @@ fn of_balance(transfer: &Transfer) -> u128 {
 fn of_holds(transfer: &Transfer) -> impl Iterator<Item = (Key, u128)> {
     let keeps = transfer.capture().is_some_and(|it| it.keep);
     let drawn =
-        drawn_hold(transfer).map(|it| (it, if keeps { transfer.amount.0 } else { u64::MAX }));
+        transfer.drawn_hold().map(|it| (it.key, if keeps { transfer.amount.0 } else { u64::MAX }));
     let begun = transfer.is_hold().then(|| (transfer.id.key.clone(), u64::MAX));
     drawn.into_iter().chain(begun).map(|(hold, amount)| (hold, amount.into()))
 }

@@ -59,7 +59,9 @@ impl Delay {
             Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds | Obstacle::Turn) => {
                 Class::FundedPayment
             }
-            Self::Blocked(Obstacle::Window) | Self::Capped(_) => Class::ThrottledPayment,
+            Self::Blocked(Obstacle::Window | Obstacle::Expiry) | Self::Capped(_) => {
+                Class::ThrottledPayment
+            }
         };
         let details = submission.transfer.details.heap_bytes();
         (class, WAITER_BYTES + details + NAME_BYTES * submission.after.len())
@@ -106,7 +108,9 @@ impl Waiter {
             // If one kept place could lead to the next, a busy wallet might never pay again.
             Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) => return None,
             // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
-            Delay::Blocked(Obstacle::Shortfall) | Delay::Payment(_) => self.placed_at + wait,
+            Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry) | Delay::Payment(_) => {
+                self.placed_at + wait
+            }
             Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
             Delay::Blocked(_) => now + wait,
         };
@@ -148,7 +152,10 @@ impl Waiter {
             {
                 return Course::Refuse(Refusal::FundsPending(Some(shard)));
             }
-            Delay::Payment(_) => return Course::Wait,
+            Delay::Blocked(Obstacle::Expiry) if self.is_overdue(now, wait, peers) => {
+                return Course::Refuse(Refusal::FundsPending(None));
+            }
+            Delay::Payment(_) | Delay::Blocked(Obstacle::Expiry) => return Course::Wait,
             Delay::Blocked(Obstacle::ReservedFunds) => Refusal::FundsReserved,
             Delay::Blocked(Obstacle::Window) => Refusal::WindowFull,
             Delay::Capped(cap) => Refusal::Capped(cap),

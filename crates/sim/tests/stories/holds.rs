@@ -1,6 +1,24 @@
 //! Holds and freezes, and their races.
 
 stories! {
+    a_capture_of_an_uncommitted_hold_is_judged_by_its_expiry: "
+        fund alice 100
+        fund bob 1
+        slow disks of alice by 600ms
+        begin to authorise alice 60 for 100ms
+        wait 200ms
+        capture alice:1 bob 60 fast        => rejected, hold_not_active
+    "
+    a_capture_depends_on_no_payment_to_its_wallet: "
+        fund alice 60
+        fund bob 1
+        open erin beside alice
+        fund erin 10
+        authorise alice 60 for 60000ms     => active, 60 left
+        isolate leader of alice
+        pay erin alice 10 instant          => tentative
+        capture alice:1 bob 60 instant     => tentative
+    "
     only_a_capture_spends_held_money: "
         fund alice 100
         authorise alice 60 for 60000ms     => active, 60 left

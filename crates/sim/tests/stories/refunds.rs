@@ -1,6 +1,15 @@
 //! Refunds that name their payment, and their races.
 
 stories! {
+    a_refund_spends_no_pending_value_from_its_own_shard: "
+        fund alice 100
+        open erin beside alice
+        pay alice erin 50 safe              => completed
+        redeem erin 50                      => completed
+        slow disks of alice by 100ms
+        pay alice erin 50 instant           => tentative
+        refund alice:1 by erin 50 instant   => tentative
+    "
     refunds_never_add_up_to_more_than_their_payment: "
         fund alice 100
         fund bob 500
