@@ -376,7 +376,7 @@ impl Speculation {
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset());
         if payable {
-            self.overlays.credit(wallet, &receipt.transfer.id, receipt.posting().amount, 0);
+            self.overlays.credit(wallet, &receipt.transfer.id, receipt.posting().amount, 0, now);
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -499,7 +499,7 @@ impl Speculation {
                     self.overlays.release(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => {
-                    self.overlays.credit(payee, &transfer.id, posting.amount, depth);
+                    self.overlays.credit(payee, &transfer.id, posting.amount, depth, now);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {

@@ -110,9 +110,14 @@ impl Speculation {
         others: &impl OtherShards,
         id: LotId,
     ) -> bool {
-        let is_fresh = now - self.lots[&id].since <= Duration::from_millis(self.limits.caps.age_ms);
-        (is_fresh || planted::bug("stale-lots-go-instant"))
+        self.is_fresh(now, self.lots[&id].since)
             && (id.source == books.shard() || others.is_linked(id.source))
+    }
+
+    /// Whether value that has been pending since then may still be spent.
+    pub(crate) fn is_fresh(&self, now: Instant, since: Instant) -> bool {
+        now - since <= Duration::from_millis(self.limits.caps.age_ms)
+            || planted::bug("stale-lots-go-instant")
     }
 
     /// How many debits are dependent.
@@ -321,6 +326,7 @@ impl Speculation {
     /// The credit behind a lot has just been proposed.
     pub(crate) fn promote(&mut self, now: Instant, books: &Books, id: LotId) {
         let Some(lot) = self.take_lot(books, id) else { return self.unshown.remove(id) };
+        self.overlays.backdate(lot.payee, lot.since);
         for number in lot.spenders {
             let Some(dependent) = self.dependents.get_mut(&number) else { continue };
             let part = dependent.take_draw(id);

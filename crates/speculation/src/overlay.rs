@@ -5,7 +5,7 @@
 //! the credits of all wallet overlays share one queue, since they commit in the order proposed.
 //! A wallet overlay holds only differences from the books, so making one needs no visit to them.
 
-use std::{collections::VecDeque, mem, ops};
+use std::{collections::VecDeque, mem, ops, time::Instant};
 
 use tollgate_ledger::{Amount, TransferId, WalletId, prefetch};
 use tollgate_slots::{AHEAD, RingMap};
@@ -118,6 +118,8 @@ pub(crate) struct Credit {
     pub id: TransferId,
     /// The longest chain of tentative transfers that ends with it.
     pub depth: u8,
+    /// Since when its value has been pending.
+    pub since: Instant,
     /// The same wallet's next, if it has one.
     next: CreditNumber,
 }
@@ -204,9 +206,16 @@ impl WalletOverlays {
     }
 
     #[inline(always)]
-    pub fn credit(&mut self, id: WalletId, transfer: &TransferId, amount: Amount, depth: u8) {
+    pub fn credit(
+        &mut self,
+        id: WalletId,
+        transfer: &TransferId,
+        amount: Amount,
+        depth: u8,
+        since: Instant,
+    ) {
         let number = self.credited.wrapping_add(self.credits.len() as CreditNumber);
-        self.credits.push_back(Credit { id: transfer.clone(), depth, next: number });
+        self.credits.push_back(Credit { id: transfer.clone(), depth, since, next: number });
         let overlay = self.propose(id);
         overlay.crediting.add(amount);
         overlay.credit_count += 1;
@@ -215,6 +224,13 @@ impl WalletOverlays {
             overlay.first_credit = number;
         } else {
             self.credits[before.wrapping_sub(self.credited) as usize].next = number;
+        }
+    }
+
+    /// The value of this wallet's last credit was pending before, as a lot.
+    pub fn backdate(&mut self, id: WalletId, since: Instant) {
+        if let Some(overlay) = self.by_wallet.get(&id).filter(|it| it.credit_count > 0) {
+            self.credits[overlay.last_credit.wrapping_sub(self.credited) as usize].since = since;
         }
     }
 

@@ -1,6 +1,24 @@
 //! The limits on what may be tentative.
 
 stories! {
+    age_counts_for_a_credit_that_is_slow_to_commit: "
+        fund alice 100
+        fund bob 1
+        slow disks of bob by 600ms
+        pay alice bob 30 instant only   => tentative
+        wait 300ms
+        pay bob alice 20 instant only   => refused by age
+        pay bob alice 1 instant only    => tentative
+    "
+    and_from_when_its_value_was_first_pending: "
+        fund alice 100
+        fund bob 1
+        slow disks of alice by 200ms
+        slow disks of bob by 600ms
+        pay alice bob 30 instant only   => tentative
+        wait 300ms
+        pay bob alice 20 instant only   => refused by age
+    "
     amount: "
         set caps.amount 50
         fund alice 1000
