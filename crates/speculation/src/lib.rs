@@ -48,7 +48,7 @@ use self::{
     freezes::Freezes,
     holds::Holds,
     lots::{Dependent, Lot, LotId},
-    overlay::WalletOverlays,
+    overlay::{Chain, WalletOverlays},
     unshown::Unshown,
 };
 
@@ -376,7 +376,13 @@ impl Speculation {
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset());
         if payable {
-            self.overlays.credit(wallet, &receipt.transfer.id, receipt.posting().amount, 0, now);
+            self.overlays.credit(
+                wallet,
+                &receipt.transfer.id,
+                receipt.posting().amount,
+                Chain::default(),
+                now,
+            );
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -463,18 +469,17 @@ impl Speculation {
     }
 
     /// Proposes a transfer whose funds are final, or will be by the time that it is applied.
-    /// `depth` is that of an instant one, and otherwise 0.
     fn post(
         &mut self,
         now: Instant,
         books: &Books,
         transfer: &Transfer,
         acceptance: Acceptance,
-        depth: u8,
+        chain: Chain,
     ) {
         transfer.specialize(
             #[inline(always)]
-            move || self.propose(now, books, transfer, acceptance, depth),
+            move || self.propose(now, books, transfer, acceptance, chain),
         )
     }
 
@@ -485,13 +490,13 @@ impl Speculation {
         books: &Books,
         transfer: &Transfer,
         acceptance: Acceptance,
-        depth: u8,
+        chain: Chain,
     ) {
         match transfer.source() {
             Account::Wallet(_) => self.take_funds(books, transfer),
             Account::Supply => self.issuing.propose(transfer),
         }
-        let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
+        let chain = if planted::bug("no-depth-within-a-shard") { Chain::default() } else { chain };
         for posting in transfer.postings() {
             match books.destination(posting) {
                 // It never leaves the payer, so it is no pending value, and nothing can depend on it.
@@ -499,7 +504,7 @@ impl Speculation {
                     self.overlays.release(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => {
-                    self.overlays.credit(payee, &transfer.id, posting.amount, depth, now);
+                    self.overlays.credit(payee, &transfer.id, posting.amount, chain, now);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {

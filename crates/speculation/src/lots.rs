@@ -18,7 +18,8 @@ use tollgate_ledger::{
 };
 
 use crate::{
-    Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation, Standing, overlay::DEPENDS_ON_MAX,
+    Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation, Standing,
+    overlay::{Chain, DEPENDS_ON_MAX},
 };
 
 /// The most expiries in one step.
@@ -357,7 +358,8 @@ impl Speculation {
         let attempt = Attempt { term: self.term, number };
         self.release(&dependent);
         self.effects.act_for(dependent.by);
-        self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
+        let chain = Chain::of_instant(dependent.depth);
+        self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), chain);
         for (attempt, posting) in dependent.postings(attempt) {
             if let Destination::Local(_) = books.destination(posting) {
                 self.promote(now, books, LotId { source: books.shard(), attempt });

@@ -14,6 +14,8 @@ use crate::{Speculation, lot_set::LotSet};
 
 /// The most transfers named in one `depends_on`.
 pub const DEPENDS_ON_MAX: usize = 64;
+/// A payment that is not instant follows the chains of so many credits, and beyond that assumes the worst.
+const FOLLOWED_MAX: u32 = 256;
 /// Room for this many credits is never given back.
 const ROOM_KEPT: usize = 256;
 
@@ -112,12 +114,25 @@ impl WalletOverlay {
 /// Credits are numbered in log order, and the numbers wrap.
 type CreditNumber = u32;
 
+/// The longest chain of uncommitted transfers that begins with a tentative one, and ends with a credit.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Chain {
+    depth: u8,
+    /// Nothing in it is tentative once this credit has committed. None is the credit at its end.
+    until: Option<CreditNumber>,
+}
+
+impl Chain {
+    pub fn of_instant(depth: u8) -> Self {
+        Self { depth, until: None }
+    }
+}
+
 /// A credit that has been proposed, and has not committed.
 #[derive(Debug)]
 pub(crate) struct Credit {
     pub id: TransferId,
-    /// The longest chain of tentative transfers that ends with it.
-    pub depth: u8,
+    chain: Chain,
     /// Since when its value has been pending.
     pub since: Instant,
     /// The same wallet's next, if it has one.
@@ -167,6 +182,33 @@ impl WalletOverlays {
         })
     }
 
+    /// How many uncommitted credits are ahead of this one, unless it has committed.
+    fn place(&self, number: CreditNumber) -> Option<u32> {
+        Some(number.wrapping_sub(self.credited)).filter(|&it| (it as usize) < self.credits.len())
+    }
+
+    /// The length of a credit's [`Chain`].
+    #[inline]
+    pub fn depth(&self, Credit { chain, .. }: &Credit) -> u8 {
+        if chain.until.is_none_or(|it| self.place(it).is_some()) { chain.depth } else { 0 }
+    }
+
+    /// The chain of a payment that is not instant, and needs this overlay's credits.
+    pub fn extend_chain(&self, overlay: &WalletOverlay) -> Chain {
+        if overlay.credit_count > FOLLOWED_MAX {
+            return Chain { depth: u8::MAX, until: Some(overlay.last_credit) };
+        }
+        let (mut number, mut depth, mut last) = (overlay.first_credit, 0, None);
+        for credit in self.credits(overlay) {
+            if let beneath @ 1.. = self.depth(credit) {
+                depth = beneath.saturating_add(1).max(depth);
+                last = last.max(self.place(credit.chain.until.unwrap_or(number)));
+            }
+            number = credit.next;
+        }
+        Chain { depth, until: last.map(|place| self.credited.wrapping_add(place)) }
+    }
+
     /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
     pub fn change(&mut self, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
         let slot = self.by_wallet.slot_or_insert_with(id, WalletOverlay::default);
@@ -211,11 +253,11 @@ impl WalletOverlays {
         id: WalletId,
         transfer: &TransferId,
         amount: Amount,
-        depth: u8,
+        chain: Chain,
         since: Instant,
     ) {
         let number = self.credited.wrapping_add(self.credits.len() as CreditNumber);
-        self.credits.push_back(Credit { id: transfer.clone(), depth, since, next: number });
+        self.credits.push_back(Credit { id: transfer.clone(), chain, since, next: number });
         let overlay = self.propose(id);
         overlay.crediting.add(amount);
         overlay.credit_count += 1;

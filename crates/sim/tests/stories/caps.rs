@@ -105,6 +105,20 @@ stories! {
         pay erin frank 20 instant only  => tentative, depends on alice:1
         pay frank bob 10 instant only   => refused by depth
     "
+    and_across_a_downgraded_payment: "
+        set caps.depth 2
+        fund alice 100
+        open erin beside alice
+        open frank beside alice
+        open gina beside alice
+        slow disks of alice by 100ms
+        pay alice erin 30 instant only  => tentative
+        pay erin frank 20 instant only  => tentative, depends on alice:1
+        send frank gina 20 instant
+        pay gina bob 10 instant only    => refused by depth
+        status frank:1                  => completed, downgraded by depth
+        pay gina bob 10 instant only    => tentative
+    "
     a_leader_that_may_have_been_replaced_calls_nothing_tentative: "
         fund alice 100
         silence followers of alice
