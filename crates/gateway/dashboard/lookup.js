@@ -92,7 +92,9 @@ async function transfer(id) {
   const events = await recentEvents(found);
   const steps = timeline(found, events);
   const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
-  const refunds = events.filter((each) => each.type === "counted" && isRefund(each)).slice(0, HISTORY_SHOWN).reverse();
+  // A refund that has come back is counted twice.
+  const counts = new Map(events.filter((each) => each.type === "counted" && isRefund(each)).map((each) => [each.id, each]));
+  const refunds = [...counts.values()].slice(0, HISTORY_SHOWN).reverse();
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
   const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);

@@ -183,6 +183,7 @@ impl Event {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,
+            Step::Counted(tally) if **tally == Tally::CLOSED => None,
             Step::Counted(tally) => {
                 let payment = transfer.refund_of()?;
                 Some((Mark::Refund(payment.index(), tally.number), &payment.transfer))

@@ -19,6 +19,9 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// What is told once a refund has come back. It counts no refund, and is not indexed.
+    pub const CLOSED: Self = Self { number: 0, refundable: Amount::ZERO };
+
     /// That of a payment which has no refunds.
     pub fn new(paid: Amount) -> Self {
         Self { number: 0, refundable: paid }

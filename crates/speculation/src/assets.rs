@@ -40,8 +40,10 @@ impl Issuing {
     pub fn refusal(&self, books: &Books, issue: &Transfer, assets_max: u64) -> Option<Reason> {
         let (asset, issued) = (issue.asset(), books.issued_assets());
         let proposed = self.0.get(&asset).copied();
-        let is_new = |it: &&Asset| !it.is_default() && !issued.contains_key(it);
-        let count = || issued.len() + self.0.keys().filter(is_new).count();
+        let is_new = |it: &&Asset| !it.is_default() && issued.get(it).is_none_or(|&net| net < 0);
+        // Below 0, this shard has only redeemed what others have issued.
+        let in_issue = || issued.values().filter(|&&net| net > 0).count();
+        let count = || in_issue() + self.0.keys().filter(is_new).count();
         if issue.amount > books.issuable(asset).beyond(proposed.unwrap_or_default()) {
             Some(Reason::SupplyLimit)
         } else if is_new(&&asset) && proposed.is_none() && count() as u64 >= assets_max {

@@ -1,12 +1,13 @@
-//! A peer whose books are not what they should be may halt a channel, but not this shard's leader.
+//! Decisions that no story can stage. Above all, a peer whose books are not what they should be may
+//! halt a channel, but not this shard's leader.
 
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Archive, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt, ShardId, TokenId,
-    Transfer,
+    Acceptance, Amount, Archive, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt,
+    ShardId, TokenId, Transfer,
 };
-use tollgate_speculation::{Limits, Mode, Offer, OtherShards, Speculation};
+use tollgate_speculation::{Limits, Mode, Offer, OtherShards, Speculation, Verdict};
 
 /// Shard 0 of two, with the wallets 2 and 4.
 fn shard() -> (Books, Speculation) {
@@ -168,4 +169,27 @@ fn a_freeze_that_was_given_up_is_never_proposed() {
     ops.iter().for_each(|op| books.apply(op, 0, &mut archive).unwrap());
     assert!(!books.is_frozen(wallet));
     assert_eq!(books.wallet(wallet).unwrap().balance, Amount(0));
+}
+
+#[test]
+fn an_asset_that_was_only_redeemed_here_takes_no_place() {
+    let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+    let transfer = |id: &str, kind, asset: &str| {
+        Transfer::new(id.parse().unwrap(), kind, Amount(5)).with_asset(asset.parse().unwrap())
+    };
+    let open =
+        |id: &str, asset: &str| Op::opening(vec![id.parse().unwrap()], asset.parse().unwrap());
+    let receipt = first_receipt(transfer("1:a", Kind::Payment("2".parse().unwrap()), "P"), None);
+    let redemption = Op::Post(transfer("2:a", Kind::Redemption, "P"), Acceptance::Durable);
+    for op in
+        [open("2", "P"), open("4", "EUR"), Op::Credit { source: 1, term: 1, receipt }, redemption]
+    {
+        books.apply(&op, 0, archive).unwrap();
+    }
+    let mut speculation = Speculation::new(1, Limits { assets_max: 1, ..Limits::default() });
+    let verdicts = [("4:b", "EUR"), ("2:b", "P")].map(|(id, asset)| {
+        let issue = transfer(id, Kind::Issue, asset);
+        speculation.submit(Instant::now(), &books, &Linked, &issue, Mode::default())
+    });
+    assert_eq!(verdicts, [Verdict::Posted, Verdict::Rejected]);
 }

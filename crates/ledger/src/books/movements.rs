@@ -155,6 +155,7 @@ impl Books {
             self.deposit(wallet, posting.amount, asset)?;
             self.front.channels[peer].outbox[slot].refunded = true;
             self.record(transfer, Step::Refunded(reason), None, archive);
+            self.count_return(transfer, archive);
         } else if let Some(reason) = self.unpayable(wallet, asset) {
             let returned = Return { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);

@@ -1,7 +1,7 @@
 //! The count of each payment's [refunds](crate::refund).
 
 use super::Books;
-use crate::{Archive, Fact, PartId, Step, Tally, Transfer};
+use crate::{Archive, Fact, PartId, Step, Tally, Transfer, VERSION_18};
 
 impl Books {
     /// The tally after this shard's last refund of `payment`. If the horizon bars that ID, there may
@@ -12,6 +12,13 @@ impl Books {
         match archive.read(self.find(last, id, archive)?, 1).pop().map(|event| event.fact) {
             Some(Fact::Transfer { step: Step::Counted(tally), .. }) => Some(*tally),
             other => panic!("the archive's index leads from the refunds of {payment} to {other:?}"),
+        }
+    }
+
+    /// A refund comes back only from a closed wallet, so its payment takes no more.
+    pub(super) fn count_return(&mut self, returned: &Transfer, archive: &mut impl Archive) {
+        if returned.refund_of().is_some() && self.version() >= VERSION_18 {
+            self.record(returned, Step::Counted(Tally::CLOSED.into()), None, archive);
         }
     }
 

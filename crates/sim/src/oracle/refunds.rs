@@ -2,7 +2,8 @@
 
 use foldhash::HashMap;
 use tollgate_ledger::{
-    Acceptance, Amount, Op, PartId, Reason, ShardId, Status, Tally, Transfer, TransferId,
+    Acceptance, Amount, Archive, Fact, Op, PartId, Reason, ShardId, Status, Tally, Transfer,
+    TransferId, VERSION_18,
 };
 
 use super::{Check, Oracle, ensure, legs::Part, truth::Truth};
@@ -113,6 +114,15 @@ impl Oracle {
                     "refund",
                     "{refund:?} came back: {reason:?}"
                 );
+                let (books, archive) = (self.truth.books(shard), self.truth.archive(shard));
+                if books.remote(refund.id.wallet).is_none() {
+                    let told = match archive.read(books.last_event(), 1).pop().map(|it| it.fact) {
+                        Some(Fact::Transfer { step, .. }) => step.tally().map(|it| it.refundable),
+                        _ => None,
+                    };
+                    let due = (books.version() >= VERSION_18).then_some(Amount::ZERO);
+                    ensure!(told == due, "refund", "{refund:?} came back, and left {told:?}");
+                }
                 self.paths.hit(Path::RefundCameBack);
             }
             return Ok(());
