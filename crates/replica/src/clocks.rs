@@ -2,8 +2,10 @@
 //!
 //! Events are dated, keys are judged and history is forgotten by the leader's idea of the time, and
 //! what it commits cannot be taken back. So every message of consensus carries its sender's clock,
-//! and a replica goes by its own only while most of the others agree with it. A new leader has just
-//! heard from a majority, and a minority of wrong clocks never moves the median.
+//! and a replica goes by its own only while most of the others agree with it.
+//!
+//! The median is that of all seats. While some have not been heard, it is only known to lie in a range.
+//! The time is then the clock in that range which is nearest to the last commit, and so is never ahead.
 
 use std::time::{Duration, Instant};
 
@@ -35,6 +37,7 @@ pub(crate) struct Clocks {
     own: Option<Reading>,
     peers: [Option<Reading>; MAX_SEATS],
     is_overruled: bool,
+    doubt_ms: u64,
 }
 
 impl Clocks {
@@ -57,9 +60,13 @@ impl Clocks {
         self.own.map_or(0, |own| own.wall_ms)
     }
 
-    /// The shard's time, given this machine's. If as many clocks say one thing as another, the
-    /// time of the last commit decides.
-    pub fn read(&mut self, now: Instant, own_ms: u64, committed_ms: u64) -> u64 {
+    /// How much later than the last [reading](Self::read) it may be, for all that this replica has heard.
+    pub fn doubt_ms(&self) -> u64 {
+        self.doubt_ms
+    }
+
+    /// The time of a shard with so many `seats`, given this machine's and that of the last commit.
+    pub fn read(&mut self, now: Instant, own_ms: u64, committed_ms: u64, seats: u8) -> u64 {
         self.own = Some(Reading { at: now, wall_ms: own_ms, setback_at: None });
         let (mut all, mut count) = ([own_ms; MAX_SEATS + 1], 1);
         for peer in self.peers.iter().flatten() {
@@ -67,8 +74,16 @@ impl Clocks {
             count += 1;
         }
         all[..count].sort_unstable();
-        let (low, high) = (all[(count - 1) / 2], all[count / 2]);
-        let median_ms = std::cmp::min_by_key(low, high, |ms| ms.abs_diff(committed_ms));
+        let majority = usize::from(seats) / 2 + 1;
+        let Some(spare) = count.checked_sub(majority) else {
+            // No leader has heard so few.
+            self.doubt_ms = u64::MAX;
+            return committed_ms;
+        };
+        let possible = all[spare..majority].iter().copied();
+        let median_ms = possible.min_by_key(|ms| ms.abs_diff(committed_ms)).expect("there is one");
+        let latest_ms = all[majority - 1];
+        self.doubt_ms = if agree(median_ms, latest_ms) { 0 } else { latest_ms - median_ms };
         let is_overruled = !agree(own_ms, median_ms);
         if is_overruled && !self.is_overruled {
             tracing::warn!(own_ms, median_ms, "this machine's clock differs from its peers'");
@@ -92,7 +107,7 @@ mod tests {
     fn time(own_ms: u64, peers_ms: &[u64]) -> u64 {
         let (mut clocks, now) = (Clocks::default(), Instant::now());
         (1..).zip(peers_ms).for_each(|(seat, &wall_ms)| clocks.hear(now, seat, wall_ms));
-        clocks.read(now, own_ms, NOW - 60_000)
+        clocks.read(now, own_ms, NOW - 60_000, (peers_ms.len() as u8 + 1) | 1)
     }
 
     #[test]
@@ -102,6 +117,16 @@ mod tests {
             assert_eq!(time(NOW, &[NOW - 80, wrong, NOW - 90, wrong]), NOW);
             assert_eq!((time(wrong, &[NOW]), time(NOW, &[wrong])), (NOW, NOW));
         }
+    }
+
+    #[test]
+    fn two_clocks_of_five_decide_nothing_whoever_has_been_heard() {
+        let (mut clocks, now, fast) = (Clocks::default(), Instant::now(), NOW + YEAR);
+        let readings = [(1, fast), (2, NOW), (3, NOW), (4, NOW)].map(|(seat, wall_ms)| {
+            clocks.hear(now, seat, wall_ms);
+            (clocks.read(now, fast, NOW - 9, 5), clocks.doubt_ms())
+        });
+        assert_eq!(readings, [(NOW - 9, u64::MAX), (NOW, YEAR), (NOW, YEAR), (NOW, 0)]);
     }
 
     /// Bug 213, which has no fix.
@@ -117,7 +142,7 @@ mod tests {
         let mut hear = |after_ms, peers_ms| {
             let now = start + Duration::from_millis(after_ms);
             (1..=2).for_each(|seat| clocks.hear(now, seat, peers_ms));
-            clocks.read(now, NOW + after_ms, NOW) - NOW
+            clocks.read(now, NOW + after_ms, NOW, 3) - NOW
         };
         assert_eq!([hear(0, NOW), hear(9_000, NOW + 50)], [0, 9_000]);
         assert_eq!(hear(9_100, NOW + 9_100), 9_100);

@@ -224,6 +224,11 @@ impl Leader {
         self.roll.next_hub_work().is_some() || !self.commons.read_index.is_empty()
     }
 
+    /// It may be so much later than the time that it is polled with.
+    pub fn set_clock_doubt(&mut self, doubt_ms: u64) {
+        self.commons.speculation.set_clock_doubt(doubt_ms);
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.handover.has_begun()
     }

@@ -34,6 +34,8 @@ pub(crate) struct Holds {
     expire_at: Option<Instant>,
     /// The shard's Unix time, and when it was read.
     clock: Option<(u64, Instant)>,
+    /// How much later it may really be.
+    doubt_ms: u64,
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +80,11 @@ impl Speculation {
         self.holds.clock = Some((wall_ms, now));
     }
 
+    /// Tells it how much later than that it may be, while the replicas' clocks disagree.
+    pub fn set_clock_doubt(&mut self, doubt_ms: u64) {
+        self.holds.doubt_ms = doubt_ms;
+    }
+
     /// Proposes to void a hold, if it will be active. Says whether its end has been proposed, now or
     /// earlier, and has not committed.
     pub fn void(&mut self, books: &Books, id: &TransferId) -> bool {
@@ -115,12 +122,23 @@ impl Speculation {
         Duration::MAX
     }
 
-    /// Whether `transfer` draws on a hold that has not committed. Only the commit fixes its expiry.
+    /// Whether `transfer` must wait to know an expiry. Only a hold's commit fixes that, and it takes
+    /// a sure time both to set it and to say that it has not come.
     #[inline(always)]
-    pub(crate) fn is_expiry_unknown(&self, books: &Books, transfer: &Transfer) -> bool {
-        transfer.drawn_hold().is_some_and(|id| {
-            books.hold(&id).is_none() && !self.holds.remaining(books, &id).is_zero()
-        })
+    pub(crate) fn is_expiry_unknown(
+        &self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+    ) -> bool {
+        let holds = &self.holds;
+        let is_in_doubt = |hold: &Hold| {
+            (1..=holds.doubt_ms).contains(&hold.expires_at_ms.saturating_sub(holds.wall_ms(now)))
+        };
+        transfer.is_hold() && holds.doubt_ms > 0
+            || transfer.drawn_hold().is_some_and(|id| {
+                books.hold(&id).is_none_or(is_in_doubt) && !holds.remaining(books, &id).is_zero()
+            })
     }
 
     /// Why the hold with this ID cannot pay `amount`. If its time has run out, this expires it first,

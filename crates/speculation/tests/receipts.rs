@@ -4,10 +4,10 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Attempt, Books, Head, Kind, Leg, MemoryArchive, Op, Receipt,
-    ShardId, TokenId, Transfer,
+    Acceptance, Amount, Archive, Attempt, Books, Capture, Head, Kind, Leg, MemoryArchive, Op,
+    Receipt, ShardId, TokenId, Transfer,
 };
-use tollgate_speculation::{Limits, Mode, Offer, OtherShards, Speculation, Verdict};
+use tollgate_speculation::{Limits, Mode, Obstacle, Offer, OtherShards, Speculation, Verdict};
 
 /// Shard 0 of two, with the wallets 2 and 4.
 fn shard() -> (Books, Speculation) {
@@ -192,4 +192,29 @@ fn an_asset_that_was_only_redeemed_here_takes_no_place() {
         speculation.submit(Instant::now(), &books, &Linked, &issue, Mode::default())
     });
     assert_eq!(verdicts, [Verdict::Posted, Verdict::Rejected]);
+}
+
+#[test]
+fn only_what_depends_on_a_doubtful_time_waits() {
+    let (mut books, archive, now) =
+        (Books::new(0, 2), &mut MemoryArchive::default(), Instant::now());
+    let new = |id: &str, kind, amount| Transfer::new(id.parse().unwrap(), kind, Amount(amount));
+    let hold = |id, expires_in_ms| new(id, Kind::Hold { expires_in_ms }, 5);
+    books.apply(&Op::Open(vec!["2".parse().unwrap()]), 0, archive).unwrap();
+    for transfer in [new("2:a", Kind::Issue, 50), hold("2:brief", 5_000), hold("2:long", 50_000)] {
+        books.apply(&Op::Post(transfer, Acceptance::Durable), 0, archive).unwrap();
+    }
+    let mut speculation = Speculation::new(1, Limits { holds_max: 9, ..Limits::default() });
+    speculation.set_clock(now, 0);
+    speculation.set_clock_doubt(10_000);
+    let capture = |id, hold: &str| {
+        payment(id, "1", 5).with_capture(Some(Capture { hold: hold.parse().unwrap(), keep: false }))
+    };
+    let mut submit = |it| speculation.submit(now, &books, &Linked, &it, Mode::default());
+    for transfer in [capture("2:b", "brief"), hold("2:c", 50_000)] {
+        assert_eq!(submit(transfer), Verdict::Blocked(Obstacle::Expiry));
+    }
+    for transfer in [capture("2:d", "long"), payment("2:e", "1", 5)] {
+        assert_eq!(submit(transfer), Verdict::Posted);
+    }
 }
