@@ -7,14 +7,16 @@
 
 use std::collections::BTreeSet;
 
-use crate::TransferId;
+use crate::{Books, TransferId, VERSION_18};
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
 const MILESTONES_MAX: usize = 128;
 /// A key that is dated further ahead than this is an outlier.
 const OUTLIER_LEAD_MS: u64 = 86_400_000;
-/// Beyond this many, an outlier keeps all later events until its date.
-const OUTLIERS_MAX: usize = 1_024;
+/// With this many, a leader takes no more outliers.
+const OUTLIERS_MAX: usize = 16_384;
+/// The same before version 18, whose books keep all later events until the date of any beyond these.
+const OLD_OUTLIERS_MAX: usize = 1_024;
 
 /// How far back a shard's books remember. It is the same on all of its replicas.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -34,6 +36,30 @@ pub struct Horizon {
 pub(crate) struct Milestone {
     pub(crate) event: u64,
     pub(crate) at_ms: u64,
+}
+
+fn is_outlier(id: &TransferId, now_ms: u64) -> bool {
+    id.key.date_ms().saturating_sub(now_ms) > OUTLIER_LEAD_MS
+}
+
+impl Books {
+    /// Whether `id` is dated far ahead of `now_ms`, and too many such IDs are remembered already.
+    #[inline]
+    pub fn is_one_outlier_too_many(&self, id: &TransferId, now_ms: u64) -> bool {
+        let most = if self.version() >= VERSION_18 { OUTLIERS_MAX } else { OLD_OUTLIERS_MAX };
+        self.horizon().outliers.len() >= most && is_outlier(id, now_ms)
+    }
+
+    #[inline]
+    pub(crate) fn note_decided(&mut self, id: &TransferId) {
+        let has_room =
+            || self.version() >= VERSION_18 || self.horizon().outliers.len() < OLD_OUTLIERS_MAX;
+        if is_outlier(id, self.clock_ms()) && has_room() {
+            self.front.horizon.outliers.insert(id.clone());
+        } else {
+            self.front.horizon.youngest_ms = self.horizon().youngest_ms.max(id.key.date_ms());
+        }
+    }
 }
 
 impl Horizon {
@@ -82,16 +108,6 @@ impl Horizon {
     /// Whether the books may rely on the event with this number, found under `id`.
     pub(crate) fn keeps(&self, id: &TransferId, number: u64) -> bool {
         number > self.forgotten && id.key.date_ms() >= self.unindexed_before_ms()
-    }
-
-    pub(crate) fn note_decided(&mut self, id: &TransferId, clock_ms: u64) {
-        let date_ms = id.key.date_ms();
-        if date_ms.saturating_sub(clock_ms) > OUTLIER_LEAD_MS && self.outliers.len() < OUTLIERS_MAX
-        {
-            self.outliers.insert(id.clone());
-        } else {
-            self.youngest_ms = self.youngest_ms.max(date_ms);
-        }
     }
 
     /// Rises to `at_ms`, at a moment when the leader's clock says `now_ms`.

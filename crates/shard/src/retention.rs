@@ -183,7 +183,8 @@ impl KeyRules {
     /// Whether such an ID may be given to a transfer.
     pub fn check_new(&self, books: &Books, id: &TransferId) -> Result<(), Refusal> {
         if self.floor_ms == 0 {
-            return Ok(());
+            let is_refused = books.is_one_outlier_too_many(id, self.now_ms);
+            return if is_refused { Err(Refusal::FutureKey) } else { Ok(()) };
         }
         let date_ms = id.key.date_ms();
         match self.check_unexpired(books, id) {
@@ -197,7 +198,7 @@ impl KeyRules {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Transfer};
+    use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Stage, Transfer, VERSION_18};
 
     use super::*;
 
@@ -205,9 +206,12 @@ mod tests {
     const DAY: u64 = 1_440 * MINUTE;
     const NOW: u64 = 20_000 * DAY;
 
+    fn dated(ms: u64) -> TransferId {
+        format!("1:{:08x}-{:04x}-7000-8000-000000000000", ms >> 16, ms & 0xffff).parse().unwrap()
+    }
+
     fn books_with_one_id() -> Books {
-        let id = format!("1:{:08x}-{:04x}-7000-8000-000000000000", NOW >> 16, NOW & 0xffff);
-        let issue = Transfer::new(id.parse().unwrap(), Kind::Issue, Amount(1));
+        let issue = Transfer::new(dated(NOW), Kind::Issue, Amount(1));
         let mut books = Books::new(0, 1);
         books
             .apply(
@@ -231,6 +235,23 @@ mod tests {
             retention.step(now, wall_ms, books.horizon());
             retention.floor_ms
         })
+    }
+
+    #[test]
+    fn keys_from_the_future_never_date_the_history_and_are_refused_before_they_fill_the_memory() {
+        let (mut books, archive) = (Books::new(0, 1), &mut MemoryArchive::default());
+        books.apply(&Op::Upgrade(Stage::at(VERSION_18)), NOW, archive).unwrap();
+        let rules = Retention::new(Instant::now(), &Settings::default(), &books).key_rules(NOW);
+        // The last hundred were under way when the limit was reached.
+        for count in 0..16_484 {
+            let id = dated(NOW + 3_650 * DAY + count);
+            let verdict = if count < 16_384 { Ok(()) } else { Err(Refusal::FutureKey) };
+            assert_eq!(rules.check_new(&books, &id), verdict);
+            let issue = Transfer::new(id, Kind::Issue, Amount(1));
+            books.apply(&Op::Reject(issue, Reason::UnknownPayee, None), NOW, archive).unwrap();
+        }
+        assert_eq!(rules.check_new(&books, &dated(NOW)), Ok(()));
+        assert_eq!(books.horizon().youngest_ms(), 0);
     }
 
     #[test]

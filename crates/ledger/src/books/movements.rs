@@ -22,7 +22,7 @@ impl Books {
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         if let Some([payer_earlier, payee_earlier]) = self.move_plainly(transfer) {
-            self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
+            self.note_decided(&transfer.id);
             let (transfer, step, downgraded) =
                 (transfer.clone(), Step::Completed, acceptance.downgraded());
             let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded };
@@ -44,7 +44,7 @@ impl Books {
             }
         }
         self.withdraw(transfer.source(), transfer.amount, asset)?;
-        self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
+        self.note_decided(&transfer.id);
         transfer.for_each_part(
             #[inline(always)]
             |index, part| {

@@ -27,7 +27,7 @@ impl Books {
     pub(super) fn count(&mut self, refund: &Transfer, tally: Tally, archive: &mut impl Archive) {
         // A barred payment gets no more refunds, and an archive may already have dropped its ID.
         if let Some(payment) = refund.refund_of().filter(|it| !self.horizon().bars(&it.transfer)) {
-            self.front.horizon.note_decided(&payment.transfer, self.front.clock_ms);
+            self.note_decided(&payment.transfer);
             self.record(refund, Step::Counted(tally.into()), None, archive);
         }
     }
