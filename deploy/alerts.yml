@@ -18,6 +18,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} has other books than its peers"}
 
+      - alert: TollgateOperationSkipped
+        expr: tollgate_skipped_ops_total > 0
+        labels: {severity: page}
+        annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} has refused a committed operation"}
+
       - alert: TollgateShardLeaderless
         expr: max by (shard) (tollgate_leader or 0 * tollgate_replica_up) == 0
         for: 30s

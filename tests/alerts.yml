@@ -34,6 +34,7 @@ tests:
       - {series: 'tollgate_applied_index{shard="1",seat="0"}', values: 0+60000x50}
       - {series: 'tollgate_applied_index{shard="1",seat="1"}', values: 0+59000x20 1180000x30}
       - {series: 'tollgate_diverged{shard="1",seat="1"}', values: 0x20 1x30}
+      - {series: 'tollgate_skipped_ops_total{shard="1",seat="1"}', values: 0x20 1x30}
       - {series: 'tollgate_channels_halted{shard="1",seat="0"}', values: 0x20 1x30}
       - {series: 'tollgate_escrow_age_seconds{shard="1",seat="0"}', values: 0x20 60+60x30}
       - {series: 'tollgate_elections_won_total{shard="1",seat="0"}', values: 1x10 2x9 3+1x30}
@@ -59,6 +60,7 @@ tests:
           - {value: 1, labels: '{alertname="TollgateBooksUnbalanced"}'}
           - {value: 1, labels: '{alertname="TollgateChannelHalted",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaDiverged",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateOperationSkipped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateShardLeaderless",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateEscrowStuck",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaDown",shard="0"}'}

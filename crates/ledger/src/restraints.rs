@@ -1,7 +1,7 @@
 //! The table of what keeps wallets from spending: their holds, and whether they are frozen.
 //!
 //! Few wallets have either, so this stands beside the wallets, each of which only [says whether it has
-//! an entry](crate::Wallet::restrained). The maps are persistent trees. So a snapshot or a checkpoint freezes
+//! an entry](crate::Wallet::is_restrained). The maps are persistent trees. So a snapshot or a checkpoint freezes
 //! them by copying pointers, and a later write copies only the few nodes above its entry.
 //!
 //! An entry's [page](crate::Books::page) follows from a hash that is keyed by the shard's secret. So each

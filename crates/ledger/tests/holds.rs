@@ -113,6 +113,6 @@ fn a_copy_keeps_its_holds_and_a_wallet_keeps_no_trace_of_them() {
         assert!(books.is_frozen(wallet(2)));
         books.apply(&op, NOW_MS, &mut archive).unwrap();
     }
-    assert!(books.hold_count() == 0 && books.wallets().all(|(_, wallet)| !wallet.restrained));
+    assert!(books.hold_count() == 0 && books.wallets().all(|(_, wallet)| !wallet.is_restrained()));
     assert!(copy == shard().0);
 }

@@ -59,6 +59,8 @@ pub(crate) enum Body {
     Echo(EchoMessage),
     /// Within a shard, from version 18: the sender's server has room for no more than this.
     Full(Room),
+    /// To the leader, from version 18: its first entry with an op that the sender's books have refused.
+    Refused(Position),
 }
 
 impl PeerMessage {

@@ -172,6 +172,9 @@ pub struct Counters {
     pub echoed_roll_calls: u64,
     /// Roll calls that it made to some shard directly.
     pub direct_roll_calls: u64,
+    /// Committed ops that its books have refused, as a follower.
+    #[serde(default)]
+    pub skipped_ops: u64,
 }
 
 /// The upper bounds of [`Latency`]'s buckets. One more bucket has none.

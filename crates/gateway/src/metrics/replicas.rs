@@ -78,6 +78,7 @@ const COUNTERS: Table<Counters, u64> = &[
     ("link_frames", "Frames sent to other shards' leaders", |of| of.link_frames),
     ("rounds", "Log entries proposed", |of| of.rounds),
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
+    ("skipped_ops", "Committed operations that its books refused", |of| of.skipped_ops),
     ("echoed_read_indexes", "Echoes that confirmed reads", |of| of.echoed_read_indexes),
     ("echoed_roll_calls", "Echoes that answered a roll call", |of| of.echoed_roll_calls),
     ("direct_roll_calls", "Roll calls made to some shard directly", |of| of.direct_roll_calls),

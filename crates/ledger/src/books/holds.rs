@@ -52,25 +52,25 @@ impl Books {
     pub fn restraint(&self, id: WalletId, wallet: &Wallet) -> Restraint {
         Restraint {
             held: self.held(id, wallet),
-            frozen: wallet.restrained && self.restraints.is_frozen(id),
+            frozen: wallet.is_restrained() && self.restraints.is_frozen(id),
         }
     }
 
     #[inline]
     fn held(&self, id: WalletId, wallet: &Wallet) -> Amount {
-        if wallet.restrained { self.restraints.held(id) } else { Amount::ZERO }
+        if wallet.is_restrained() { self.restraints.held(id) } else { Amount::ZERO }
     }
 
     /// A wallet's balance, less its holds.
     #[inline]
     pub fn unheld(&self, id: WalletId) -> Amount {
-        self.wallet(id).map_or(Amount::ZERO, |it| it.balance - self.held(id, it))
+        self.wallet(id).map_or(Amount::ZERO, |it| it.checked_balance() - self.held(id, it))
     }
 
     #[inline]
     pub fn is_frozen(&self, id: WalletId) -> bool {
         self.restraints.has_frozen()
-            && self.wallet(id).is_some_and(|wallet| wallet.restrained)
+            && self.wallet(id).is_some_and(|wallet| wallet.is_restrained())
             && self.restraints.is_frozen(id)
     }
 
@@ -129,7 +129,7 @@ impl Books {
         if let Some(old) = old {
             self.end_hold(&old, HoldEnd::Voided, old.remaining, archive);
         }
-        self.open_wallet(id)?.restrained = true;
+        self.open_wallet(id)?.set_restrained(true);
         let expires_at_ms = self.clock_ms().saturating_add(expires_in_ms);
         self.decide(authorization, Step::Held(expires_at_ms), None, archive);
         let (authorization, event) = (authorization.clone(), self.last_event());
@@ -167,7 +167,7 @@ impl Books {
         let restrained =
             self.restraints.reduce(hold, hold.remaining) || self.restraints.is_frozen(id);
         let wallet = self.open_wallet(id);
-        wallet.expect("a wallet with a hold has money, and so is open").restrained = restrained;
+        wallet.expect("a wallet with a hold has money, and so is open").set_restrained(restrained);
         let release = Release { end, amount, expires_at_ms: hold.expires_at_ms };
         self.record(&hold.authorization, Step::Released(release.into()), None, archive);
     }
@@ -188,7 +188,7 @@ impl Books {
             let restrained = frozen || !self.restraints.held(id).is_zero();
             let number = self.last_event() + 1;
             let wallet = self.open_wallet(id)?;
-            wallet.restrained = restrained;
+            wallet.set_restrained(restrained);
             let earlier = std::mem::replace(&mut wallet.last_event, number);
             self.emit(Fact::Freeze(id, frozen, earlier), archive);
         }
@@ -201,7 +201,7 @@ impl Books {
         let frozen = self.restraints.frozen().map(|id| (id, Amount::ZERO));
         self.restraints.all_held().chain(frozen).all(|(id, held)| {
             let wallet = self.wallets.get_mut(id).filter(|it| held <= it.balance);
-            wallet.map(|it| it.restrained = true).is_some()
+            wallet.map(|it| it.set_restrained(true)).is_some()
         })
     }
 }

@@ -89,10 +89,10 @@ impl Books {
             sum: impl Fn(Amount) -> Option<Amount>,
         ) -> Option<Wallet> {
             let wallet =
-                wallet.filter(|it| !it.closed && !it.restrained && it.asset.is_default())?;
+                wallet.filter(|it| !it.closed && !it.is_restrained() && it.asset.is_default())?;
             Some(std::mem::replace(
                 wallet,
-                Wallet { balance: sum(wallet.balance)?, last_event, ..*wallet },
+                Wallet { last_event, ..wallet.with_balance(sum(wallet.checked_balance())?) },
             ))
         }
         let payer = change(self.wallets.get_mut(from), number, |it| it.checked_sub(amount))?;
@@ -204,8 +204,8 @@ impl Books {
         match source {
             Account::Wallet(id) => {
                 let wallet = self.wallet_of(id, asset)?;
-                wallet.balance =
-                    wallet.balance.checked_sub(amount).ok_or(Breach("an overdraft"))?;
+                let left = wallet.checked_balance().checked_sub(amount);
+                *wallet = wallet.with_balance(left.ok_or(Breach("an overdraft"))?);
             }
             Account::Supply => {
                 require(amount <= self.issuable(asset), "an issue beyond the supply limit")?;
@@ -218,7 +218,36 @@ impl Books {
     #[inline(always)]
     fn deposit(&mut self, id: WalletId, amount: Amount, asset: Asset) -> Result<(), Breach> {
         let wallet = self.wallet_of(id, asset)?;
-        wallet.balance = wallet.balance.checked_add(amount).ok_or(OVERFLOW)?;
+        *wallet =
+            wallet.with_balance(wallet.checked_balance().checked_add(amount).ok_or(OVERFLOW)?);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+    use crate::{MemoryArchive, Op};
+
+    #[test]
+    fn a_balance_with_a_flipped_bit_is_neither_offered_nor_moved() {
+        let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+        let [away, payer, near] = [1, 2, 4].map(|id| WalletId::new(id).unwrap());
+        let post = |id: &str, kind| {
+            Op::Post(Transfer::new(id.parse().unwrap(), kind, Amount(5)), Acceptance::Durable)
+        };
+        for op in [Op::Open(vec![payer, near]), post("2:a", Kind::Issue)] {
+            books.apply(&op, 0, archive).unwrap();
+        }
+        let kinds = [Kind::Payment(away), Kind::Payment(near), Kind::Issue];
+        for (bit, kind) in (0..64).zip(kinds.into_iter().cycle()) {
+            let mut books = books.clone();
+            books.wallets.get_mut(payer).unwrap().balance.0 ^= 1 << bit;
+            assert!(catch_unwind(AssertUnwindSafe(|| books.unheld(payer))).is_err());
+            let apply = || books.apply(&post("2:b", kind), 0, &mut archive.clone());
+            assert!(catch_unwind(AssertUnwindSafe(apply)).is_err());
+        }
     }
 }

@@ -5,12 +5,11 @@ use std::collections::{BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Asset, Channel, Escrowed, Head, Horizon, Receipt, TermStart, TransferId, Wallet,
+    Amount, Channel, Escrowed, Head, Horizon, Receipt, TermStart, TransferId, Wallet,
     horizon::Milestone, terms::Terms,
 };
 
 stored_as! {
-    Wallet => StoredWallet,
     Channel => StoredChannel,
     Escrowed => StoredEscrowed,
     Horizon => StoredHorizon,
@@ -20,17 +19,22 @@ stored_as! {
 
 /// A wallet as pages had it before they had [columns](super::columns).
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Wallet")]
-struct StoredWallet {
+pub(crate) struct StoredWallet {
     balance: Amount,
     last_event: u64,
     closed: bool,
-    /// It follows from the holds and the frozen wallets, which have sections of their own.
-    #[serde(skip)]
-    restrained: bool,
-    /// This form is older than assets.
-    #[serde(skip)]
-    asset: Asset,
+}
+
+impl From<StoredWallet> for Wallet {
+    fn from(StoredWallet { balance, last_event, closed }: StoredWallet) -> Self {
+        Self { last_event, closed, ..Self::default() }.with_balance(balance)
+    }
+}
+
+impl From<Wallet> for StoredWallet {
+    fn from(Wallet { balance, last_event, closed, .. }: Wallet) -> Self {
+        Self { balance, last_event, closed }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

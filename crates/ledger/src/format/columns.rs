@@ -42,7 +42,7 @@ pub(super) fn pack(wallets: &[(WalletId, &Wallet)]) -> Vec<u8> {
     for block in wallets.chunks(BLOCK) {
         for (place, &(id, wallet)) in block.iter().enumerate() {
             // Whether it is restrained follows from the holds and the frozen wallets.
-            let Wallet { balance, last_event, closed, restrained: _, asset } = *wallet;
+            let Wallet { balance, last_event, closed, flags: _, asset } = *wallet;
             let asset = place_of(asset, &assets).map_or(0, |it| it as u64 + 1);
             let row = [id.get() - last.get(), balance.0, last_event, closed.into(), asset];
             (0..COLUMNS).for_each(|column| columns[column][place] = row[column]);
@@ -90,7 +90,10 @@ pub(super) fn unpack(mut bytes: &[u8]) -> Result<Vec<(WalletId, Wallet)>, BadPag
                 return Err(BadPage::Malformed);
             };
             let (balance, closed) = (Amount(balance), closed == 1);
-            wallets.push((id, Wallet { balance, last_event, closed, restrained: false, asset }));
+            wallets.push((
+                id,
+                Wallet { balance, last_event, closed, flags: 0, asset }.with_balance(balance),
+            ));
             number = id.get();
         }
     }
@@ -143,7 +146,7 @@ mod tests {
             let assets = [Asset::DEFAULT, "EUR".parse().unwrap(), "ZZZZZZZZ".parse().unwrap()];
             let wallets = Vec::from_iter(rows.into_iter().map(|(id, (balance, last_event, kind))| {
                 let (balance, asset) = (Amount(balance >> shifts.0 << shifts.1), assets[kind / 2]);
-                let wallet = Wallet { balance, last_event, closed: kind % 2 == 1, restrained: false, asset };
+                let wallet = Wallet { balance, last_event, closed: kind % 2 == 1, flags: 0, asset }.with_balance(balance);
                 (WalletId::new(id).unwrap(), wallet)
             }));
             let mut bytes = pack(&Vec::from_iter(wallets.iter().map(|(id, it)| (*id, it))));

@@ -42,7 +42,7 @@ impl Books {
 /// use it, so a new field of a wallet may count only where it is set.
 #[inline]
 pub(crate) fn hash_wallet(id: WalletId, wallet: &Wallet) -> u64 {
-    let Wallet { balance, last_event, closed, restrained: _, asset } = *wallet;
+    let Wallet { balance, last_event, closed, flags: _, asset } = *wallet;
     let words = [id.get(), balance.0, last_event, u64::from(closed) | asset.number() << 1];
     xxh3_64(words.map(u64::to_le_bytes).as_flattened())
 }

@@ -30,7 +30,7 @@ macro_rules! stored_as {
 
 mod access;
 mod asset;
-mod books;
+pub(crate) mod books;
 mod columns;
 mod digest;
 mod encode;

@@ -19,6 +19,8 @@ pub struct Shard {
     pub error_ms: i64,
     /// Whether the cluster files that replicas send each other are lost.
     pub loses_files: bool,
+    /// Which replicas have asked to be stopped.
+    pub diverged: [bool; 3],
 }
 
 impl Shard {
@@ -36,7 +38,14 @@ impl Shard {
             let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [seat; 32] };
             Replica::new(boot, MemoryArchive::default(), start)
         });
-        let mut shard = Self { replicas, start, elapsed_ms: 0, error_ms, loses_files: false };
+        let mut shard = Self {
+            replicas,
+            start,
+            elapsed_ms: 0,
+            error_ms,
+            loses_files: false,
+            diverged: [false; 3],
+        };
         shard.pass(10_000);
         shard.send(Request::Open(vec!["1".parse().unwrap()]));
         shard
@@ -55,6 +64,7 @@ impl Shard {
                 let wall_ms = (START_MS + self.elapsed_ms).saturating_add_signed(error_ms);
                 replica.poll(now, wall_ms, &mut out);
                 out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+                self.diverged[seat] |= out.diverged;
                 let from = replica.node;
                 for (to, message) in out.peers {
                     if self.loses_files && message.cluster_file().is_some() {

@@ -91,7 +91,7 @@ pub(crate) fn read_balance(
 ) -> Option<Balance> {
     let wallet = books.wallet(id)?;
     let Restraint { held, frozen } = books.restraint(id, wallet);
-    let view = speculation.view(id, wallet.balance - held, depends_on_max);
+    let view = speculation.view(id, wallet.checked_balance() - held, depends_on_max);
     Some(Balance {
         r#final: wallet.balance,
         reserved: view.reserved,

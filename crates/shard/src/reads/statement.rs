@@ -63,7 +63,7 @@ impl StatementRead {
         HistoryRead::new(books, asked.wallet, asked.from, 0)?;
         let mut read = Self {
             asked: StatementQuery { limit: asked.limit.min(PAGE_EVENTS_MAX), ..asked },
-            newest: Place { event: wallet.last_event, balance: wallet.balance },
+            newest: Place { event: wallet.last_event, balance: wallet.checked_balance() },
             asset: wallet.asset,
             stage: Stage::Dating(SpanRead::new(books, asked.period)?),
         };
