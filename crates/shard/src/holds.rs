@@ -13,11 +13,17 @@ use crate::{
     transfers::Transfers,
 };
 
+/// How many of the latest events are searched for the end of a hold that has outlasted the retention.
+const SEARCHED_MAX: u64 = 16_384;
+
 #[derive(Default)]
 pub(crate) struct HoldRequests {
     /// Those who have asked to void each hold whose end has been proposed.
     voids: BTreeMap<TransferId, Vec<Permit>>,
     freezes: BTreeMap<WalletId, Permit>,
+    /// The events that have ended such holds, and how far they have been searched for.
+    late_ends: BTreeMap<TransferId, u64>,
+    searched: u64,
 }
 
 impl HoldRequests {
@@ -32,7 +38,12 @@ impl HoldRequests {
     ) -> Result<Option<Reply>, Refusal> {
         commons.act_for(cx.now, permit.caller);
         if !commons.speculation.void(cx.books, &id) {
-            return answer_idle_void(cx, transfers, &id).map(Some);
+            return match answer_idle_void(cx, transfers, &id) {
+                Err(Refusal::Expired) => {
+                    self.find_late_end(cx, &id).ok_or(Refusal::Expired).map(Some)
+                }
+                answer => answer.map(Some),
+            };
         }
         self.voids.entry(id).or_default().push(permit);
         commons.collect_urgent(cx.now);
@@ -48,19 +59,36 @@ impl HoldRequests {
         }
         let last = cx.books.last_event();
         for number in [last - 1, last] {
-            let fact = cx.archive.read(number, 1).pop().map(|event| event.fact);
-            let Some(Fact::Transfer { transfer, step, .. }) = fact else { continue };
-            let Some(release) = step.release() else { continue };
-            for permit in self.voids.remove(&transfer.id).into_iter().flatten() {
-                let reply = reply(
-                    cx,
-                    transfer.as_sent().into_owned(),
-                    Status::Completed,
-                    Some(release.into()),
-                );
-                cx.answer(permit.caller, Ok(reply));
+            let Some((id, reply)) = read_end(cx, number) else { continue };
+            for permit in self.voids.remove(&id).into_iter().flatten() {
+                cx.answer(permit.caller, Ok(reply.clone()));
             }
         }
+    }
+
+    /// The end of a hold whose ID has expired, if that is recent. The void that asks may have caused it,
+    /// and lost its answer with a leader.
+    fn find_late_end(&mut self, cx: &Context, id: &TransferId) -> Option<Reply> {
+        let (last, horizon) = (cx.books.last_event(), cx.books.horizon());
+        let before = last.saturating_sub(SEARCHED_MAX).max(horizon.forgotten());
+        if self.late_ends.len() as u64 > 2 * SEARCHED_MAX {
+            self.late_ends.retain(|_, number| *number > before);
+        }
+        self.searched = self.searched.max(before);
+        while self.searched < last {
+            let events = cx.archive.read(self.searched + 1, (last - self.searched) as usize);
+            events.first()?;
+            for event in events {
+                self.searched += 1;
+                if let Fact::Transfer { transfer, step, .. } = event.fact
+                    && step.release().is_some()
+                {
+                    self.late_ends.insert(transfer.id, self.searched);
+                }
+            }
+        }
+        let number = self.late_ends.get(id).filter(|&&it| it > horizon.forgotten())?;
+        Some(read_end(cx, *number)?.1)
     }
 
     pub fn freeze(
@@ -109,6 +137,15 @@ pub(crate) fn prepare_freeze(
         return Err(Refusal::Undecided);
     }
     Ok(())
+}
+
+/// If the event with this number has ended a hold: its ID, and the answer to a void of it.
+fn read_end(cx: &Context, number: u64) -> Option<(TransferId, Reply)> {
+    let event = cx.archive.read(number, 1).pop()?;
+    let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
+    let state = Some(step.release()?.into());
+    let reply = reply(cx, transfer.as_sent().into_owned(), Status::Completed, state);
+    Some((transfer.id, reply))
 }
 
 /// The answer to a void that has found nothing to end.

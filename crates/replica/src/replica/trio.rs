@@ -2,7 +2,7 @@
 
 use tollgate_consensus::{Disk, Recovered};
 use tollgate_ledger::{Amount, Kind, MemoryArchive, Tier, Transfer, TransferId};
-use tollgate_wire::{Call, Machine, Request};
+use tollgate_wire::{Call, Machine, Refusal, Reply, Request};
 
 use super::{tests::cluster, *};
 
@@ -21,6 +21,8 @@ pub struct Shard {
     pub loses_files: bool,
     /// Which replicas have asked to be stopped.
     pub diverged: [bool; 3],
+    /// The last that a client was given.
+    pub answer: Option<Result<Reply, Refusal>>,
 }
 
 impl Shard {
@@ -45,6 +47,7 @@ impl Shard {
             error_ms,
             loses_files: false,
             diverged: [false; 3],
+            answer: None,
         };
         shard.pass(10_000);
         shard.send(Request::Open(vec!["1".parse().unwrap()]));
@@ -65,6 +68,7 @@ impl Shard {
                 replica.poll(now, wall_ms, &mut out);
                 out.writes.iter().for_each(|write| replica.handle_synced(write.number));
                 self.diverged[seat] |= out.diverged;
+                self.answer = out.clients.pop().map(|it| it.1.result).or(self.answer.take());
                 let from = replica.node;
                 for (to, message) in out.peers {
                     if self.loses_files && message.cluster_file().is_some() {
@@ -83,11 +87,15 @@ impl Shard {
         self.pass(200);
     }
 
-    /// Sends an issue whose key is dated so far ahead, and says whether it was paid.
+    /// An ID whose key is dated so far ahead.
+    pub fn id(&self, lead_ms: i64) -> TransferId {
+        let ms = (START_MS + self.elapsed_ms).saturating_add_signed(lead_ms);
+        format!("1:{:08x}-{:04x}-7000-8000-000000000000", ms >> 16, ms & 0xffff).parse().unwrap()
+    }
+
+    /// Sends an issue with such an ID, and says whether it was paid.
     pub fn issue(&mut self, lead_ms: i64) -> bool {
-        let date_ms = (START_MS + self.elapsed_ms).saturating_add_signed(lead_ms);
-        let id = format!("1:{:08x}-{:04x}-7000-8000-000000000000", date_ms >> 16, date_ms & 0xffff);
-        let id: TransferId = id.parse().unwrap();
+        let id = self.id(lead_ms);
         let transfer = Transfer::new(id.clone(), Kind::Issue, Amount(1));
         self.send(Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: vec![] });
         self.replicas[0].books().knows(&id, self.replicas[0].archive())

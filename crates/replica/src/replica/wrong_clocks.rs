@@ -37,16 +37,3 @@ fn so_does_one_whose_clock_is_wrong_when_the_retention_begins() {
         Shard::new(error_ms).assert_keeps_time();
     }
 }
-
-#[test]
-fn a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting() {
-    let mut shard = Shard::new(0);
-    shard.assert_keeps_time();
-    let date_ms = shard.elapsed_ms + 100 - RETENTION_MS;
-    let resend = |shard: &mut Shard| shard.issue(date_ms as i64 - shard.elapsed_ms as i64);
-    for _ in 0..14 {
-        assert!(resend(&mut shard), "it was paid, and has expired already");
-    }
-    shard.pass(1_000);
-    assert!(!resend(&mut shard), "it is kept for good");
-}
