@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tollgate_ledger::{
-    Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Takeover, Transfer, TransferId,
+    Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Takeover, Transfer, TransferId, WalletId,
 };
 
 use crate::Speculation;
@@ -185,6 +185,16 @@ impl Speculation {
         let keeps = capture.capture().is_some_and(|it| it.keep);
         reserved.is_zero()
             || keeps && reserved <= self.holds.remaining(books, id).beyond(capture.amount)
+    }
+
+    /// The most that a wallet may have in holds which have expired, and are yet to be released.
+    #[cold]
+    pub(crate) fn maybe_overdue(&self, now: Instant, books: &Books, id: WalletId) -> Amount {
+        let latest_ms = self.holds.wall_ms(now).saturating_add(self.holds.doubt_ms);
+        let next = books.holds_by_expiry(self.holds.expired_through).next();
+        let wallet =
+            books.wallet(id).filter(|_| next.is_some_and(|it| it.expires_at_ms <= latest_ms));
+        wallet.map_or(Amount::ZERO, |it| books.restraint(id, it).held)
     }
 
     /// Whether the shard has as many holds as it may. Those that are about to end still count.

@@ -218,3 +218,21 @@ fn only_what_depends_on_a_doubtful_time_waits() {
         assert_eq!(submit(transfer), Verdict::Posted);
     }
 }
+
+#[test]
+fn a_payment_is_not_short_of_money_whose_hold_has_expired() {
+    let (mut books, mut speculation, now) = (Books::new(0, 2), speculation(), Instant::now());
+    let post = |id: &str, kind| {
+        Op::Post(Transfer::new(id.parse().unwrap(), kind, Amount(5)), Acceptance::Durable)
+    };
+    let (open, archive) = (Op::Open(vec!["2".parse().unwrap()]), &mut MemoryArchive::default());
+    for op in [open, post("2:a", Kind::Issue), post("2:b", Kind::Hold { expires_in_ms: 900 })] {
+        books.apply(&op, 0, archive).unwrap();
+    }
+    for (wall_ms, obstacle) in [(899, Obstacle::Shortfall), (900, Obstacle::ReservedFunds)] {
+        speculation.set_clock(now, wall_ms);
+        let verdict =
+            speculation.submit(now, &books, &Linked, &payment("2:c", "1", 5), Mode::default());
+        assert_eq!(verdict, Verdict::Blocked(obstacle));
+    }
+}
