@@ -36,6 +36,10 @@ impl HoldRequests {
         permit: Permit,
         id: TransferId,
     ) -> Result<Option<Reply>, Refusal> {
+        // It must not pass earlier captures, so it is asked again.
+        if transfers.awaits_hold(&id) {
+            return Err(Refusal::Undecided);
+        }
         commons.act_for(cx.now, permit.caller);
         if !commons.speculation.void(cx.books, &id) {
             return match answer_idle_void(cx, transfers, &id) {

@@ -104,6 +104,10 @@ impl Transfers {
         self.admission.has_waiters(payer)
     }
 
+    pub fn awaits_hold(&self, id: &TransferId) -> bool {
+        self.admission.awaits_hold(id)
+    }
+
     pub fn next_wake(&self, polled_at: Instant) -> Option<Instant> {
         let refunds = (!self.refunds.is_idle()).then_some(polled_at);
         self.admission.next_wake().into_iter().chain(refunds).min()

@@ -17,7 +17,8 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Amount, Transfer, TransferId};
+use tollgate_ledger::{Key, Transfer, TransferId};
+use tollgate_speculation::Mode;
 
 use super::{
     fundings::Fundings,
@@ -185,10 +186,14 @@ impl Line {
         place.into_waiter()
     }
 
+    pub fn has_hold(&self, hold: &Key) -> bool {
+        self.reserved_by_all.has_hold(hold)
+    }
+
     /// What those ahead of `transfer` reserve of the balance, and of the hold that it draws on.
-    pub fn reserved(&self, transfer: &Transfer) -> [Amount; 2] {
+    pub fn reserved(&self, transfer: &Transfer) -> Mode {
         if planted::bug("no-claims") {
-            return [Amount::ZERO; 2];
+            return Mode::default();
         }
         let ahead = if self.is_in_step { &self.reserved_by_visited } else { &self.reserved_by_all };
         ahead.against(transfer)

@@ -160,8 +160,12 @@ impl Admission {
         let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
         let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
         let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
-        let [reserved_by_line, reserved_in_hold] = line.reserved(transfer);
-        Mode { coming, reserved_by_line, reserved_in_hold, ..Mode::default() }
+        Mode { coming, ..line.reserved(transfer) }
+    }
+
+    /// Whether a transfer in line is to grant this hold, or to draw on it.
+    pub fn awaits_hold(&self, id: &TransferId) -> bool {
+        self.lines.get(&id.wallet).is_some_and(|line| line.has_hold(&id.key))
     }
 
     pub fn is_any_waiting(&self) -> bool {

@@ -2,15 +2,19 @@
 
 use foldhash::HashMap;
 use tollgate_ledger::{Amount, Key, Transfer};
+use tollgate_speculation::Mode;
 
 #[derive(Default)]
 pub(super) struct Reservations {
     of_balance: u128,
     of_holds: HashMap<Key, u128>,
+    /// How many of them will end a hold, and release its rest.
+    releases: usize,
 }
 
 impl Reservations {
     pub fn add(&mut self, transfer: &Transfer) {
+        self.releases += usize::from(ends_hold(transfer));
         self.of_balance += of_balance(transfer);
         for (hold, amount) in of_holds(transfer) {
             *self.of_holds.entry(hold).or_default() += amount;
@@ -18,6 +22,7 @@ impl Reservations {
     }
 
     pub fn remove(&mut self, transfer: &Transfer) {
+        self.releases -= usize::from(ends_hold(transfer));
         self.of_balance -= of_balance(transfer);
         for (hold, amount) in of_holds(transfer) {
             let reserved = self.of_holds.get_mut(&hold).expect("it was added");
@@ -28,11 +33,26 @@ impl Reservations {
         }
     }
 
-    /// What is reserved of the balance, and of the hold that `transfer` draws on.
-    pub fn against(&self, transfer: &Transfer) -> [Amount; 2] {
-        let of_hold = transfer.drawn_hold().and_then(|hold| self.of_holds.get(&hold.key).copied());
-        [self.of_balance, of_hold.unwrap_or(0)].map(|it| Amount(it.try_into().unwrap_or(u64::MAX)))
+    pub fn has_hold(&self, hold: &Key) -> bool {
+        self.of_holds.contains_key(hold)
     }
+
+    /// What they mean for a later `transfer`.
+    pub fn against(&self, transfer: &Transfer) -> Mode {
+        let of_hold = transfer.drawn_hold().and_then(|hold| self.of_holds.get(&hold.key).copied());
+        let [reserved_by_line, reserved_in_hold] = [self.of_balance, of_hold.unwrap_or(0)]
+            .map(|it| Amount(it.try_into().unwrap_or(u64::MAX)));
+        Mode {
+            reserved_by_line,
+            reserved_in_hold,
+            is_behind_release: self.releases > 0,
+            ..Mode::default()
+        }
+    }
+}
+
+fn ends_hold(transfer: &Transfer) -> bool {
+    transfer.capture().is_some_and(|it| !it.keep) || transfer.takeover().is_some()
 }
 
 fn of_balance(transfer: &Transfer) -> u128 {
@@ -42,7 +62,7 @@ fn of_balance(transfer: &Transfer) -> u128 {
 
 /// No capture may pass what begins or ends its hold, so that reserves all there can be.
 fn of_holds(transfer: &Transfer) -> impl Iterator<Item = (Key, u128)> {
-    let keeps = transfer.capture().is_some_and(|it| it.keep);
+    let keeps = !ends_hold(transfer);
     let drawn =
         transfer.drawn_hold().map(|it| (it.key, if keeps { transfer.amount.0 } else { u64::MAX }));
     let begun = transfer.is_hold().then(|| (transfer.id.key.clone(), u64::MAX));

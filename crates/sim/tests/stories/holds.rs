@@ -1,6 +1,28 @@
 //! Holds and freezes, and their races.
 
 stories! {
+    a_payment_waits_for_what_an_earlier_final_capture_releases: "
+        set window 1
+        fund alice 60
+        fund bob 1
+        open carol beside alice
+        authorise alice 60 for 60000ms     => active, 60 left
+        slow disks of bob by 150ms
+        capture alice:1 bob 10 fast keep   => debited
+        begin to capture alice:1 bob 10 fast
+        pay alice carol 40 safe            => completed
+    "
+    a_void_waits_for_earlier_captures: "
+        set window 1
+        fund alice 60
+        fund bob 1
+        open carol beside alice
+        authorise alice 60 for 60000ms     => active, 60 left
+        slow disks of bob by 150ms
+        capture alice:1 bob 10 fast keep   => debited
+        begin to capture alice:1 bob 10 fast keep
+        void alice:1                       => voided, 40 released
+    "
     a_capture_of_an_uncommitted_hold_is_judged_by_its_expiry: "
         fund alice 100
         fund bob 1
