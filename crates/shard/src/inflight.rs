@@ -26,7 +26,7 @@ use crate::{
     watcher::{Inquiry, Interest, Stopwatch, Submission, Wait, Watcher},
 };
 
-const RESTORED_SINCE: &str = "that ticket is from before a restore, and the backup lacks its payment; \
+const RESTORED_SINCE: &str = "that ticket seems to be from before a restore that lost its payment; \
     look the ID up without the ticket, and send the payment again if it is not found";
 
 pub(crate) struct InFlightTable {
@@ -402,10 +402,13 @@ impl InFlightTable {
         })
     }
 
-    /// Whether the ticket is from before a restore, and the books do not tell its payment's end. That
+    /// Whether the ticket may be from before a restore, and the books do not tell its payment's end. That
     /// payment may have completed, so it must not be called reverted, and may be sent again.
     fn was_lost_in_restore(&self, cx: &Context, Ticket { transfer, seal }: &Ticket) -> bool {
-        seal.term >> EPOCH_SHIFT != self.term >> EPOCH_SHIFT
+        // Clusters that are restored from one backup share their epoch and their secret.
+        let may_be_foreign = cx.books.is_recovering()
+            && self.entries.get(&transfer.id).is_none_or(|entry| entry.credit.is_none());
+        (may_be_foreign || seal.term >> EPOCH_SHIFT != self.term >> EPOCH_SHIFT)
             && match cx.books.outcome(&transfer.id, cx.archive) {
                 Some((decided, status, _)) => {
                     transfer.is_superseded_by(&decided, &status)

@@ -2,11 +2,12 @@
 
 use serde_json::json;
 use tempfile::TempDir;
+use tollgate_client::new_key;
 
 use super::{Http, has};
 use crate::{
     backup::replace,
-    harness::{Dev, until},
+    harness::{Dev, copy_folder, until},
 };
 
 async fn back_up(dev: &Dev) -> TempDir {
@@ -68,6 +69,24 @@ async fn a_capture_comes_back_although_its_hold_has_expired() {
     http.post("/v1/transfers", capture).await.problem(409, "recovering");
     has(&http.pay("parcel", alice, bob, 60, "safe").await, json!({"status": "completed"}));
     assert_eq!(dev.finals([alice, bob]).await, [40, 60]);
+}
+
+#[tokio::test]
+async fn a_ticket_from_an_earlier_restore_of_the_same_backup_uses_up_no_id() {
+    let dev = Dev::start(1, 3).await;
+    let (alice, bob) = (dev.wallet(0, 1_000).await, dev.wallet(0, 0).await);
+    let (kept, copy) = (back_up(&dev).await, TempDir::new().unwrap());
+    copy_folder(&kept.path().join("backup"), &copy.path().join("backup"));
+    let (dev, http) = restore(dev, &kept).await;
+    let pay = async || http.pay(&new_key().to_string(), alice, bob, 1, "instant").await;
+    let paid = until(pay, |answer| answer["ticket"].is_string()).await;
+    let [key, ticket] = ["key", "ticket"].map(|name| paid[name].as_str().unwrap());
+
+    let (_dev, http) = restore(dev, &copy).await;
+    let path = format!("/v1/transfers/{alice}:{key}?ticket={ticket}");
+    http.get(&path).await.problem(422, "invalid_input");
+    has(&http.pay(key, alice, bob, 1, "safe").await, json!({"status": "completed"}));
+    has(&http.get(&path).await.ok(), json!({"status": "completed"}));
 }
 
 #[tokio::test]
