@@ -443,6 +443,18 @@ fn a_leader_whose_lease_has_lapsed_serves_a_valid_token_once_a_majority_answers(
     assert!(matches!(shard.answer(sent), Ok(Reply::Answer(_))));
 }
 
+#[test]
+fn a_replaced_leader_does_not_call_a_new_token_invalid() {
+    let mut shard = Shard::start();
+    let old = shard.leader();
+    (shard.cut_off, shard.is_paused) = (Some(old), true);
+    shard.ask(OPERATOR, grant("new", &Scope::ALL)).unwrap();
+    shard.replicas[old].handle_call(shard.now, OPERATOR, Call::Token(Some("new".into())));
+    let sent = shard.send(old, OPERATOR, submit("rent", Kind::Payment(wallet(2)), 1, Tier::Safe));
+    shard.is_paused = false;
+    assert_eq!(shard.answer(sent), Err(Refusal::Undecided));
+}
+
 /// The lease comes back before the read index passes, or more payments wait than a turn serves reads.
 #[test]
 fn a_payment_that_has_found_the_lease_lapsed_is_not_overtaken() {
