@@ -455,6 +455,15 @@ fn a_replaced_leader_does_not_call_a_new_token_invalid() {
     assert_eq!(shard.answer(sent), Err(Refusal::Undecided));
 }
 
+#[test]
+fn a_set_that_changes_nothing_is_not_logged_as_an_act() {
+    let mut shard = Shard::start();
+    let leader = shard.leader();
+    let before = shard.replicas[leader].books().admin_acts().len();
+    shard.ask(OPERATOR, Request::Set(Vec::new())).unwrap();
+    assert_eq!(shard.replicas[leader].books().admin_acts().len(), before);
+}
+
 /// The lease comes back before the read index passes, or more payments wait than a turn serves reads.
 #[test]
 fn a_payment_that_has_found_the_lease_lapsed_is_not_overtaken() {

@@ -92,7 +92,10 @@ impl Admin {
         let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
         self.admit_change(cx.now, caller.session, Request::Set(changes.clone()))?;
         self.begin(permit, None);
-        self.record(cx.now, commons, caller, describe_set(&changes));
+        // Commands send an empty one only to wait for the log.
+        if !changes.is_empty() {
+            self.record(cx.now, commons, caller, describe_set(&changes));
+        }
         commons.proposer.push_urgent(Op::Set(changes));
         self.is_setting = true;
         Ok(())
