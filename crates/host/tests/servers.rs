@@ -818,7 +818,7 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
     servers.run(SECOND);
     assert_eq!(servers.wallets(0), 100);
 
-    // Holds still get an eighth of the pool, and each counts as four wallets.
+    // Holds still get an eighth of the pool, and each counts as eleven wallets.
     for key in 0..20 {
         let (kind, amount) = if key == 0 {
             (Kind::Issue, 100)
@@ -831,5 +831,5 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
         servers.run(SECOND / 5);
     }
     let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();
-    assert_eq!(leader.books().hold_count(), 10);
+    assert_eq!(leader.books().hold_count(), 4);
 }
