@@ -16,4 +16,6 @@ The gateway's five limits are now one type, in which a token may hold four times
 
 **Still possible.** A token that is not tied can use up the room for wallets or holds, or fill a shard with payments. A checkpoint's copy of the wallets and the replay at a start are outside the budget.
 
+**Holds.** An independent tester of this fix (a model) took a server of 1 GiB to 1,790 MiB, with holds that had the longest keys and references. A hold counted as four wallets, and now counts as eleven. So the default budget has room for about 4 million holds.
+
 **Tests.** `a_shard_stops_growing_once_any_of_its_servers_is_full` in `crates/host/tests/servers.rs`, `a_token_that_has_all_its_streams_leaves_some_for_others` in `crates/cli/tests/cluster/http/access.rs`, and the test in `crates/gateway/src/budget.rs`.

@@ -30,7 +30,8 @@ impl Books {
 
     /// How many wallets would take about as much memory as these wallets and holds do.
     pub fn size_in_wallets(&self) -> u64 {
-        const WALLETS_PER_HOLD: u64 = 4;
+        // With the longest key and reference, a hold takes about 680 bytes.
+        const WALLETS_PER_HOLD: u64 = 11;
         self.wallet_count() + WALLETS_PER_HOLD * self.hold_count()
     }
 
