@@ -4,6 +4,9 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 
 | known issue | kind | tests |
 |---|---|---|
+| [A lowered retention takes four times the difference to take effect](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 411](bug-411-lowered-retention-is-slow.md) | `a_lowered_retention_takes_effect_at_the_next_step` |
+| [A past balance expires up to 5 s early](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 408](bug-408-past-balance-expires-early.md) | `a_time_just_after_the_horizon_has_a_balance` |
+| [A refused token exits with 3](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 397](bug-397-refused-token-exits-3.md) | `a_refused_token_exits_as_the_guide_says` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 184](bug-184-one-broken-path-held-up-all-shards.md) | `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut`, `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers` |

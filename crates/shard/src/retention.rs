@@ -198,7 +198,9 @@ impl KeyRules {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Stage, Transfer, VERSION_18};
+    use tollgate_ledger::{
+        Amount, Kind, MemoryArchive, Period, Reason, Stage, Transfer, VERSION_18,
+    };
 
     use super::*;
 
@@ -285,6 +287,39 @@ mod tests {
         retention.floor_ms = NOW - 2 * DAY;
         retention.step(now + Duration::from_millis(4 * MINUTE), NOW, books.horizon());
         assert_eq!(retention.floor_ms, NOW - 2 * DAY + 5 * MINUTE);
+    }
+
+    /// A known issue (bug 411).
+    #[test]
+    #[should_panic(expected = "the floor is 28 days behind")]
+    fn a_lowered_retention_takes_effect_at_the_next_step() {
+        let (mut books, now) = (books_with_one_id(), Instant::now());
+        books.apply(&Op::Forget(NOW - 30 * DAY), NOW, &mut MemoryArchive::default()).unwrap();
+        let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
+        let mut retention = Retention::new(now, &settings, &books);
+        retention.step(now + STEP_MAX, NOW, books.horizon());
+        let days = (NOW - DAY - retention.floor_ms) / DAY;
+        assert!(days == 0, "the floor is {days} days behind");
+    }
+
+    /// A known issue (bug 408).
+    #[test]
+    #[should_panic(expected = "it counts as forgotten")]
+    fn a_time_just_after_the_horizon_has_a_balance() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let ops = [
+            (Op::Begin(1, [0; 32], 1), NOW),
+            (Op::Forget(1), NOW),
+            (Op::Begin(2, [0; 32], 1), NOW + DAY),
+            (Op::Forget(NOW + MINUTE), NOW + DAY),
+        ];
+        ops.iter().for_each(|(op, at_ms)| books.apply(op, *at_ms, &mut archive).unwrap());
+        let mut search =
+            books.search_span(Period { from_ms: None, to_ms: Some(NOW + MINUTE + 2_000) });
+        while search.needs().is_some() {
+            search.take(NOW + DAY);
+        }
+        search.found().expect("it counts as forgotten");
     }
 
     #[test]

@@ -256,3 +256,12 @@ async fn a_shard_without_a_majority_fails_the_audit_and_shows_in_the_status() {
     dev.ready().await.unwrap();
     dev.run("audit").await.says(0, "balanced");
 }
+
+/// A known issue (bug 397).
+#[tokio::test]
+#[should_panic(expected = "left: Some(3)")]
+async fn a_refused_token_exits_as_the_guide_says() {
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let ran = dev.command("wallet show 1 --token wrong").output().await.unwrap();
+    assert_eq!(ran.status.code(), Some(1));
+}
