@@ -17,6 +17,8 @@ A first attempt began each stream with one full piece. That passed at 40 Mbit/s,
 
 The messages are unchanged. The same case now takes 8 s and 37 MB.
 
+**Still open.** At 10 Mbit/s the case takes 34 s and 42 MB. At 3 Mbit/s pieces are now taken, but no replica had caught up after 900 s. Only a third of the link's bytes were pieces, and fetches were dropped while their pieces came in time. A guess, not shown: heartbeats queue, so replicas' urgency changes and they take each other's turns.
+
 **Cost.** A large copy takes about six more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends.
 
 **Tests.** `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout`, `little_waits_on_a_slow_path_and_a_long_one_is_filled` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.
