@@ -831,5 +831,6 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
         servers.run(SECOND / 5);
     }
     let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();
-    assert_eq!(leader.books().hold_count(), 4);
+    // The fourth fills it, and one more comes before the follower next reports.
+    assert_eq!(leader.books().hold_count(), 5);
 }
