@@ -26,3 +26,5 @@ The remaining settings only pace work.
 **Cost.** Two bytes in each acknowledgment, and a log entry for each revision. With a heartbeat of a second or more, an idle leader's lease lapses between heartbeats. Once the file has been revised, a restart that waited 250 ms for a possible lease waits one second. The logged rules and the stated lease need version 18.
 
 **Tests.** `replica/src/replica/changed_settings.rs`, `moves_that_crossed_an_edit_do_not_undo_it` in `wire`, and the two tests of unequal timeouts in `consensus/tests/shard/elections.rs`.
+
+**Still open.** An independent tester of this fix (a model) showed that two files of `288e0d4b` with one revision and different settings survive the upgrade. Each shard then logs the settings of its own leader. A new revision should end that. No fix has been tried, and it has no test yet.

@@ -21,3 +21,5 @@
 **What a tester found in the first fix.** The guide had all wallets opened first, which paid a leg that had come back. And two clusters from one backup share an epoch, so the first one's ticket was reverted by the second. Now no ticket decides anything during a recovery. After it, such a ticket still says `reverted` if its payment was not recovered.
 
 **Tests.** `cli/tests/cluster/http/recovery.rs`, and `tickets_outlive_two_restores_and_what_came_after_the_cut_is_left_undecided`.
+
+**Cancels.** An independent tester of this fix (a model) found that a cancel still used up an ID. It now gets `recovering` too.

@@ -316,6 +316,9 @@ impl Transfers {
         }
         if !self.inflight.contains(&id) || self.inflight.is_unaccepted(&id) {
             self.key_rules().check_new(cx.books, &id)?;
+            if cx.books.is_recovering() {
+                return Err(Refusal::Recovering(Reason::Cancelled));
+            }
             self.check_load(cx, commons)?;
         }
         let displaced = self.interrupt(cx.now, &id);

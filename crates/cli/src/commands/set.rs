@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tollgate_client::Error;
 use tollgate_ledger::ShardId;
@@ -49,12 +49,18 @@ pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
         check_all(&replies).context("the change is not in force everywhere; run this again")?;
     }
     let statuses = client.ask_all(Request::Status).await;
+    let mut is_split = false;
     for (name, values) in in_force(&statuses) {
         if changes.is_empty() || changes.iter().any(|(changed, _)| *changed == name) {
+            is_split |= values.len() > 1 && values.keys().any(|&(_, overridden)| overridden);
             print(&name, values, format);
         }
     }
     check_all(&statuses).context("not every leader has said what it goes by")?;
+    ensure!(
+        changes.is_empty() || !is_split,
+        "another change has crossed this one, and the shards differ; run this again"
+    );
     Ok(Exit::Done)
 }
 

@@ -265,3 +265,16 @@ async fn a_refused_token_exits_as_the_guide_says() {
     let ran = dev.command("wallet show 1 --token wrong").output().await.unwrap();
     assert_eq!(ran.status.code(), Some(1));
 }
+
+#[tokio::test]
+async fn two_changes_of_one_setting_do_not_both_succeed_if_the_shards_differ_afterwards() {
+    let dev = Dev::start_with(16, 1, |config| config.machines = Some(4)).await;
+    for _ in 0..100 {
+        let set = |line| dev.command(line).output();
+        let (one, other) = tokio::join!(set("set caps.amount=1"), set("set caps.amount=2"));
+        if one.unwrap().status.success() && other.unwrap().status.success() {
+            let shown = String::from_utf8(set("set").await.unwrap().stdout).unwrap();
+            assert!(!shown.contains("only on shards"), "{shown}");
+        }
+    }
+}

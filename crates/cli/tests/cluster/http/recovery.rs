@@ -39,6 +39,7 @@ async fn nothing_uses_up_an_id_until_the_recovery_is_ended() {
         assert!(problem["detail"].as_str().unwrap().contains(reason), "{problem}");
     };
     is_spared(&rent, "unknown_payee").await;
+    http.post("/v1/transfers/cancel", &rent).await.problem(409, "recovering");
     is_spared(&change, "unknown_payer").await;
     http.post("/v1/wallets", json!({"id": bob})).await.ok();
     is_spared(&rent, "payer_frozen").await;
