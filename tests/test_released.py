@@ -95,7 +95,9 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
                 path.write_text(text)
         before, cluster.binary = stored_bytes(tmp_path), build(commit)
         launch(cluster)
-        logs = list(tmp_path.glob("**/*.log"))
+        # Since d3b4137, `up` refuses before it starts a server.
+        has_servers = commit == "d3b4137" or cluster.file["dev"]
+        logs = list(tmp_path.glob("**/logs/*.log" if has_servers else "m?.log"))
         refusal = {"d3b4137": "reads format 13", "288e0d4b": "reads formats 13 to 14"}[commit]
         wait_until(
             "it has refused",
