@@ -15,6 +15,9 @@ A refused payment keeps its place for `funds_wait_ms`. If a shard is away, or no
 **A second tester** (a model) then found two more cases. A payment was rejected ahead of a waiting final capture that would have freed its money, which the fix had made possible. And a void still passed waiting captures.
 Both now wait, as `a_payment_waits_for_what_an_earlier_final_capture_releases` and `a_void_waits_for_earlier_captures` show. A void has no place in the line, so captures that never stop waiting can put it off until it gets a 503.
 
+It also found that funded rows which had no room to wait got `overloaded`, and a later row took their money. To keep a place for each would take the very room that is missing.
+So once that happens, the same token's later debits of that wallet get `overloaded` too, until its line has emptied. The test is `no_payment_passes_those_of_its_wallet_that_found_no_room_to_wait`.
+
 **Not fixed.** Places are in the leader's memory. After a change of leader, or a slow resend, payments are taken in the order in which they arrive again.
 
 **Tests.** The oracle now judges each debit when it commits. Random seeds catch the planted `no-claims` at seed 0, and with a new kind of life `newcomer-turned-away` at seed 62.

@@ -467,3 +467,19 @@ fn a_flood_has_one_turn_of_reads_on_the_disk_and_shares_it_with_others() {
         assert!(leader.answers.iter().any(|answer| answer.1 == number && answer.2.is_ok()));
     }
 }
+
+#[test]
+fn no_payment_passes_those_of_its_wallet_that_found_no_room_to_wait() {
+    let mut leader = Leader::start(Scope::Transfer);
+    leader.send(PAYER, submit("overdraft", Kind::Payment(wallet(BOB)), 1 << 41, Tier::Safe));
+    for number in 0..30_000 {
+        leader.send(PAYER, pay(&format!("row{number}"), BOB, Tier::Safe));
+    }
+    let last = || pay("last", BOB, Tier::Safe);
+    assert_eq!(leader.ask(BYSTANDER, last()).0, Err(Refusal::Overloaded));
+    for _ in 0..200 {
+        leader.now += Duration::from_millis(20);
+        leader.turn();
+    }
+    assert!(leader.ask(BYSTANDER, last()).0.is_ok());
+}

@@ -14,6 +14,7 @@ use tollgate_wire::{Refusal, Reply, Settings};
 use crate::{
     Caller, Context,
     admission::{Admission, Decision, Delay, Review},
+    budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
     peer::{
@@ -158,6 +159,9 @@ impl Transfers {
     fn admit(&mut self, cx: &mut Context, commons: &mut Commons, mut submission: Submission) {
         let tried = match self.admission.kept_delay(&submission.transfer) {
             Some(delay) => Err(delay),
+            None if self.admission.follows_overflow(&submission) => {
+                Ok(Decision::Refused(Refusal::Overloaded))
+            }
             None => self.decide(cx, commons, &mut submission),
         };
         let (class, bytes) = match tried {
@@ -170,7 +174,12 @@ impl Transfers {
                 self.inflight.open(id.clone(), None);
                 self.admission.join(cx.now, submission, permit);
             }
-            Err(refusal) => self.refuse(cx, commons, submission, refusal),
+            Err(refusal) => {
+                if let Class::ThrottledPayment | Class::FundedPayment = class {
+                    self.admission.note_overflow(&submission);
+                }
+                self.refuse(cx, commons, submission, refusal);
+            }
         }
     }
 

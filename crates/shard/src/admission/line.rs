@@ -17,7 +17,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Key, Transfer, TransferId};
+use tollgate_ledger::{Key, TokenId, Transfer, TransferId};
 use tollgate_speculation::Mode;
 
 use super::{
@@ -47,6 +47,8 @@ pub(super) struct Line {
     reserved_by_visited: Reservations,
     /// The number of the place that is kept for each refused transfer.
     kept: HashMap<Transfer, u64>,
+    /// The token of a funded transfer that found no room, until all that were ahead of it have left.
+    pub overflowed_by: Option<TokenId>,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
     pub has_news: bool,
@@ -107,6 +109,7 @@ impl Line {
             reserved_by_all: Reservations::default(),
             reserved_by_visited: Reservations::default(),
             kept: HashMap::default(),
+            overflowed_by: None,
             fundings: Fundings::default(),
             has_news: false,
             has_moved: false,
@@ -234,6 +237,7 @@ impl Line {
     /// Says when the next step is wanted, unless the line is empty.
     pub fn end_step(&mut self, now: Instant) -> Option<Instant> {
         self.is_in_step = false;
+        self.overflowed_by = self.overflowed_by.filter(|_| self.has_waiters());
         if self.unvisited > 0 {
             return Some(now);
         }

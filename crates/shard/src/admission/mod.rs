@@ -183,6 +183,20 @@ impl Admission {
         self.lines.get_mut(&transfer.id.wallet)?.kept_delay(transfer)
     }
 
+    /// This transfer has its money, but no room to wait for its turn.
+    pub fn note_overflow(&mut self, Submission { transfer, sender, .. }: &Submission) {
+        if let Some(line) = self.lines.get_mut(&transfer.id.wallet).filter(|it| it.has_waiters()) {
+            line.overflowed_by = Some(sender.caller.token);
+        }
+    }
+
+    /// Whether this one comes after such a transfer, which reserves nothing.
+    #[inline]
+    pub fn follows_overflow(&self, Submission { transfer, sender, .. }: &Submission) -> bool {
+        let line = transfer.payer().and_then(|payer| self.lines.get(&payer));
+        line.is_some_and(|it| it.overflowed_by == Some(sender.caller.token))
+    }
+
     pub fn next_wake(&self) -> Option<Instant> {
         self.agenda.first().map(|&(due, _)| due)
     }
