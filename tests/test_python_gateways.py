@@ -24,6 +24,8 @@ def stream(*events):
 
 
 def healthy(request):
+    if request.path == "/readyz":
+        return reply({"unreachable": []})
     if "events" in request.path:
         return stream({"type": "credited"})
     if "batch" in request.path:
@@ -53,7 +55,7 @@ def test_so_does_a_stream_once_it_has_read_the_other_shards(connect):
     ):
         types = (event.type for event in islice(events, 100) if event.type != "cursor")
         assert list(islice(types, 3)) == ["stalled", "debited", "credited"]
-    assert second.requests[0].path.endswith("cursor=c")
+    assert [it.path for it in second.requests if it.path != "/readyz"] == ["/v1/events?cursor=c"]
 
 
 @both_clients

@@ -118,7 +118,8 @@ test("so does a stream, with its cursor", async () => {
   let asked: string | undefined;
   const other = await serve((request, response) => {
     asked = request.url;
-    refuse(response);
+    if (asked === "/readyz") response.end(JSON.stringify({ unreachable: [] }));
+    else refuse(response);
   });
   await assert.rejects(take(connect({ url: [cutOff, other] }).events(), 100), {
     code: "not_found",
