@@ -1,6 +1,7 @@
 """Every kind of call leaves a gateway that fails it."""
 
 import json
+import socket
 import time
 from contextlib import closing
 from itertools import islice
@@ -56,6 +57,22 @@ def test_so_does_a_stream_once_it_has_read_the_other_shards(connect):
         types = (event.type for event in islice(events, 100) if event.type != "cursor")
         assert list(islice(types, 3)) == ["stalled", "debited", "credited"]
     assert [it.path for it in second.requests if it.path != "/readyz"] == ["/v1/events?cursor=c"]
+
+
+@both_clients
+def test_a_stream_stays_until_another_gateway_reaches_the_shard(connect):
+    with (
+        stub_gateway(cut_off) as first,
+        socket.create_server(("127.0.0.1", 0)) as silent,
+        stub_gateway(lambda _: reply({"unreachable": [0]})) as no_better,
+        stub_gateway(healthy) as last,
+    ):
+        urls = [first.url, f"http://127.0.0.1:{silent.getsockname()[1]}", no_better.url, last.url]
+        with closing(connect(urls).events()) as events:
+            assert "credited" in (event.type for event in islice(events, 600))
+        with silent.accept()[0] as asked:
+            assert b"events" not in asked.recv(1000)
+    assert {it.path for it in no_better.requests} == {"/readyz"}
 
 
 @both_clients

@@ -1,5 +1,6 @@
 // The event stream, resumed from its last cursor whenever a connection ends.
 
+import { setMaxListeners } from "node:events";
 import { createParser, type EventSourceMessage } from "eventsource-parser";
 import * as answers from "./answers.js";
 import type { StreamEvent, TransferEvent } from "./answers.js";
@@ -25,11 +26,8 @@ export interface EventOptions {
 }
 
 const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
-/**
- * Another gateway may reach a shard that has stalled. In case none does, the other shards' events
- * get this long on each connection.
- */
-const STALLED_STAY_MS = 3000;
+/** Another gateway may reach a shard that has stalled. They are asked this often, for this long. */
+const SEARCH_MS = 3000;
 const KNOWN_TYPES = [
   ...answers.transferEvent.shape.type.options,
   ...answers.freezeEvent.shape.type.options,
@@ -56,7 +54,6 @@ export async function* follow(
     (debit !== null && isWanted("any_debit"));
   const pending = new Map<string, TransferEvent>();
   const misconfigured = new Set<Gateway>();
-  const stayMs = router.hasChoice ? STALLED_STAY_MS : Infinity;
   let last: StreamEvent | undefined;
 
   for (;;) {
@@ -64,7 +61,7 @@ export async function* follow(
     const query = { wallet, shard, types: asked?.join(), cursor: last?.cursor ?? options.cursor };
     const before = last;
     try {
-      for await (last of read(gateway, query, deadline, stayMs)) {
+      for await (last of read(gateway, query, deadline, router)) {
         if ("id" in last) {
           const payment = `${last.id} ${String(last.to)} ${last.amount}`;
           if (last.type === "pending" && isWanted("withdrawn")) pending.set(payment, last);
@@ -99,12 +96,14 @@ async function* read(
   gateway: Gateway,
   query: { cursor: string | undefined },
   deadline: Deadline,
-  stalledStayMs: number,
+  router: Router,
 ): AsyncGenerator<StreamEvent, never> {
   const messages: EventSourceMessage[] = [];
   const parser = createParser({ onEvent: (message) => messages.push(message) });
   const decoder = new TextDecoder();
   const connection = new AbortController();
+  // A search listens once for each gateway.
+  setMaxListeners(0, connection.signal);
   const abort = (): void => {
     connection.abort();
   };
@@ -112,7 +111,8 @@ async function* read(
   deadline.signal?.addEventListener("abort", abort);
   const timer = deadline.leftMs < Infinity ? setTimeout(abort, deadline.leftMs) : undefined;
   let cursor = query.cursor ?? "";
-  let leaveAt = Infinity;
+  const stalled = new Set<number>();
+  let searchAt = Infinity;
   try {
     for await (const chunk of gateway.stream(query, connection.signal)) {
       parser.feed(decoder.decode(chunk, { stream: true }));
@@ -121,15 +121,22 @@ async function* read(
         if (event === "error") throw new TollgateError(gateway.decode(answers.problem, data));
         cursor = id ?? cursor;
         if (!KNOWN_TYPES.includes(event)) continue;
-        yield Object.assign(gateway.decode(answers.streamEvent, data), { cursor });
-        if (performance.now() >= leaveAt) {
-          const detail = `${gateway.address} cannot reach a shard`;
-          throw new TollgateError({ code: "unreachable", detail });
+        const decoded = gateway.decode(answers.streamEvent, data);
+        yield Object.assign(decoded, { cursor });
+        if (decoded.type === "stalled") {
+          stalled.add(decoded.shard);
+          searchAt = Math.min(searchAt, performance.now() + SEARCH_MS);
+        } else if ("number" in decoded && decoded.number !== null) stalled.delete(decoded.shard);
+        if (stalled.size > 0 && performance.now() >= searchAt) {
+          searchAt = performance.now() + SEARCH_MS;
+          const search = new Deadline(SEARCH_MS, connection.signal);
+          router.findBetter(gateway, [...stalled], search).then(abort, () => undefined);
         }
-        if (event === "stalled") leaveAt = Math.min(leaveAt, performance.now() + stalledStayMs);
       }
     }
   } finally {
+    // This ends a search that is under way.
+    if (searchAt < Infinity) abort();
     clearTimeout(timer);
     deadline.signal?.removeEventListener("abort", abort);
   }

@@ -2,11 +2,13 @@
 // transfer has a key. A hint only chooses among the gateways that the user gave, so no answer can
 // draw the token elsewhere.
 
+import { readiness } from "./answers.js";
 import type { Deadline } from "./deadline.js";
 import { caught, type TollgateError, uncommitted, withEffect } from "./error.js";
 import { type Gateway, type Request, SILENCE_MAX_MS } from "./gateway.js";
 
 const HINT = /^(?<address>\S+); shard=(?<shard>\d{1,4}); shards=(?<shards>[1-9]\d{0,3})$/;
+const REACH = readiness.pick({ unreachable: true });
 const AVOID_MS = 10_000;
 /** For a gateway that was chosen only to save time. The next try is patient. */
 const HINTED_PATIENCE_MS = 500;
@@ -92,6 +94,17 @@ export class Router {
     }
     if (error.code !== "bad_gateway") return error.transient;
     return misconfigured.add(gateway).size < this.#gateways.length;
+  }
+
+  /** Makes another gateway that reaches one of `shards` the usual one. It rejects if none does. */
+  async findBetter(current: Gateway, shards: number[], deadline: Deadline): Promise<void> {
+    const request = { method: "GET", path: "/readyz", answer: REACH } as const;
+    const ask = async (gateway: Gateway): Promise<Gateway> => {
+      const { answer } = await gateway.send(request, deadline, deadline.totalMs);
+      if (shards.some((shard) => !answer.unreachable.includes(shard))) return gateway;
+      throw new Error(`${gateway.address} does no better`);
+    };
+    this.#usual = await Promise.any(this.#gateways.filter((each) => each !== current).map(ask));
   }
 
   async close(): Promise<void> {

@@ -106,8 +106,8 @@ test("a batch leaves a gateway that cannot reach its shard", async () => {
   assert.equal(result?.status, 404);
 });
 
-test("so does a stream, with its cursor", async () => {
-  const cutOff = await serve(async (_, response) => {
+function serveStalled(): Promise<string> {
+  return serve(async (_, response) => {
     response.writeHead(200, { "content-type": "text/event-stream" });
     response.write(`id: c\nevent: stalled\ndata: {"type":"stalled","shard":0}\n\n`);
     while (!response.destroyed) {
@@ -115,6 +115,10 @@ test("so does a stream, with its cursor", async () => {
       await sleep(100);
     }
   });
+}
+
+test("so does a stream, with its cursor", async () => {
+  const cutOff = await serveStalled();
   let asked: string | undefined;
   const other = await serve((request, response) => {
     asked = request.url;
@@ -125,6 +129,25 @@ test("so does a stream, with its cursor", async () => {
     code: "not_found",
   });
   assert.equal(asked, "/v1/events?cursor=c");
+});
+
+test("a stream stays until another gateway reaches the shard", async () => {
+  const asked = new Set<string | undefined>();
+  const url = [
+    await serveStalled(),
+    await serve((request) => asked.add(request.url)),
+    await serve((request, response) => {
+      asked.add(request.url);
+      response.end(JSON.stringify({ unreachable: [0] }));
+    }),
+    await serve((request, response) => {
+      if (request.url === "/readyz") response.end(JSON.stringify({ unreachable: [] }));
+      else refuse(response);
+    }),
+  ];
+  await assert.rejects(take(connect({ url }).events(), 600), { code: "not_found" });
+  asked.delete("/readyz");
+  assert.deepEqual([...asked], []);
 });
 
 test("a read of many wallets fits in the URL that a proxy allows", async () => {

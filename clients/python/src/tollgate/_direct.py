@@ -13,13 +13,14 @@ from contextlib import suppress
 from math import inf
 from socket import socket
 from time import monotonic
+from urllib.parse import urljoin
 
 import httpx
 from httptools import HttpParserCallbackError, HttpResponseParser
 
 from ._deadline import PATIENCE_S
 from ._dial import dial
-from ._route import NETWORK_ERRORS, Response, failure, media_type, port_of
+from ._route import NETWORK_ERRORS, READY_PATH, Response, failure, media_type, port_of
 from ._settings import Settings
 from ._waiting import WOULD_BLOCK, Waiter
 
@@ -78,7 +79,8 @@ class DirectRoute:
         self._close_idle(before=inf)
 
     def _encode(self, method: str, path: str, body: bytes) -> bytes:
-        head = f"{method} {self._prefix}{path} HTTP/1.1\r\n{self._headers}"
+        target = urljoin(self._prefix, path) if path == READY_PATH else self._prefix + path
+        head = f"{method} {target} HTTP/1.1\r\n{self._headers}"
         if body:
             head += f"content-type: application/json\r\ncontent-length: {len(body)}\r\n"
         return b"%b\r\n%b" % (head.encode(), body)

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import random
-from collections.abc import AsyncIterator, Callable, Collection
+from collections.abc import AsyncIterator, Collection
 from math import inf
 from time import monotonic
 from typing import NamedTuple
@@ -17,16 +17,17 @@ from ._sender import Network, Sender, with_query
 from ._types import Event, TollgateError
 
 _ENDS_OF_PENDING = ("credited", "completed", "withdrawn", "reverted")
-# Another gateway may reach a shard that has stalled. In case none does, the other shards' events
-# get this long on each connection.
+# Another gateway may reach a shard that has stalled. A search for one holds up the other shards'
+# events, so they get this long before the first, and between two.
 _STALLED_STAY_S = 3.0
+_BETWEEN_SEARCHES_S = 8.0
 
 
 class _Connection(NamedTuple):
     network: Network
     response: httpx.Response
     messages: AsyncIterator[ServerSentEvent]
-    report_break: Callable[[], None]
+    gateway: int
 
 
 def events(
@@ -72,8 +73,8 @@ class Events:
         self._connection: _Connection | None = None
         self._has_failed = False
         self._lasting_error: TollgateError | None = None
-        self._has_stalled = False
-        self._leave_at = inf
+        self._stalled: set[int] = set()
+        self._search_at = inf
 
     async def next(self) -> Event:
         if self._connection and self._connection.network is not self._sender.network():
@@ -95,7 +96,7 @@ class Events:
                 if not error.transient:
                     self._lasting_error = error
                 elif self._connection:
-                    self._connection.report_break()
+                    self._sender.shun(self._connection.gateway)
             self._has_failed = True
             await self.disconnect()
 
@@ -106,24 +107,28 @@ class Events:
 
     async def _receive(self) -> Event:
         connection = self._connection or await self._connect()
-        if self._has_stalled and len(connection.network.routes) > 1:
-            if monotonic() >= self._leave_at:
+        if self._stalled and monotonic() >= self._search_at:
+            if await self._sender.find_better(connection.gateway, self._stalled):
                 raise unreachable("the gateway cannot reach a shard", sent=True)
-            self._leave_at = min(self._leave_at, monotonic() + _STALLED_STAY_S)
+            self._search_at = monotonic() + _BETWEEN_SEARCHES_S
         event = await _read(connection)
-        self._has_stalled |= event.type == "stalled"
+        if event.type == "stalled":
+            self._stalled.add(event.json["shard"])
+            self._search_at = min(self._search_at, monotonic() + _STALLED_STAY_S)
+        elif self._stalled and event.json.get("number") is not None:
+            self._stalled.discard(event.json["shard"])
         return event
 
     async def _connect(self) -> _Connection:
-        self._has_stalled, self._leave_at = False, inf
+        self._stalled, self._search_at = set(), inf
         network = self._sender.network()
         if self._has_failed:
             await network.waiter.sleep(random.uniform(0.1, 1.0))
         path = with_query("events", **self._query, cursor=self._cursor)
-        response, report_break = await self._sender.stream(path)
+        response, gateway = await self._sender.stream(path)
         response.encoding = "utf-8-sig"
         messages = EventSource(response).aiter_sse()
-        self._connection = _Connection(network, response, messages, report_break)
+        self._connection = _Connection(network, response, messages, gateway)
         return self._connection
 
     def _note(self, event: Event) -> Event:

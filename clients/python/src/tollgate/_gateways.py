@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import httpx
 
@@ -29,6 +29,7 @@ class Gateways:
         self._shards = 1
         self._hinted: dict[int, int | None] = {}
         self._shunned_until: dict[int, float] = {}
+        self._turn = 0
 
     def hinted(self, wallet: int) -> int | None:
         """The one beside the wallet's leader, if it is known and has not failed lately."""
@@ -42,6 +43,14 @@ class Gateways:
         if self.count > 1 and (hint := _HINT.fullmatch(header)):
             self._shards = int(hint[3])
             self._hinted[int(hint[2])] = self._by_address.get(hint[1].lower())
+
+    def others(self, gateway: int) -> Iterator[int]:
+        """All but this one, from where the last such round was broken off."""
+        first = self._turn
+        for step in range(self.count):
+            if (other := (first + step) % self.count) != gateway:
+                self._turn = other + 1
+                yield other
 
     def shun(self, gateway: int) -> None:
         """Notes that one has failed."""

@@ -11,6 +11,8 @@ from httptools import HttpParserError, HttpParserUpgrade
 from ._types import TollgateError
 
 NETWORK_ERRORS = (OSError, httpx.RequestError, HttpParserError, HttpParserUpgrade)
+# Paths start from /v1/, and only this one is outside it.
+READY_PATH = "../readyz"
 # What OpenSSL says of a peer that speaks no TLS, or none that it accepts.
 _NO_COMMON_TLS = ("WRONG_VERSION_NUMBER", "RECORD_LAYER_FAILURE", "UNSUPPORTED_PROTOCOL")
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import json
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any, NamedTuple
@@ -23,13 +24,15 @@ from ._direct import DirectRoute
 from ._gateways import Gateways
 from ._httpx import HttpxRoute, needs_httpx
 from ._pools import separate_pools
-from ._route import NETWORK_ERRORS, Response, Route, failure, media_type, unreachable
+from ._route import NETWORK_ERRORS, READY_PATH, Response, Route, failure, media_type, unreachable
 from ._settings import Settings
 from ._types import MISDIRECTED, Json, TollgateError
 from ._waiting import Belongings, Waiter
 
 # For a gateway that was chosen only to save time. The next try is patient.
 _HINTED_PATIENCE_S = 0.5
+# How long a gateway has to say which shards it reaches. After that long no other is asked.
+_SEARCH_S = 2.0
 # Unlike orjson, this passes a number that is too large on to the gateway, which refuses that row.
 _encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
 
@@ -131,8 +134,8 @@ class Sender:
         finally:
             waiter.leave()
 
-    async def stream(self, path: str) -> tuple[httpx.Response, Callable[[], None]]:
-        """Opens an event stream. Gives it, and what to call if it breaks."""
+    async def stream(self, path: str) -> tuple[httpx.Response, int]:
+        """Opens an event stream. Gives it, and the gateway to shun if it breaks."""
         gateway = first = self._gateways.usual
         while True:
             try:
@@ -141,7 +144,25 @@ class Sender:
             except TollgateError as error:
                 self._gateways.shun(gateway)
                 gateway = self._next_or_raise(gateway, first, error)
-        return response, lambda: self._gateways.shun(gateway)
+        return response, gateway
+
+    def shun(self, gateway: int) -> None:
+        self._gateways.shun(gateway)
+
+    async def find_better(self, current: int, shards: set[int]) -> bool:
+        """Looks for another gateway that reaches one of `shards`, and makes it the usual one."""
+        routes, end = self.network().routes, monotonic() + _SEARCH_S
+        for gateway in self._gateways.others(current):
+            with suppress(TollgateError):
+                response = await routes[gateway].exchange(
+                    "GET", READY_PATH, b"", _SEARCH_S, monotonic() + _SEARCH_S
+                )
+                _read(response, lambda _, it: not shards <= set(it["unreachable"]), None)
+                self._gateways.usual = gateway
+                return True
+            if monotonic() >= end:
+                break
+        return False
 
     async def _ask(
         self,
