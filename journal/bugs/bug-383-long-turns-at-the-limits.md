@@ -15,3 +15,5 @@ With development builds on four cores of an overloaded host, the full windows co
 **Cost.** A long backlog takes one commit of the receiver for each run, so 700,000 receipts took 5.3 to 9.3 s, against 3.0 to 8.3 s before. The first change of a token after a checkpoint still copies the list once.
 
 **Tests.** `a_link_opens_with_a_run_of_receipts_for_each_report_and_nothing_overtakes_them`, `a_clone_copies_no_tokens_and_no_acts`, and bug 349's test, which reads 1,000 weights. The other documented limits were not tried.
+
+**A regression**, found by an independent tester (a model). With 32 shards a run was 256 receipts even if only one peer had a backlog. So 99,000 needed 387 round trips and commits, which took 13.8 s at `--rtt 15ms`, against under 0.1 s in `288e0d4b`. A run is now at least a hundredth of the backlog that the link opened with, and that case took 3.7 s, twice. A larger floor would have lengthened turns at the default window too, and a sender cannot know which other peers have a backlog. The cost is that each peer with a full window of 100,000 sends 1,000 at once, so more than eight of them exceed the 8,192. Seven took 5.3 to 6.4 s in three runs, and cost no leader. Fifteen cost none either, but their 1,500,000 receipts took 11.1 s on four cores (14.3 s before; one run each), which is still over the 10 s. More were not tried. The test is `only_a_long_backlog_goes_in_longer_runs`.

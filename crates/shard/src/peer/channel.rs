@@ -20,6 +20,8 @@ const REPORTS_MAX: usize = 64;
 /// and the least that each may. A leader takes a frame in one turn, and must not miss its heartbeats.
 const OPENING_RECEIPTS_MAX: u64 = 8_192;
 const OPENING_RUN_MIN: u64 = 256;
+/// Each run costs a round trip and a commit, so a backlog that would need more goes in longer runs.
+const OPENING_RUNS_MAX: u64 = 100;
 
 /// The two ends of a channel differ on the receipts so far.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,8 +36,10 @@ pub(crate) struct ChannelEnd {
     queued: u64,
     reported: u64,
     returned: u64,
-    /// The last of our receipts that was written before the present link opened.
+    /// The last of our receipts that was written before the present link opened, and how many were
+    /// unreported then.
     opened_with: u64,
+    opening_backlog: u64,
     /// The peer's reports that cover a return which has not committed here.
     reports: VecDeque<Report>,
     /// Set until the peer first answers in this term, or this time has come. It may have counted this
@@ -59,6 +63,7 @@ impl ChannelEnd {
             reported: channel.settled(),
             returned: 0,
             opened_with: 0,
+            opening_backlog: 0,
             reports: VecDeque::new(),
             first_contact_by: Some(now + FIRST_CONTACT_TIMEOUT),
             received: channel.received,
@@ -100,12 +105,14 @@ impl ChannelEnd {
     /// A new link must carry every unreported receipt again.
     pub(super) fn rewind(&mut self, channel: &Channel) {
         (self.queued, self.opened_with) = (self.reported, channel.sent.sequence);
+        self.opening_backlog = self.opened_with.saturating_sub(self.reported);
     }
 
     /// Those of them that wait until the peer has reported more. Any report counts, since one that
     /// waits for a return may be waiting for the peer's own withheld receipts.
     pub(super) fn withheld(&self, shards: u16) -> RangeInclusive<u64> {
-        let run = (OPENING_RECEIPTS_MAX / u64::from(shards)).max(OPENING_RUN_MIN);
+        let share = (OPENING_RECEIPTS_MAX / u64::from(shards)).max(OPENING_RUN_MIN);
+        let run = share.max(self.opening_backlog.div_ceil(OPENING_RUNS_MAX));
         self.taken().1.saturating_add(run + 1)..=self.opened_with
     }
 
@@ -261,5 +268,29 @@ mod tests {
         let mut end = ChannelEnd::new(Instant::now(), books.channel(1));
         assert_eq!(end.take_receipt(&books, 1, &receipt, false), Err(Disagreement));
         assert_eq!(end.taken(), (Head::default(), 0));
+    }
+
+    /// The lengths of the runs in which a new link carries this many receipts.
+    fn runs(shards: u16, backlog: u64) -> Vec<u64> {
+        let mut channel = Books::new(0, shards).channel(1).clone();
+        let mut end = ChannelEnd::new(Instant::now(), &channel);
+        channel.sent.sequence = backlog;
+        end.rewind(&channel);
+        let (mut runs, mut through) = (Vec::new(), Head::default());
+        while through.sequence < backlog {
+            let last = backlog.min(end.withheld(shards).start() - 1);
+            runs.push(last - through.sequence);
+            through.sequence = last;
+            end.take_report(Report { through, last_return: 0 });
+        }
+        runs
+    }
+
+    #[test]
+    fn only_a_long_backlog_goes_in_longer_runs() {
+        for shards in [32, 1_024] {
+            assert_eq!(runs(shards, 100_000), [1_000; 100]);
+            assert_eq!(runs(shards, 10_240), [256; 40]);
+        }
     }
 }
