@@ -6,11 +6,8 @@
 
 **Cause.** The books kept 1,024 such IDs by name. The next one dated all later history instead.
 
-**Fix.** From version 18 the books keep all of them by name. The leader bounds that, by refusing further ones once there are 16,384, or 1,024 before version 18.
-We rejected barring whole ranges of dates, since right keys would be refused when those dates came.
+**Partial fix.** From version 18 the books keep 16,384 by name. Beyond that the bug remains, and a shard that had passed the old limit stays as it is.
 
-**Cost.** A client whose clock stays over a day ahead is refused in the end, even without a retention. A shard that had passed the old limit stays as it is, because it has not kept the names.
+**What failed.** We first refused further such keys. A tester (a model) showed that one in 16 hashes in a UUID's shape looks like one, so valid keys were refused for good on clusters without a retention. Keeping every name would take those clusters' memory without bound. Barring ranges of dates would refuse right keys when those dates came.
 
-**Test.** `keys_from_the_future_never_date_the_history_and_are_refused_before_they_fill_the_memory`.
-
-**The TypeScript client.** `newKey` called `v7()` of the `uuid` package, whose date never goes back. After a clock that was two hours ahead had been corrected, every new key still got `invalid_key`. It now passes the clock's time, so keys of one millisecond are in no order, as in Rust and Python. The test is `clients/typescript/test/keys.test.ts`.
+**Tests.** `thousands_of_keys_from_the_future_do_not_date_the_history`, and `nor_does_any_number_of_them`, which is expected to fail.

@@ -13,9 +13,9 @@ use crate::{Books, TransferId, VERSION_18};
 const MILESTONES_MAX: usize = 128;
 /// A key that is dated further ahead than this is an outlier.
 const OUTLIER_LEAD_MS: u64 = 86_400_000;
-/// With this many, a leader takes no more outliers.
+/// Beyond this many, an outlier keeps all later events until its date.
 const OUTLIERS_MAX: usize = 16_384;
-/// The same before version 18, whose books keep all later events until the date of any beyond these.
+/// The same before version 18.
 const OLD_OUTLIERS_MAX: usize = 1_024;
 
 /// How far back a shard's books remember. It is the same on all of its replicas.
@@ -43,18 +43,10 @@ fn is_outlier(id: &TransferId, now_ms: u64) -> bool {
 }
 
 impl Books {
-    /// Whether `id` is dated far ahead of `now_ms`, and too many such IDs are remembered already.
-    #[inline]
-    pub fn is_one_outlier_too_many(&self, id: &TransferId, now_ms: u64) -> bool {
-        let most = if self.version() >= VERSION_18 { OUTLIERS_MAX } else { OLD_OUTLIERS_MAX };
-        self.horizon().outliers.len() >= most && is_outlier(id, now_ms)
-    }
-
     #[inline]
     pub(crate) fn note_decided(&mut self, id: &TransferId) {
-        let has_room =
-            || self.version() >= VERSION_18 || self.horizon().outliers.len() < OLD_OUTLIERS_MAX;
-        if is_outlier(id, self.clock_ms()) && has_room() {
+        let most = if self.version() >= VERSION_18 { OUTLIERS_MAX } else { OLD_OUTLIERS_MAX };
+        if is_outlier(id, self.clock_ms()) && self.horizon().outliers.len() < most {
             self.front.horizon.outliers.insert(id.clone());
         } else {
             self.front.horizon.youngest_ms = self.horizon().youngest_ms.max(id.key.date_ms());
