@@ -41,9 +41,16 @@ impl Access {
         self.root.and_then(|_| books.token_limits().get(self.tokens.get(&session)?))
     }
 
-    fn has_expired(&self, books: &Books, token: &TokenHash) -> bool {
+    fn has_expired(&self, books: &Books, token: &TokenHash, later_ms: u64) -> bool {
         let end_ms = books.token_limits().get(token).and_then(|limits| limits.expires_at_ms);
-        end_ms.is_some_and(|end_ms| end_ms <= self.clock.map_or(books.clock_ms(), |(_, ms)| ms))
+        let now_ms = self.clock.map_or(books.clock_ms(), |(_, ms)| ms);
+        end_ms.is_some_and(|end_ms| end_ms <= now_ms.saturating_add(later_ms))
+    }
+
+    /// Whether the session's token has expired if it is really `doubt_ms` later.
+    pub fn may_have_expired(&self, books: &Books, session: Session, doubt_ms: u64) -> bool {
+        doubt_ms > 0
+            && self.tokens.get(&session).is_some_and(|it| self.has_expired(books, it, doubt_ms))
     }
 
     pub fn has_tokens(&self) -> bool {
@@ -87,7 +94,7 @@ impl Access {
         let (Some(root), Some(need)) = (&self.root, need) else { return Ok(TokenId::default()) };
         let token = self.tokens.get(&session).ok_or(Refusal::Unauthenticated)?;
         let scopes = match books.grants().get(token) {
-            Some(_) if self.has_expired(books, token) => &[],
+            Some(_) if self.has_expired(books, token, 0) => &[],
             Some(grant) => grant.scopes.as_slice(),
             None if token == root => &Scope::ALL,
             None => &[],

@@ -17,6 +17,9 @@ const TOLERANCE_MS: u64 = 1_000;
 /// A message that was held up looks like a clock that has gone back, so that must last this long.
 const SETBACK_WAIT: Duration = Duration::from_secs(1);
 
+/// A new leader counts only the clocks that it has heard within this time.
+const READING_LIFE: Duration = Duration::from_secs(2);
+
 /// A wall clock as it was at one moment. The monotonic clock carries it forward.
 #[derive(Clone, Copy)]
 struct Reading {
@@ -53,6 +56,12 @@ impl Clocks {
             return;
         }
         *peer = Some(Reading { at: now, wall_ms, setback_at: None });
+    }
+
+    /// For a replica that is about to lead. Followers do not hear each other, so what it last heard of
+    /// one may have been corrected long ago.
+    pub fn forget_stale(&mut self, now: Instant) {
+        self.peers.iter_mut().for_each(|peer| _ = peer.take_if(|it| now - it.at > READING_LIFE));
     }
 
     /// This machine's clock at the last call of [`Self::read`], which is what peers are told.
@@ -127,6 +136,16 @@ mod tests {
             (clocks.read(now, fast, NOW - 9, 5), clocks.doubt_ms())
         });
         assert_eq!(readings, [(NOW - 9, u64::MAX), (NOW, YEAR), (NOW, YEAR), (NOW, 0)]);
+    }
+
+    #[test]
+    fn an_old_reading_has_no_vote_under_a_new_leader() {
+        let (mut clocks, start) = (Clocks::default(), Instant::now());
+        let now = start + Duration::from_secs(9);
+        clocks.hear(start, 1, NOW + YEAR);
+        clocks.hear(now, 2, NOW);
+        clocks.forget_stale(now);
+        assert_eq!(clocks.read(now, NOW + YEAR, NOW, 3), NOW);
     }
 
     /// Bug 213, which has no fix.
