@@ -154,24 +154,41 @@ mod tests {
     use super::*;
     use crate::{Archive, MemoryArchive};
 
-    /// Bug 350.
-    #[test]
-    fn replicas_that_differ_on_a_step_back_agree_from_version_18() {
+    /// The books of a replica that replayed a step back, those of one that has an old release's
+    /// snapshot, and their events.
+    fn differing_replicas() -> ([Books; 2], MemoryArchive) {
         let (mut replayed, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         for (term, at_ms) in (1..).zip([10_000, 600_000, 20_000, 30_000, 40_000]) {
             replayed.apply(&Op::Begin(term, [0; 32], 0), at_ms, &mut archive).unwrap();
         }
         let mut from_old_snapshot = replayed.clone();
         from_old_snapshot.front.setbacks.clear();
-        let answers = |books: &Books| {
-            let mut search =
-                books.search_span(Period { from_ms: Some(15_000), to_ms: Some(35_000) });
-            while let Some(number) = search.needs() {
-                search.take(archive.read(number, 1)[0].at_ms);
-            }
-            (search.found(), books.cut().digest)
-        };
-        let (before, to) = ([replayed, from_old_snapshot], Stage::at(VERSION_18));
+        ([replayed, from_old_snapshot], archive)
+    }
+
+    fn search_after_step_back(books: &Books, archive: &MemoryArchive) -> SpanSearch {
+        let mut search = books.search_span(Period { from_ms: Some(15_000), to_ms: Some(35_000) });
+        while let Some(number) = search.needs() {
+            search.take(archive.read(number, 1)[0].at_ms);
+        }
+        search
+    }
+
+    /// A known issue (bug 350).
+    #[test]
+    #[should_panic(expected = "the period depends on the leader")]
+    fn replicas_that_differ_on_a_step_back_agree_before_version_18() {
+        let (replicas, archive) = differing_replicas();
+        let [one, other] = replicas.map(|books| search_after_step_back(&books, &archive).found());
+        assert_eq!(one, other, "the period depends on the leader");
+    }
+
+    /// Bug 350.
+    #[test]
+    fn replicas_that_differ_on_a_step_back_agree_from_version_18() {
+        let ((before, archive), to) = (differing_replicas(), Stage::at(VERSION_18));
+        let answers =
+            |books: &Books| (search_after_step_back(books, &archive).found(), books.cut().digest);
         assert_ne!(answers(&before[0]).0, answers(&before[1]).0);
         for leader in &before {
             let after = before.clone().map(|mut books| {

@@ -55,6 +55,25 @@ async fn nothing_uses_up_an_id_until_the_recovery_is_ended() {
     has(&http.pay("overdraft", bob, alice, 55, "safe").await, json!({"status": "rejected"}));
 }
 
+/// A known issue (bug 390).
+#[tokio::test]
+#[should_panic(expected = "the first resend has used up the ID")]
+async fn a_resend_to_an_unopened_wallet_on_another_shard_uses_up_no_id() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(1));
+    let kept = back_up(&dev).await;
+    let (_dev, http) = restore(dev, &kept).await;
+
+    let rent = json!({"key": "rent", "from": alice, "to": bob, "amount": 60, "tier": "safe"});
+    let resend = async || http.post("/v1/transfers", &rent).await;
+    until(resend, |it| it.status == 409 || (it.status == 200 && it.ok()["status"] == "refunded"))
+        .await;
+    http.post("/v1/wallets", json!({"id": bob})).await.ok();
+    let answer = http.post("/v1/transfers", &rent).await.ok();
+    assert_ne!(answer["status"], "refunded", "the first resend has used up the ID");
+    has(&answer, json!({"status": "completed"}));
+}
+
 #[tokio::test]
 async fn a_capture_comes_back_although_its_hold_has_expired() {
     let dev = Dev::start(1, 3).await;
