@@ -33,3 +33,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A machine without seats cannot change its address](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 378](bug-378-new-address-without-seats.md) | `test_a_machine_without_seats_can_take_a_new_address` |
 | [An empty machine starts first at a new address](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 396](bug-396-empty-machine-at-a-new-address.md) | `test_an_empty_machine_at_a_new_address_can_start_first_after_a_power_cut` |
 | [A void overtakes its hold](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 412](bug-412-void-overtakes-its-hold.md) | `test_a_void_that_overtakes_its_hold_leaves_nothing_held` |
+| [An ended read token can show a ticket](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` |
+| [A period differs from leader to leader until the upgrade is finalized](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
+| [A resend to an unopened wallet on another shard uses up its ID during a recovery](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 390](bug-390-resend-rejected-for-good.md) | `a_resend_to_an_unopened_wallet_on_another_shard_uses_up_no_id` |

@@ -8,7 +8,8 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Grant, Kind, MemoryArchive, Scope, Status, Tier, Transfer, TransferId, WalletId,
+    Amount, Books, Grant, Kind, MemoryArchive, Reason, Scope, Status, Tier, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
@@ -608,10 +609,8 @@ fn a_grant_that_was_held_up_does_not_bring_a_forgotten_token_back() {
     }
 }
 
-/// Bug 363. The gateway that follows an instant payment has only its payer's token.
-#[test]
-fn the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted() {
-    let mut shard = Shard::start();
+/// Loses an instant payment with its leader. Returns the lookup that shows its ticket.
+fn lose_a_payment(shard: &mut Shard) -> Request {
     let lost = shard.leader();
     shard.cut_off = Some(lost);
     let payment = submit("lost", Kind::Payment(wallet(2)), 1, Tier::Instant);
@@ -619,13 +618,55 @@ fn the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted() {
     let Ok(Reply::Answer(answer)) = shard.answer(sent) else { panic!("it was refused") };
     let Request::Submit { transfer, .. } = payment else { unreachable!() };
     let ticket = Some(Box::new(Ticket { transfer, seal: answer.seal.unwrap() }));
+    Request::Lookup { id: id("lost"), ticket, wait: Tier::Fast }
+}
+
+/// Bug 363. The gateway that follows an instant payment has only its payer's token.
+#[test]
+fn the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted() {
+    let mut shard = Shard::start();
+    let lookup = lose_a_payment(&mut shard);
     shard.revoke_root();
 
-    let lookup = Request::Lookup { id: id("lost"), ticket, wait: Tier::Fast };
     assert_eq!(shard.ask(THIEF, lookup.clone()), Err(Refusal::Undecided));
     shard.run(1);
     assert_eq!(shard.ask(THIEF, lookup), Err(Refusal::Unauthenticated));
     let lookup = Request::Lookup { id: id("lost"), ticket: None, wait: Tier::Instant };
     let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, lookup) else { panic!("it is unknown") };
     assert!(matches!(answer.status, Status::Reverted { .. }));
+}
+
+/// Bug 363.
+#[test]
+fn the_ticket_of_a_revoked_token_still_has_its_superseded_payment_recorded() {
+    let mut shard = Shard::start();
+    let lookup = lose_a_payment(&mut shard);
+    shard.revoke_root();
+    shard.ask(OPERATOR, submit("lost", Kind::Payment(wallet(2)), 2, Tier::Safe)).unwrap();
+
+    assert_eq!(shard.ask(THIEF, lookup.clone()), Err(Refusal::Undecided));
+    shard.run(1);
+    assert_eq!(shard.ask(THIEF, lookup.clone()), Err(Refusal::Unauthenticated));
+    let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, lookup) else { panic!("it has no record") };
+    assert_eq!(answer.status.reason(), Some(Reason::Superseded));
+}
+
+/// A known issue (bug 363).
+#[test]
+#[should_panic(expected = "the reader has used up the ID")]
+fn a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked() {
+    const READER: Session = 3;
+    let mut shard = Shard::start();
+    shard.ask(OPERATOR, grant("reader", &[Scope::Read])).unwrap();
+    let lookup = lose_a_payment(&mut shard);
+    let (leader, now) = (shard.leader(), shard.now);
+    shard.replicas[leader].handle_call(now, READER, Call::Token(Some("reader".into())));
+    assert_eq!(shard.ask(READER, lookup.clone()), Err(Refusal::Forbidden(Scope::Transfer)));
+
+    shard.ask(OPERATOR, grant("reader", &[])).unwrap();
+    shard.ask(READER, lookup).unwrap_err();
+    shard.run(1);
+    let resend = submit("lost", Kind::Payment(wallet(2)), 1, Tier::Safe);
+    let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, resend) else { panic!("it was refused") };
+    assert_eq!(answer.status, Status::Completed, "the reader has used up the ID");
 }

@@ -27,6 +27,7 @@ use crate::{
     cuts::{self, Cuts},
     handover::Handover,
     holds::{self, HoldRequests},
+    inflight::Need,
     peer::{
         Disagreement, Frame, LinkMessage, Peers,
         message::{FundingItem, Item, OfferItem, RefundItem},
@@ -422,17 +423,21 @@ impl Leader {
         self.commons.tokens.check_token(cx, caller)
     }
 
-    /// Takes a ticket whose token has ended, and says whether its payment has yet to be decided.
+    /// Takes a ticket whose token has ended, and says whether its payment's end has yet to be recorded.
     ///
     /// Its bearer is told nothing. But it may be the last who knows of a payment that was lost, and
     /// that revert must still reach the streams.
     pub fn settle_ticket(&mut self, cx: &mut Context, ticket: Box<Ticket>) -> bool {
         let id = ticket.transfer.id.clone();
         let is_genuine = cx.books.secret().is_some_and(|secret| ticket.is_genuine(secret));
-        if !is_genuine || cx.books.knows(&id, cx.archive) {
+        if !is_genuine {
             return false;
         }
-        if !self.transfers.contains(&id) {
+        let is_decided = cx.books.knows(&id, cx.archive);
+        if is_decided && !cx.books.is_superseded(&ticket.transfer, cx.archive) {
+            return false;
+        }
+        if is_decided || !self.transfers.contains(&id) {
             let nobody = Caller { session: Session::MAX, request: 0, token: TokenId::default() };
             let bytes = follow_up_bytes(&ticket.transfer, &[]);
             let Ok(permit) = self.commons.budgets.admit(nobody, Class::FollowUp, bytes) else {
@@ -440,7 +445,11 @@ impl Leader {
             };
             let need =
                 self.transfers.inflight().lookup(cx, permit, id.clone(), Some(ticket), Tier::Fast);
+            let is_unrecorded = matches!(need, Ok(Need::Supersede(_)));
             need.into_iter().for_each(|need| self.transfers.meet(cx, &mut self.commons, need));
+            if is_decided {
+                return is_unrecorded;
+            }
         }
         self.transfers.contains(&id)
     }
