@@ -228,6 +228,7 @@ impl Follower {
                     Err(error) => page = Err(error),
                 }
             }
+            let is_turned_away = page.as_ref().is_err_and(Error::is_of_version);
             match page.map_err(Problem::from) {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
@@ -235,7 +236,7 @@ impl Follower {
                     let items = self.pending.complete(page.items, limit.into());
                     return (items, FeedUpdate::Through(page.cursor));
                 }
-                Err(problem) if !problem.is_transient() => {
+                Err(problem) if is_turned_away || !problem.is_transient() => {
                     return (Vec::new(), FeedUpdate::Refused(problem));
                 }
                 Err(_) if self.stalled => {

@@ -13,7 +13,7 @@ use tollgate_client::{CaFile, Options};
 use tollgate_wire::{Cluster, Machine, clock};
 
 use self::certificates::Certificates;
-pub use self::gateways::{gateway_url, has_gateway};
+pub use self::gateways::{gateway_url, has_gateway, survey as survey_gateways};
 use crate::api::{GatewayStatus, Machines};
 
 const GATEWAYS_FRESH: Duration = Duration::from_secs(3);

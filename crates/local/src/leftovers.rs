@@ -97,9 +97,9 @@ fn check_names(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
     Ok(())
 }
 
-/// An archive names each of its tables by one number or by two.
+/// An archive names each of its tables by up to three numbers.
 fn is_of_archive(name: &str) -> bool {
-    let is_table = name.splitn(2, '-').all(|number| number.parse::<u64>().is_ok());
+    let is_table = name.splitn(3, '-').all(|number| number.parse::<u64>().is_ok());
     is_table || name == "current" || ARCHIVE_FOLDERS.contains(&name)
 }
 
@@ -190,6 +190,13 @@ mod tests {
             write_below(folder.path(), name);
             assert!(log_end(folder.path()).is_err(), "{name} would be deleted");
         }
+    }
+
+    #[test]
+    fn saved_markers_do_not_keep_a_folder() {
+        let folder = marked_folder();
+        write_below(folder.path(), "archive/markers/2-0-309682");
+        assert_eq!(log_end(folder.path()).unwrap(), END);
     }
 
     #[test]

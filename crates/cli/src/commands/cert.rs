@@ -87,13 +87,17 @@ pub async fn run(Args { action, files }: Args) -> Result<Exit> {
 impl Site {
     /// An old cluster file may lack a machine, or list one that has been removed and must get no key.
     async fn up_to_date(self) -> Result<Self> {
+        Ok(Self { cluster: self.latest(self.cluster.clone()).await?, ..self })
+    }
+
+    async fn latest(&self, known: Cluster) -> Result<Cluster> {
         let options = Options {
             ca_pem: Some(self.secrets.ca_pem()?),
             follows_moves: false,
             deadline: SURVEY_WAIT,
             ..Options::default()
         };
-        Ok(Self { cluster: latest_cluster(&Client::new(self.cluster, options)?).await?, ..self })
+        latest_cluster(&Client::new(known, options)?).await
     }
 
     fn member(&self, name: &str) -> Result<&Machine> {

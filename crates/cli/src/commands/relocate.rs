@@ -144,7 +144,9 @@ impl Common {
         let has_removed = before.iter().any(|it| reshaper.cluster().has_removed(&it.name));
         if has_removed && reshaper.cluster().root_token_hash.is_some() {
             println!(
-                "Run `tollgate cert rotate` next, so that a removed machine's key is refused."
+                "Run `tollgate cert rotate` next, so that the machines refuse a removed machine's key.\n\
+                 For HTTP clients to refuse it too, then run `tollgate cert add-authority`, give them \
+                 ca.pem,\nrun `tollgate cert rotate --new-authority`, and give them ca.pem again."
             );
         }
         println!("Done.");

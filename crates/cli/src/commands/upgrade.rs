@@ -6,11 +6,12 @@ use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
-use tollgate_client::Client;
+use tollgate_client::{Client, Options};
+use tollgate_gateway::machines::{has_gateway, survey_gateways};
 use tollgate_ledger::{Stage, Version, Versions};
 use tollgate_local::latest_cluster;
 use tollgate_wire::{
-    Cluster, Node, ReplicaStatus, Request,
+    Cluster, Node, ReplicaStatus, Request, Role,
     upgrade::{Step, Survey},
 };
 
@@ -54,6 +55,8 @@ struct Report {
     /// Why finalizing would be refused.
     obstacles: Vec<String>,
     #[serde(skip)]
+    accepted_version: Version,
+    #[serde(skip)]
     step: Step,
 }
 
@@ -63,6 +66,8 @@ enum State {
     Finalized,
     NotFinalized,
     HalfFinalized,
+    /// A shard has no leader, so its replicas may have yet to apply their logs after a restart.
+    Unknown,
 }
 
 #[derive(Serialize)]
@@ -73,20 +78,23 @@ struct Machine {
 }
 
 pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
-    let client = remote.connect().await?;
+    let options = remote.options()?;
+    let client = remote.connect_with(options.clone()).await?;
     let (report, must_be_done) = match command {
-        Command::Status => (look(&client, false).await?, false),
-        Command::Finalize { cut_off_clients } => (finalize(&client, cut_off_clients).await?, true),
+        Command::Status => (look(&client, &options, false).await?, false),
+        Command::Finalize { cut_off_clients } => {
+            (finalize(&client, &options, cut_off_clients).await?, true)
+        }
     };
     format.report(&report, describe(&report));
     Ok(Exit::unless(report.state == State::Finalized || !must_be_done))
 }
 
 /// Gives the last report, which is of a finalized cluster or has obstacles.
-async fn finalize(client: &Client, cut_off_clients: bool) -> Result<Report> {
+async fn finalize(client: &Client, options: &Options, cut_off_clients: bool) -> Result<Report> {
     let mut ordered_at = Instant::now();
     loop {
-        let report = look(client, cut_off_clients).await?;
+        let report = look(client, options, cut_off_clients).await?;
         match &report.step {
             Step::Order(stage, shards) if report.obstacles.is_empty() => {
                 let orders = shards.iter().map(|&it| client.insist(it, Request::Upgrade(*stage)));
@@ -117,10 +125,12 @@ fn is_of_token(error: &tollgate_client::Error) -> bool {
     matches!(error.refusal(), Some(Unauthenticated | Forbidden(_)))
 }
 
-async fn look(client: &Client, cut_off_clients: bool) -> Result<Report> {
+async fn look(client: &Client, options: &Options, cut_off_clients: bool) -> Result<Report> {
     let hasty = client.with_deadline(ANSWER_WAIT);
     client.learn_cluster(&latest_cluster(&hasty).await?);
-    let (cluster, mut answers) = (client.cluster(), hasty.status().await);
+    let cluster = client.cluster();
+    let absent = if cut_off_clients { Vec::new() } else { absent_spares(&cluster, options).await };
+    let mut answers = hasty.status().await;
     if answers.iter().any(|(_, it)| it.as_ref().is_err_and(is_of_token)) {
         sleep(NEW_TOKEN_WAIT).await;
         answers = hasty.status().await;
@@ -133,8 +143,11 @@ async fn look(client: &Client, cut_off_clients: bool) -> Result<Report> {
         return Err(clearest.expect("a cluster has replicas")).context("no replica has answered");
     };
     let step = survey.next_step();
+    let is_led =
+        |shard| statuses.iter().any(|it| it.node.shard == shard && it.role == Role::Leader);
     let state = match step {
         Step::Done => State::Finalized,
+        _ if !(0..cluster.shard_count()).all(is_led) => State::Unknown,
         _ if active < accepted => State::HalfFinalized,
         _ => State::NotFinalized,
     };
@@ -143,7 +156,8 @@ async fn look(client: &Client, cut_off_clients: bool) -> Result<Report> {
         obstacles.extend(machines.iter().map(ToString::to_string));
     } else if target > Versions::OURS.newest {
         obstacles.push(format!("This program speaks {}. Run the new one.", Versions::OURS));
-    } else if state == State::NotFinalized && !cut_off_clients {
+    } else if state != State::Finalized && active == accepted && !cut_off_clients {
+        obstacles.extend(absent);
         obstacles.extend(survey.older_clients().into_iter().map(|(address, newest)| {
             format!(
                 "A client or gateway at {address} speaks no version after {newest}, and would be \
@@ -152,7 +166,30 @@ async fn look(client: &Client, cut_off_clients: bool) -> Result<Report> {
         }));
     }
     let machines = machines(&cluster, &statuses);
-    Ok(Report { state, active_version: active, target_version: target, machines, obstacles, step })
+    Ok(Report {
+        state,
+        active_version: active,
+        target_version: target,
+        machines,
+        obstacles,
+        accepted_version: accepted,
+        step,
+    })
+}
+
+/// An obstacle for each machine without seats whose gateway is not connected to the replicas. Only
+/// that connection shows them which release it runs.
+async fn absent_spares(cluster: &Cluster, options: &Options) -> Vec<String> {
+    let gateways = survey_gateways(cluster, options.clone(), |machine| {
+        has_gateway(cluster, machine) && !cluster.nodes().any(|it| cluster.is_on(it, &machine.name))
+    });
+    Vec::from_iter(gateways.await.into_iter().filter_map(|it| {
+        Some(format!(
+            "Machine {} has no seats, and may come back with an older release: {}. Start it with the \
+             new one, `tollgate shrink` it, or pass --cut-off-clients.",
+            it.machine, it.trouble?,
+        ))
+    }))
 }
 
 /// Those that have seats.
@@ -177,9 +214,14 @@ fn describe(report: &Report) -> String {
     }));
     lines.push(match state {
         State::Finalized => format!("\n{GREEN}Version {active} is active{GREEN:#} on every shard."),
-        State::NotFinalized if active == target => {
-            format!("\n{YELLOW}Version {active} is active{YELLOW:#} on the shards that answer.")
-        }
+        State::Unknown if report.accepted_version == *target => format!(
+            "\n{YELLOW}Version {target} is at least half finalized{YELLOW:#}, so no machine can go \
+             back. Ask again once every shard has a leader."
+        ),
+        State::Unknown => format!(
+            "\n{YELLOW}Finalizing version {target} may have begun.{YELLOW:#} Ask again once every \
+             shard has a leader."
+        ),
         State::NotFinalized => format!(
             "\n{YELLOW}Version {target} is not finalized.{YELLOW:#} Version {active} is active, and \
              any machine can go back."

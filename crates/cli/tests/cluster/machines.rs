@@ -13,6 +13,7 @@ mod lost;
 mod removal;
 mod reunion;
 mod rotation;
+mod stragglers;
 
 use std::{collections::BTreeMap, fs};
 

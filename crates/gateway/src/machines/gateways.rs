@@ -28,13 +28,15 @@ pub async fn survey(
     let ask = async |machine: &Machine| {
         let url = gateway_url(cluster, machine);
         let checked = check(&url, cluster, &options).await;
+        let expires_ms = checked.as_ref().ok().and_then(|it| it.company_certificate_expires_ms);
+        // We are shown the cluster's certificate, and users the company's.
+        let expired = expires_ms.filter(|&at_ms| at_ms < crate::unix_ms());
+        let expired = expired.map(|_| "its company certificate has expired".into());
         GatewayStatus {
             machine: machine.name.clone(),
             url,
-            trouble: checked.as_ref().err().map(|error| error.to_string()),
-            company_certificate_expires_ms: checked
-                .ok()
-                .and_then(|it| it.company_certificate_expires_ms),
+            trouble: checked.err().map(|error| error.to_string()).or(expired),
+            company_certificate_expires_ms: expires_ms,
         }
     };
     let members = cluster.machines.iter().filter(|it| cluster.has_member(&it.name));

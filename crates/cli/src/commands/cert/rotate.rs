@@ -3,13 +3,13 @@
 //! A machine that has one step's files works with those that have the previous step's. So no request
 //! fails as long as every machine has taken a step before any takes the next.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tokio::time::sleep;
 use tollgate_gateway::machines::inspection::{self, Seen, Unseen};
-use tollgate_wire::{Machine, tls::Series};
+use tollgate_wire::{Cluster, Machine, tls::Series};
 
 use super::{Lifetime, Site};
 use crate::{
@@ -22,6 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const QUIET_WAIT: Duration = Duration::from_secs(3);
 /// How long a process takes, once it has new files, to replace the connections that it had.
 const SETTLING: Duration = Duration::from_secs(2);
+/// That of the step which comes before any new certificate.
+const ANY_SERIES: Series = 0;
 
 #[derive(clap::Args)]
 pub struct Plan {
@@ -53,16 +55,19 @@ struct Rollout<'a> {
     site: &'a Site,
     plan: &'a Plan,
     machines: Vec<Machine>,
+    /// Where the seats were last known to be.
+    cluster: Cluster,
 }
 
 pub(super) async fn run(site: &Site, plan: &Plan) -> Result<()> {
     let (rotation, dir) = (&site.rotation, site.dir.display());
     rotation.check_authority(plan.new_authority)?;
-    let rollout = Rollout { site, plan, machines: participants(site, &plan.without)? };
+    let machines = participants(site, &plan.without)?;
+    let mut rollout = Rollout { site, plan, machines, cluster: site.cluster.clone() };
     let series = rollout.latest_series().await? + 1;
     if plan.new_authority {
         println!("Trusting the new authority: each machine needs {dir}/ca.pem.");
-        rollout.deliver(0).await?;
+        rollout.deliver(ANY_SERIES).await?;
         rotation.switch_authority()?;
     }
     rotation.issue(&rollout.machines, series, plan.lifetime.get())?;
@@ -128,7 +133,7 @@ impl Rollout<'_> {
     }
 
     /// Waits until every process has the folder's `ca.pem`, and a certificate of at least this series.
-    async fn deliver(&self, series: Series) -> Result<()> {
+    async fn deliver(&mut self, series: Series) -> Result<()> {
         const AGAIN: &str = "the rotation is not finished, so run it again";
         if let Some(command) = &self.plan.copy {
             let mut shell = std::process::Command::new("sh");
@@ -144,7 +149,9 @@ impl Rollout<'_> {
             let line = |(name, seen): (&str, Vec<Seen>)| {
                 Some(format!("\n  {name} {}", seen.iter().find_map(|it| lack(it, series))?))
             };
-            let machines = self.names().into_iter().zip(self.look().await?);
+            let seen = self.look().await?;
+            let may_have_moved = seen.iter().flatten().any(Result::is_err);
+            let machines = self.names().into_iter().zip(seen);
             let awaited = String::from_iter(machines.filter_map(line));
             if awaited.is_empty() {
                 sleep(SETTLING).await;
@@ -160,12 +167,15 @@ impl Rollout<'_> {
                 told = awaited;
             }
             sleep(if is_long { 4 * POLL_INTERVAL } else { POLL_INTERVAL }).await;
+            if may_have_moved {
+                self.cluster = self.site.latest(self.cluster.clone()).await?;
+            }
         }
     }
 
     /// What the processes of each machine show.
     async fn look(&self) -> Result<Vec<Vec<Seen>>> {
-        let (cluster, roots) = (&self.site.cluster, self.site.secrets.roots()?);
+        let (cluster, roots) = (&self.cluster, self.site.secrets.roots()?);
         let look = async |machine: &Machine| {
             let mut seen = inspection::replicas(cluster, &machine.name, &roots).await;
             if self.plan.exempt.expects_gateway(cluster, machine) {
@@ -187,6 +197,8 @@ fn lack(seen: &Seen, series: Series) -> Option<&'static str> {
         Ok(shown) if shown.certificate.series < series => {
             Some("shows an old certificate. If it has been given the new ones, its log says why")
         }
+        // It takes up `ca.pem` only with a valid certificate, and nobody can connect to it until then.
+        Ok(shown) if series == ANY_SERIES && shown.certificate.expires < SystemTime::now() => None,
         Ok(shown) if !shown.has_same_ca => Some("has another ca.pem"),
         Ok(_) => None,
     }

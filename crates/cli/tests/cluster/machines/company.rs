@@ -17,6 +17,10 @@ struct Company {
 
 impl Company {
     fn new(names: &[&str], last_year: i32) -> Self {
+        Self::with_intermediate(names, last_year, 4000)
+    }
+
+    fn with_intermediate(names: &[&str], last_year: i32, intermediates_last_year: i32) -> Self {
         let authority = |name: &str| {
             let mut params = CertificateParams::default();
             params.distinguished_name.push(DnType::CommonName, name);
@@ -25,13 +29,37 @@ impl Company {
         };
         let [root, middle, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
         let root = CertifiedIssuer::self_signed(authority("root"), root).unwrap();
-        let middle = CertifiedIssuer::signed_by(authority("middle"), middle, &root).unwrap();
+        let mut params = authority("middle");
+        params.not_after = date_time_ymd(intermediates_last_year, 1, 1);
+        let middle = CertifiedIssuer::signed_by(params, middle, &root).unwrap();
         let names = Vec::from_iter(names.iter().map(|&name| name.into()));
         let mut own = CertificateParams::new(names).unwrap();
         own.not_after = date_time_ymd(last_year, 1, 1);
         let chain = own.signed_by(&key, &middle).unwrap().pem() + &middle.pem();
         Self { root: root.pem(), chain, key: key.serialize_pem() }
     }
+}
+
+impl Site {
+    async fn until_only_the_company_certificate_is_wrong(&self) {
+        until(async || self.run("status --check --no-gateways").await, |it| it.code == Some(0))
+            .await;
+        // That is said only of a gateway which reaches every leader.
+        let says_so = |it: &Ran| it.stdout.contains("its company certificate has expired");
+        until(async || self.run("status").await, says_so).await;
+    }
+}
+
+#[tokio::test]
+async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() {
+    let mut site = Site::new(ALL).await;
+    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
+    site.run(&init).await.says(0, "Wrote");
+    let Company { chain, key, .. } = Company::with_intermediate(&[NAME], 3000, 2021);
+    fs::write(site.scratch.path().join("both.pem"), chain + &key).unwrap();
+    site.up("a", "--found --gateway-cert both.pem");
+    site.until_only_the_company_certificate_is_wrong().await;
+    site.run("status --check").await.says(3, "company certificate on a expired at 2021-01-01");
 }
 
 #[tokio::test]
@@ -65,7 +93,7 @@ async fn a_companys_certificate_is_served_and_renewed_with_no_restart() {
     // The ledger must start although this one has expired.
     save("key.pem", &expired.key);
     site.up("a", flags);
-    site.healthy().await;
+    site.until_only_the_company_certificate_is_wrong().await;
     site.run("status").await.says(0, "company certificate on a expired at 2020-01-01");
     assert!(site.get_from_a("/metrics").await.contains("{kind=\"company\"} 1577836800\n"));
 

@@ -91,6 +91,19 @@ impl Site {
         });
     }
 
+    async fn let_certificates_expire(&self) {
+        // A process takes up only a certificate that is still valid, so a busy machine gets longer ones.
+        let mut lifetime = Duration::from_secs(2);
+        let let_expire = async || {
+            lifetime *= 2;
+            let rotation = Rotation::open(&SecretsDir::new(self.scratch.path().join("secrets")));
+            rotation.unwrap().issue(&self.cluster().machines, 1, lifetime).unwrap();
+            tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
+            self.run("status").await
+        };
+        until(let_expire, |status| status.code == Some(1)).await.says(1, " expired at ");
+    }
+
     fn secrets(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let files = files_in(&self.scratch.path().join("secrets"));
         files.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect()
@@ -212,16 +225,7 @@ async fn expiry_is_announced_and_a_cluster_that_has_expired_can_be_recovered() {
     site.run("status").await.says(0, "Warning: The machine certificate on a");
     assert!(site.get_from_a("/v1/status").await.contains("so run `tollgate cert rotate`"));
 
-    // A process takes up only a certificate that is still valid, so a busy machine gets longer ones.
-    let mut lifetime = Duration::from_secs(2);
-    let let_expire = async || {
-        lifetime *= 2;
-        let rotation = Rotation::open(&SecretsDir::new(site.scratch.path().join("secrets")));
-        rotation.unwrap().issue(&site.cluster().machines, 1, lifetime).unwrap();
-        tokio::time::sleep(lifetime + Duration::from_secs(1)).await;
-        site.run("status").await
-    };
-    until(let_expire, |status| status.code == Some(1)).await.says(1, " expired at ");
+    site.let_certificates_expire().await;
     for name in MACHINES {
         site.stop(name, Signal::KILL).await;
     }
@@ -268,4 +272,48 @@ async fn bad_input_to_a_rotation_changes_nothing() {
     let _held = Rotation::open(&SecretsDir::new(path("secrets"))).unwrap();
     site.run("cert rotate").await.says(1, "another `tollgate cert` is changing secrets");
     assert!(site.secrets() == before);
+}
+
+#[tokio::test]
+async fn the_authority_is_replaced_on_running_machines_whose_certificates_have_expired() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    let told = load.finish().await;
+    site.let_certificates_expire().await;
+    site.run("cert add-authority").await.says(0, "second authority");
+    site.run("cert rotate --new-authority --timeout 20s").await.says(0, "Done");
+    site.healthy().await;
+    told.check(&site.client()).await;
+}
+
+#[tokio::test]
+async fn a_rotation_follows_a_seat_that_moves_meanwhile() {
+    let (mut site, load) = Site::init_with(NONE, 1).await.start().await;
+    load.finish().await;
+    site.add_spare("d").await;
+    let binary = env!("CARGO_BIN_EXE_tollgate");
+    let move_once = format!("test -e moved || {binary} move 0.1 --to d; touch moved");
+    site.rotate("--timeout 20s", &move_once).await.says(0, "use series 1");
+}
+
+#[tokio::test]
+async fn the_steps_that_a_removal_names_shut_the_machine_out_of_any_http_client() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    site.add_spare("d").await;
+    site.copy_to("d").await;
+    let (url, dir) = (site.url("d", "/healthz"), site.scratch.path().to_owned());
+    write_cluster(&dir.join("kept.toml"), &site.cluster()).unwrap();
+    site.stop("d", Signal::TERM).await;
+    let advice = site.run("shrink d").await.says(0, "").stdout.clone();
+    let _removed =
+        Daemon::start(site.command("gateway --machine d --cluster kept.toml --secrets etc-d"));
+    let ask =
+        async || trusting(&site.options().ca_pem.unwrap()).build().unwrap().get(&url).send().await;
+    until(&ask, Result::is_ok).await.unwrap();
+
+    for step in advice.split('`').filter_map(|it| it.strip_prefix("tollgate cert ")) {
+        site.run(&format!("cert {step}")).await.says(0, "");
+    }
+    let refusal = format!("{:?}", ask().await.unwrap_err());
+    assert!(refusal.contains("InvalidCertificate"), "{refusal}");
 }

@@ -1,0 +1,106 @@
+//! Those whom an upgrade or a shrink can leave behind.
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
+use tollgate_wire::{frame::Welcome, upgrade::GREETING_ADVICE};
+
+use super::*;
+use crate::harness::Raw;
+
+impl Site {
+    /// Adds a machine, and leaves it running without a seat.
+    pub(super) async fn add_spare(&mut self, name: &'static str) {
+        let home = self.cluster().shards[0].seats[2].machine.clone();
+        let mut moving = Daemon::start(self.command(&format!("move 0.2 --to {}", self.spec(name))));
+        moving.prints("tollgate up --machine").await;
+        self.up(name, "");
+        assert_eq!(moving.ended().await, Some(0));
+        self.run(&format!("move 0.2 --to {home}")).await.says(0, "Done");
+        self.healthy().await;
+    }
+
+    /// Runs these machines at version 17, with one shard on a, b and c.
+    async fn before_an_upgrade(names: Shared) -> Self {
+        let mut site = Self::new(names).await;
+        let machines = Vec::from_iter(names.iter().map(|name| site.spec(name))).join(" ");
+        let shape = "--shards 1 --replicas 3 --base-port 12401";
+        site.run(&format!("init {machines} {shape} {SETTINGS}")).await.says(0, "Wrote");
+        let cluster = Cluster { first_version: None, ..site.cluster() };
+        assert_eq!(nodes_on(&cluster, "d"), []);
+        write_cluster(&site.scratch.path().join("cluster.toml"), &cluster).unwrap();
+        names.iter().for_each(|name| site.up(name, "--found"));
+        site.healthy().await;
+        site
+    }
+}
+
+#[tokio::test]
+async fn finalizing_waits_for_a_machine_without_seats() {
+    let mut site = Site::before_an_upgrade(ALL).await;
+    site.stop("d", Signal::TERM).await;
+    site.run("upgrade finalize").await.says(3, "Machine d has no seats");
+    site.up("d", "");
+    site.healthy().await;
+    site.run("upgrade finalize").await.says(0, "on every shard");
+}
+
+#[tokio::test]
+async fn a_restarted_replica_without_a_leader_is_no_proof_that_machines_can_go_back() {
+    let mut site = Site::before_an_upgrade(ALL).await;
+    site.run("upgrade finalize").await.says(0, "on every shard");
+    for name in ALL {
+        site.stop(name, Signal::KILL).await;
+    }
+    site.up("a", "");
+    let status = until(async || site.run("upgrade status --json").await, |it| it.code == Some(0))
+        .await
+        .json();
+    assert!(status["state"] == "unknown" || status["state"] == "finalized", "{status}");
+}
+
+#[tokio::test]
+async fn a_machine_finds_the_cluster_although_only_its_server_has_heard_of_a_shrink() {
+    let names = &["a", "b", "c", "d", "e", "f"];
+    let mut site = Site::before_an_upgrade(names).await;
+    let (first, dir) = (site.cluster(), site.scratch.path().to_owned());
+    write_cluster(&dir.join("first.toml"), &first).unwrap();
+    site.run("shrink a b c").await.says(0, "");
+    for name in names {
+        site.stop(name, Signal::TERM).await;
+    }
+    fs::write(dir.join("d/cluster.toml"), first.sealed()).unwrap();
+    site.up("d", "--cluster first.toml");
+    site.up("e", "");
+    site.up("f", "");
+    site.healthy().await;
+}
+
+#[tokio::test]
+async fn a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not_speak() {
+    let mut site = Site::new(ALL).await;
+    let shape = "--shards 1 --replicas 1 --base-port 12401 --insecure";
+    site.run(&format!("init {} {shape}", site.spec("a"))).await.says(0, "Wrote");
+    site.up("a", "--found --insecure");
+    let cluster = site.cluster();
+    let (host, port) = cluster.address(Node { shard: 0, seat: 0 }).unwrap();
+    let line = format!("webhook http://{host}:12399/ --from-start --cluster cluster.toml");
+    let mut command = tollgate(site.scratch.path(), &line);
+    command.env("TOLLGATE_WEBHOOK_SECRET", format!("whsec_{}=", "A".repeat(43)));
+    let mut webhook = Daemon::start(command);
+    webhook.prints("delivering events").await;
+    site.stop("a", Signal::TERM).await;
+
+    let listener = TcpListener::bind((host, port)).await.unwrap();
+    let refuse = async {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            _ = caller.write_all(&Raw::frame(&Welcome::Err(GREETING_ADVICE.into()))).await;
+            _ = caller.read_to_end(&mut Vec::new()).await;
+        }
+    };
+    tokio::select! {
+        code = webhook.ended() => assert_eq!(code, Some(1)),
+        () = refuse => panic!("cannot accept"),
+    }
+}

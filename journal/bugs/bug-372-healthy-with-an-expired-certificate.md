@@ -1,0 +1,11 @@
+# Bug 372: the status was healthy while users could not pay
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** `status --check` passed while every gateway showed an expired company certificate, and nothing warned of an intermediate's expiry. `/v1/status` was healthy with dead gateways. On a full disk the check passed between a replica's restarts.
+
+**Cause.** The check is shown the cluster's certificate, and made only a warning of the company's date, which was the leaf's alone. `/v1/status` asks only replicas. A restarted replica reports no earlier failure.
+
+**Fix.** An expired company certificate makes its gateway unready in the status. A certificate counts as expiring with the first intermediate on its path. Roots, strangers and superseded copies in the file do not count. **The dead gateways in `/v1/status` and the full disk are still open**, and no fix has been tried.
+
+**Tests.** `the_check_fails_once_a_companys_intermediate_certificate_has_expired`.

@@ -1,0 +1,11 @@
+# Bug 377: two rotations never ended
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** On running machines with expired certificates, `cert rotate --new-authority` waited its whole timeout with "has another ca.pem". So did a rotation during which a seat moved, and it blamed a healthy machine.
+
+**Cause.** A process loads `ca.pem` only with a valid certificate, and the command issued none until all had loaded it. It also kept dialling the seats that it had known at its start.
+
+**Fix.** The first step does not wait for a process whose certificate has expired, since nobody can connect to it anyway. When a port does not show its certificate, the command asks where the seats are now.
+
+**Tests.** `the_authority_is_replaced_on_running_machines_whose_certificates_have_expired` and `a_rotation_follows_a_seat_that_moves_meanwhile`.
