@@ -828,9 +828,8 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
         let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
         let (transfer, after) = (Transfer::new(id, kind, Amount(amount)), Vec::new());
         servers.ask(0, 1, Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after });
-        servers.run(SECOND / 5);
+        servers.run(2 * SECOND);
     }
     let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();
-    // The fourth fills it, and one more comes before the follower next reports.
-    assert_eq!(leader.books().hold_count(), 5);
+    assert_eq!(leader.books().hold_count(), 4);
 }
