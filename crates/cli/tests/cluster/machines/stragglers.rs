@@ -85,7 +85,7 @@ async fn a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not
     site.up("a", "--found --insecure");
     let cluster = site.cluster();
     let (host, port) = cluster.address(Node { shard: 0, seat: 0 }).unwrap();
-    let line = format!("webhook http://{host}:12399/ --from-start --cluster cluster.toml");
+    let line = format!("webhook http://{host}:12399/ --types reverted --cluster cluster.toml");
     let mut command = tollgate(site.scratch.path(), &line);
     command.env("TOLLGATE_WEBHOOK_SECRET", format!("whsec_{}=", "A".repeat(43)));
     let mut webhook = Daemon::start(command);
