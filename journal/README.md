@@ -481,5 +481,80 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [333](bugs/bug-333-statement-of-a-period-not-begun.md) | The statement of a period that had not begun opened and closed with different balances |
 | [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |
 | [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation (open) |
-| [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again (open) |
-| [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back (open) |
+| [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again |
+| [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back |
+| [338](bugs/bug-338-stray-block.md) | A misplaced block of the key index paid resends twice |
+| [339](bugs/bug-339-later-payment-takes-the-money.md) | A later payment took the money that an earlier one was waiting for |
+| [340](bugs/bug-340-late-unfreeze.md) | A late unfreeze undid a later freeze |
+| [341](bugs/bug-341-replicas-on-different-settings.md) | Replicas ran on different settings |
+| [342](bugs/bug-342-saved-cluster-file.md) | The saved cluster file had no checksum |
+| [343](bugs/bug-343-founded-again-on-the-first-day.md) | The start command founded a cluster again on its first day |
+| [344](bugs/bug-344-recovery-uses-up-ids.md) | The recovery after a restore used up IDs |
+| [345](bugs/bug-345-two-fast-clocks.md) | Two fast clocks of five set the shard's time |
+| [346](bugs/bug-346-rules-before-a-commit.md) | Holds and refunds had other rules before a commit |
+| [347](bugs/bug-347-false-asset-limit-and-refundable.md) | Redeemed assets counted as issued, and a returned refund stayed counted |
+| [348](bugs/bug-348-old-ticket-never-answered.md) | A ticket was never answered |
+| [349](bugs/bug-349-set-drops-a-weight.md) | `set` dropped an earlier weight |
+| [350](bugs/bug-350-period-differs-by-leader.md) | A complete period differed from leader to leader |
+| [351](bugs/bug-351-flipped-bit-in-a-leader.md) | A leader with a flipped bit completed an overdraft |
+| [352](bugs/bug-352-new-stream-began-in-the-past.md) | A new stream began in the past |
+| [353](bugs/bug-353-payroll-paid-again.md) | An edited payroll paid again |
+| [354](bugs/bug-354-payroll-misread-its-file.md) | A payroll exited with 0, though it had not paid what the file said |
+| [355](bugs/bug-355-payroll-lost-its-hold.md) | A half-paid payroll lost its held money |
+| [356](bugs/bug-356-payroll-reported-false-sums.md) | A payroll's sums and exit code were false |
+| [357](bugs/bug-357-ended-calls-held-connections.md) | Calls that had ended held on to connections |
+| [358](bugs/bug-358-clients-misreported-failures.md) | Two clients took one kind of failure for another |
+| [359](bugs/bug-359-calls-stayed-on-a-cut-off-gateway.md) | Batches and streams stayed on a gateway that was cut off |
+| [360](bugs/bug-360-forks-and-dropped-loops.md) | Forked children hung, and dropped loops were kept |
+| [361](bugs/bug-361-clients-misread-input.md) | Two clients misread what they did not understand |
+| [362](bugs/bug-362-quiet-reader-expired.md) | A quiet reader's cursor expired |
+| [363](bugs/bug-363-revert-untold-and-changing-ids.md) | A revert reached no stream, and a webhook's IDs changed |
+| [364](bugs/bug-364-untrue-refusals.md) | Five refusals and exit codes were untrue |
+| [365](bugs/bug-365-dashboard-showed-stale-data.md) | The dashboard paid twice, and showed old data as current |
+| [366](bugs/bug-366-tokens-outlived-their-end.md) | Tokens outlived their revocation and their expiry |
+| [367](bugs/bug-367-one-token-took-everything.md) | One token could take a server's memory, or all streams |
+| [368](bugs/bug-368-frozen-close-and-forged-row.md) | A frozen wallet could be closed, and a reference could forge a row |
+| [369](bugs/bug-369-removed-gateway-got-tokens.md) | A removed machine's key still got tokens |
+| [370](bugs/bug-370-total-outage-pages-nobody.md) | A total outage paged nobody |
+| [371](bugs/bug-371-status-in-an-outage.md) | The status failed or lied during an outage |
+| [372](bugs/bug-372-healthy-with-an-expired-certificate.md) | The status was healthy while users could not pay |
+| [373](bugs/bug-373-reverts-left-out.md) | The list of reverts left some out in silence |
+| [374](bugs/bug-374-exports-reconcile.md) | Under a retention, exports did not reconcile |
+| [375](bugs/bug-375-slow-backup-and-chains.md) | No backup over a slow link, and chains that did not restore |
+| [376](bugs/bug-376-upgrade-status-after-a-crash.md) | A false way back, and a webhook that waited for ever |
+| [377](bugs/bug-377-rotations-that-never-ended.md) | Two rotations never ended |
+| [378](bugs/bug-378-up-lost-the-cluster.md) | `up` lost the cluster, and kept moved folders |
+| [379](bugs/bug-379-interrupted-commands.md) | Interrupted commands could not be run again |
+| [380](bugs/bug-380-deploy-files.md) | The deploy files did not do what the guide said |
+| [381](bugs/bug-381-drained-loop-left-its-siblings.md) | A loop that had drained left its siblings without a carrier |
+| [382](bugs/bug-382-freezes-starved-each-other.md) | Many freezes at once starved each other |
+| [383](bugs/bug-383-long-turns-at-the-limits.md) | Long turns at the documented limits deposed leaders |
+| [384](bugs/bug-384-slow-copy.md) | On a slow link a new disk never caught up |
+| [385](bugs/bug-385-bad-sector.md) | One unreadable sector kept a replica down for good |
+| [386](bugs/bug-386-unread-log-stopped-payments.md) | Output that nobody read stopped payments |
+| [387](bugs/bug-387-zone-got-a-majority.md) | `expand` gave one zone a majority on the way |
+| [388](bugs/bug-388-future-keys-stopped-forgetting.md) | Keys from a wrong clock stopped a shard from forgetting |
+| [389](bugs/bug-389-elections-on-two-cores.md) | Elections feed themselves on too few cores (open) |
+| [390](bugs/bug-390-resend-rejected-for-good.md) | A resend after a restore was rejected for good |
+| [392](bugs/bug-392-history-cursor-after-restore.md) | A history's cursor outlived a restore |
+| [393](bugs/bug-393-paid-and-yet-expired.md) | A payment was paid, and its request got a 410 |
+| [394](bugs/bug-394-downgrade-restarted-the-depth.md) | A downgraded payment restarted the count for `caps.depth` |
+| [395](bugs/bug-395-stale-credits-were-spent.md) | Pending value older than `caps.age_ms` was spent |
+| [396](bugs/bug-396-empty-machine-at-a-new-address.md) | An empty machine that starts first at a new address is turned away (open) |
+| [397](bugs/bug-397-refused-token-exits-3.md) | A refused token exits with 3 (open) |
+| [398](bugs/bug-398-restore-rerun.md) | An interrupted restore refused its own folder |
+| [399](bugs/bug-399-backup-and-export-rerun.md) | An interrupted backup or export refused its own folder |
+| [400](bugs/bug-400-slow-backup-under-a-retention.md) | A slow backup fails under a retention (open) |
+| [401](bugs/bug-401-only-void-got-410.md) | The only void of an old hold got a 410 |
+| [402](bugs/bug-402-two-sets-split-the-shards.md) | Two `set` commands succeeded, and left the shards on different values |
+| [403](bugs/bug-403-replaced-leader-refuses-new-token.md) | A replaced leader refused a new token |
+| [404](bugs/bug-404-shrink-logs-a-set.md) | `shrink` was logged as a `set` |
+| [405](bugs/bug-405-python-stayed-on-a-failing-proxy.md) | The Python client stayed on a proxy that failed |
+| [406](bugs/bug-406-webhook-lost-a-moved-cluster.md) | A webhook lost a cluster that had moved |
+| [407](bugs/bug-407-compact-time-read-as-1976.md) | A compact time was read as 1976 |
+| [408](bugs/bug-408-past-balance-expires-early.md) | A past balance expires up to 5 s early (open) |
+| [409](bugs/bug-409-finalize-ignored-a-spare.md) | Finalizing ignored a machine without seats |
+| [410](bugs/bug-410-overdue-hold-rejected-a-payment.md) | An expired hold could get a payment rejected |
+| [411](bugs/bug-411-lowered-retention-is-slow.md) | A lowered retention takes four times the difference to take effect (open) |
+| [412](bugs/bug-412-void-overtakes-its-hold.md) | A void that overtakes its hold does not stop it (open) |
+| [413](bugs/bug-413-instant-refund-starves.md) | An instant refund starves on a busy wallet (open) |

@@ -9,3 +9,5 @@
 **Fix.** Unless every shard has reached the target, the state is `unknown` while a shard has no leader. Reporting the folder's format would not do, since an unapplied entry can still raise it. A follower ends at a refusal of its version. A webhook of `288e0d4b` cannot be mended, and still waits.
 
 **Tests.** `a_restarted_replica_without_a_leader_is_no_proof_that_machines_can_go_back` and `a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not_speak`.
+
+The first of those also passes without the fix, so only the tester's own case, which now passes, shows that half.
