@@ -9,3 +9,5 @@
 **Fix.** The first step does not wait for a process whose certificate has expired, since nobody can connect to it anyway. When a port does not show its certificate, the command asks where the seats are now.
 
 **Tests.** `the_authority_is_replaced_on_running_machines_whose_certificates_have_expired` and `a_rotation_follows_a_seat_that_moves_meanwhile`.
+
+An independent tester of this fix (a model) ran `expand` during a rotation, which then succeeded and locked the new machines out. It now fails if it learns of other members. The project has no test of that yet.

@@ -169,6 +169,13 @@ impl Rollout<'_> {
             sleep(if is_long { 4 * POLL_INTERVAL } else { POLL_INTERVAL }).await;
             if may_have_moved {
                 self.cluster = self.site.latest(self.cluster.clone()).await?;
+                let (now, before) = (&self.cluster, &self.site.cluster);
+                let is_as_before =
+                    |it: &Machine| now.has_member(&it.name) == before.has_member(&it.name);
+                ensure!(
+                    now.machines.iter().all(is_as_before),
+                    "a machine has been added or removed; {AGAIN}"
+                );
             }
         }
     }
