@@ -530,7 +530,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [382](bugs/bug-382-freezes-starved-each-other.md) | Many freezes at once starved each other |
 | [383](bugs/bug-383-long-turns-at-the-limits.md) | Long turns at the documented limits deposed leaders |
 | [384](bugs/bug-384-slow-copy.md) | On a slow link a new disk never caught up |
-| [385](bugs/bug-385-bad-sector.md) | One unreadable sector kept a replica down for good |
+| [385](bugs/bug-385-bad-sector.md) | One unreadable sector kept a replica down for good (open) |
 | [386](bugs/bug-386-unread-log-stopped-payments.md) | Output that nobody read stopped payments |
 | [387](bugs/bug-387-zone-got-a-majority.md) | `expand` gave one zone a majority on the way |
 | [388](bugs/bug-388-future-keys-stopped-forgetting.md) | Keys from a wrong clock stopped a shard from forgetting |

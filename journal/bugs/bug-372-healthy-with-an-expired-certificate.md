@@ -6,6 +6,8 @@
 
 **Cause.** The check is shown the cluster's certificate, and made only a warning of the company's date, which was the leaf's alone. `/v1/status` asks only replicas. A restarted replica reports no earlier failure.
 
-**Fix.** An expired company certificate makes its gateway unready in the status. A certificate counts as expiring with the first intermediate on its path. Roots, strangers and superseded copies in the file do not count. **The dead gateways in `/v1/status` and the full disk are still open**, and no fix has been tried.
+**Fix.** An expired company certificate makes its gateway unready in the status. **The dead gateways in `/v1/status` and the full disk are still open**, and no fix has been tried.
 
-**Tests.** `the_check_fails_once_a_companys_intermediate_certificate_has_expired`.
+**Intermediates are open too.** We let a certificate expire with the first intermediate on its path, and undid that. An independent tester (a model) showed that an expired cross-signed root, which callers ignore, then failed the check and blocked valid renewals.
+
+**Tests.** `a_companys_certificate_is_served_and_renewed_with_no_restart`. `the_check_fails_once_a_companys_intermediate_certificate_has_expired` is expected to fail.

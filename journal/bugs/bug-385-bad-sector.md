@@ -1,4 +1,4 @@
-# Bug 385: one unreadable sector kept a replica down for good
+# Bug 385: one unreadable sector kept a replica down for good (open)
 
 **Found by** an independent tester of the core (a model).
 
@@ -6,8 +6,8 @@
 
 **Cause.** Only wrong bytes counted as damage, and an error of the disk never did.
 
-**Fix.** The log, the snapshot and the archive read through `files/reading.rs`. A read that gives EIO or EBADMSG three times yields garbage, which fails its checksum and is repaired in the usual way. Errors of writes and syncs still stop the server and discard nothing, as does damage to a shard's only replica.
+**An attempt, which was undone.** The log, the snapshot and the archive read through `files/reading.rs`. A read that gives EIO or EBADMSG three times yields garbage, which fails its checksum and is repaired in the usual way. Errors of writes and syncs still stop the server and discard nothing, as does damage to a shard's only replica.
 
-**Cost.** A disk that fails its reads for over 0.1 s, and then recovers, now costs a copy from a peer. The old files are kept in `aside/`.
+**Why it was undone.** An independent tester of that fix (a model) gave most machines one second of EIO as they started. All of them set sound files aside, and the shard stayed down. With that fault on every disk, a second restart overwrote `aside/`, and a confirmed payment was gone. `288e0d4b` recovers from the same fault unaided. A fix must discard nothing until a majority of sound peers has been heard.
 
-**Tests.** `disks::a_file_that_the_disk_cannot_read_is_repaired` on real processes, and `only_a_lasting_error_of_the_disk_is_damage` in `storage`.
+**Test.** `disks::a_file_that_the_disk_cannot_read_is_repaired` is expected to fail.

@@ -19,7 +19,6 @@ use super::write_chunks::Rests;
 use crate::{
     Error,
     error::{Result, damaged},
-    files::read_exact_at,
     recovery::EVENTS_HEAD,
 };
 
@@ -164,7 +163,7 @@ impl Disk {
 
 pub(super) fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
-    read_exact_at(file, &mut bytes, range.start).map(|()| bytes)
+    file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
 /// It depends on the piece's place within the archive. Other archives have the same places, so each kind

@@ -96,7 +96,7 @@ pub(super) struct Events {
 
 impl Events {
     pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
-        let head: Head = match crate::files::read_file(&disk.path(Name::Head)) {
+        let head: Head = match fs::read(disk.path(Name::Head)) {
             Ok(file) => {
                 let bytes = disk.unseal(Name::Head, 0, &file)?;
                 let (head, rest) = postcard::take_from_bytes(bytes).map_err(unreadable)?;

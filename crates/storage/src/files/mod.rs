@@ -5,13 +5,11 @@
 //! each name may lead to what it led to before.
 
 mod memory;
-mod reading;
 mod real;
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
-pub(crate) use reading::{read_exact_at, read_file};
 pub(crate) use real::{RealFiles, is_in_memory};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;

@@ -87,7 +87,7 @@ impl Files for RealFiles {
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        unless_absent(super::read_file(&self.path.join(name)))
+        unless_absent(fs::read(self.path.join(name)))
     }
 
     fn reader(&self, name: &str) -> io::Result<Box<dyn Reader>> {
@@ -166,7 +166,7 @@ impl Files for RealFiles {
 
 impl Reader for fs::File {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        super::read_exact_at(self, bytes, offset)
+        self.read_exact_at(bytes, offset)
     }
 }
 

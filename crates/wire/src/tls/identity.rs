@@ -12,7 +12,6 @@ use super::{Certificate, TlsError, provider};
 #[derive(Debug)]
 pub(super) struct Identity {
     pub certified: std::sync::Arc<CertifiedKey>,
-    /// It counts as expiring no later than the intermediates that it rests on.
     pub own: Certificate,
 }
 
@@ -33,15 +32,7 @@ impl Identity {
         let is_own = |it: &Certificate| key.public_key().as_deref() == Some(&it.public_key[..]);
         let index = parsed.iter().position(is_own).ok_or(TlsError::WrongKey)?;
         chain[..=index].rotate_right(1);
-        let mut own = parsed.swap_remove(index);
-        let issuer = |of: &Certificate| {
-            let issuers = parsed.iter().filter(|it| it.subject == of.issuer);
-            // Callers go by their own copy of a root.
-            issuers.max_by_key(|it| it.expires).filter(|it| it.subject != it.issuer)
-        };
-        let path = std::iter::successors(issuer(&own), |it| issuer(it)).take(parsed.len());
-        own.expires = path.fold(own.expires, |first, it| first.min(it.expires));
-        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own })
+        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own: parsed.swap_remove(index) })
     }
 }
 
