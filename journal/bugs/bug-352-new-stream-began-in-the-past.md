@@ -17,3 +17,5 @@
 **Cost.** No new stream over all shards begins while one is unavailable. Opening or resuming a stream takes one more round trip within each shard.
 
 **Tests.** The four in `crates/cli/tests/cluster/http/new_streams.rs`, each of which fails without the fix. Older tests that opened a stream without a cursor during an outage now resume one, or use `cursor=start`.
+
+`nor_is_the_start_of_a_stream_while_that_shard_has_no_leader` failed once on a busy disk. It had killed the wiped replica about 2 s after the election, and that replica's next start still found its disk doubted, so the shard waited. The test now lets it catch up and sync a commit first.

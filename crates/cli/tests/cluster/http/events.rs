@@ -342,6 +342,9 @@ async fn a_cursor_is_not_taken_from_a_replica_with_commits_that_its_shard_has_lo
 async fn nor_is_the_start_of_a_stream_while_that_shard_has_no_leader() {
     let (dev, _, wallets) = lose_commits().await;
     let others = [1, 2].map(|seat| Node { shard: 0, seat });
+    // The wiped disk must have recorded that it has rejoined, or the shard rightly waits afterwards.
+    dev.caught_up(others[0]).await;
+    dev.wallet(0, 1).await;
     for node in others {
         dev.kill(node).await;
     }
