@@ -28,3 +28,5 @@ The remaining settings only pace work.
 **Tests.** `replica/src/replica/changed_settings.rs`, `moves_that_crossed_an_edit_do_not_undo_it` in `wire`, and the two tests of unequal timeouts in `consensus/tests/shard/elections.rs`.
 
 **Still open.** An independent tester of this fix (a model) showed that two files of `288e0d4b` with one revision and different settings survive the upgrade. Each shard then logs the settings of its own leader. A new revision should end that. No fix has been tried, and it has no test yet.
+
+**Unreadable settings.** Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on books with garbled settings, and panicked. Checking each finished copy from a peer did not end that, and we have not traced how they came. Such a replica now logs an error, goes by its file, and forgets nothing.
