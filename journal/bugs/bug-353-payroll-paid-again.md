@@ -10,6 +10,8 @@
 
 A second tester showed that this missed rows which another run paid between the survey and the takeover. A run now surveys again if the old hold has paid anything since it was read.
 
-**Cost.** A run with due rows reads up to 250,000 events of each payer, and a few more for each row. A switch after more events than that is not noticed.
+The first fix read only a payer's latest 250,000 events, and missed a switch after more. A run now reads on. A payer may have billions of events, so it reads the payees' histories at the same time, and goes by the side that ends first.
+
+**Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.

@@ -44,7 +44,8 @@ impl Payroll {
             let due = HashSet::from_iter(rows.iter().filter(|it| it.is_due()).map(|it| it.payee()));
             let mut recent = Recent::default();
             if !due.is_empty() {
-                recent = Recent::read(client, payer.wallet, &due, rows.len()).await?;
+                recent =
+                    Recent::read(client, payer.wallet, &due, rows.len(), seeks_ambiguous).await?;
             }
             find_later_tries(client, &mut rows, &recent, terms.tier).await?;
             if payer.active_hold().is_none() {
@@ -53,6 +54,7 @@ impl Payroll {
             payer.note_whose_hold(rows.iter().map(|row| &row.payment.id.key));
             if seeks_ambiguous {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
+                mark_rekeyed(client, &mut rows).await?;
             }
             if seeks_ambiguous && is_named {
                 let found = removed_payments(client, payer, &rows).await?;
@@ -153,6 +155,29 @@ fn mark_keyed_the_other_way(rows: &mut [&mut Row], recent: &Recent, is_named: bo
             row.state = State::Ambiguous(payment.clone().into());
         }
     }
+}
+
+/// Marks each row that its owner may have paid under another key. That is what a key is cancelled for,
+/// and a key that a spreadsheet could rewrite may have paid before it was given its prefix.
+async fn mark_rekeyed(client: &Client, rows: &mut [&mut Row]) -> Result<()> {
+    for_each("checking", rows.iter_mut().filter(|row| row.is_due()), async |row| {
+        if row.was_cancelled {
+            row.state = State::Cancelled;
+        } else if let Some(former) = keys::before_prefix(&row.payment.id.key) {
+            for failed in 0.. {
+                let id = TransferId { wallet: row.payer(), key: keys::of_try(&former, failed) };
+                let Some(outcome) = look_up(client, id).await? else { break };
+                if outcome.status.reason().is_none() {
+                    if outcome.transfer.payee() == row.payment.payee() {
+                        row.state = State::Ambiguous(outcome.transfer.into());
+                    }
+                    break;
+                }
+            }
+        }
+        Ok(())
+    })
+    .await
 }
 
 /// What the holds of a named payroll have paid to payees that are no longer in the file.

@@ -53,6 +53,7 @@ impl Payroll {
                 payment,
                 is_repeat: false,
                 failed: 0,
+                was_cancelled: false,
                 is_payee_checked: false,
                 paid_from: None,
                 state: State::Due,

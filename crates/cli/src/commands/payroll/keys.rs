@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use tollgate_ledger::{Key, WalletId};
 use uuid::{Builder, Uuid, Version};
 
+const PREFIX: &str = "pay-";
+
 /// That of a row in the payroll with this `name`, which is the payee's `nth`, from 1.
 pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
     derive(name, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
@@ -55,6 +57,12 @@ fn start_of<const N: usize>(hash: [u8; 32]) -> [u8; N] {
     std::array::from_fn(|place| hash[place])
 }
 
+/// The key that this one was made of, on the advice of [`check_survives_spreadsheets`].
+pub fn before_prefix(key: &Key) -> Option<Key> {
+    let text = key.to_string();
+    text.strip_prefix(PREFIX).filter(|it| check_survives_spreadsheets(it).is_err())?.parse().ok()
+}
+
 /// Fails for a key that a spreadsheet takes for a number, a date or a truth value. It would save `007` as
 /// `7`, and `2027-01` as `Jan-27`, and the row would then be paid again.
 pub fn check_survives_spreadsheets(key: &str) -> Result<()> {
@@ -69,7 +77,7 @@ pub fn check_survives_spreadsheets(key: &str) -> Result<()> {
     ensure!(
         is_short_number || !(is_date || key.parse::<f64>().is_ok()),
         "`key` is {key:?}, which a spreadsheet may rewrite, and the row would then be paid again; \
-         take the row out if it has been paid, and otherwise begin its key with a word, as in \"pay-{key}\""
+         change it to \"{PREFIX}{key}\", which pays nothing if the old key has paid"
     );
     Ok(())
 }

@@ -69,6 +69,8 @@ struct Row {
     is_repeat: bool,
     /// How many of its keys are known to have failed before the present one.
     failed: u32,
+    /// Whether the last of those was cancelled.
+    was_cancelled: bool,
     /// Whether its payee was seen to be able to take it.
     is_payee_checked: bool,
     /// The hold that an earlier run has paid it from.
@@ -90,6 +92,8 @@ enum State {
     KeyTaken(usize),
     /// It is not sent, because it may be this earlier payment under another key.
     Ambiguous(Box<Transfer>),
+    /// It is not sent, because whoever cancelled its key may have paid it under another.
+    Cancelled,
     Unanswered(Box<Error>),
 }
 
@@ -169,9 +173,11 @@ impl Row {
     /// Whether no row may be sent while this one is as it is.
     fn stops_all(&self) -> bool {
         match self.state {
-            State::Unpayable(_) | State::Conflict(_) | State::KeyTaken(_) | State::Ambiguous(_) => {
-                true
-            }
+            State::Unpayable(_)
+            | State::Conflict(_)
+            | State::KeyTaken(_)
+            | State::Ambiguous(_)
+            | State::Cancelled => true,
             State::Due | State::Earlier(_) | State::Sent(_) | State::Unanswered(_) => false,
         }
     }

@@ -1,4 +1,4 @@
-//! A payer's latest payments and holds, which show what no key of the file leads to.
+//! A payer's earlier payments and holds, which show what no key of the file leads to.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -6,43 +6,80 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::TryStreamExt;
-use tollgate_client::Client;
-use tollgate_ledger::{Fact, Key, Period, Step, Transfer, WalletId};
-use tollgate_wire::{Order, Refusal, StatementQuery};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use tollgate_client::{Client, Error};
+use tollgate_ledger::{Fact, Key, Period, Step, Tier, Transfer, TransferId, WalletId};
+use tollgate_wire::{Order, Refusal, Statement, StatementQuery};
 
-use super::{history::EVENTS_PER_ROW_MAX, label::Label, survey::without_effect};
+use super::{history::EVENTS_PER_ROW_MAX, label::Label, patiently, survey::without_effect};
+use crate::output::note;
 
-/// How far back it reads, besides some events for each row. A wallet may have billions.
-const EVENTS_MAX: usize = 250_000;
+/// How many of a payer's events are always read, besides some for each row.
+const LATEST_EVENTS: usize = 250_000;
+/// How many payees' histories are read at once.
+const PAYEES_AT_ONCE: usize = 4;
 
-#[derive(Default)]
+/// The payees whose payments are looked for.
+type Sought = HashSet<WalletId>;
+
+#[derive(Clone, Default)]
 pub struct Recent {
-    /// The payments to the payees asked for that have not come back, newest first.
+    /// The payments that were sought and have not come back. Each payee's newest is first.
     pub payments: Vec<Transfer>,
     /// The holds of payrolls, and those of them that are active, newest first.
     pub labels: HashMap<Key, Label>,
     pub active: Vec<Key>,
+    /// Those whose refund or release has been read, but not yet their beginning.
+    ended: HashSet<Key>,
 }
 
 impl Recent {
+    /// Reads the payer's latest events. With `seeks_all` it finds every older payment too.
     pub async fn read(
         client: &Client,
         payer: WalletId,
-        payees: &HashSet<WalletId>,
+        sought: &Sought,
         rows: usize,
+        seeks_all: bool,
     ) -> Result<Self> {
-        let (mut recent, mut ended) = (Self::default(), HashSet::new());
-        let mut events_left = EVENTS_MAX + EVENTS_PER_ROW_MAX * rows;
-        let query =
-            StatementQuery::new(payer, Period { from_ms: None, to_ms: None }, Order::Newest);
-        let mut pages = pin!(client.statement_pages(query));
+        let (mut latest, mut pages) = (Self::default(), pin!(history(client, payer)));
+        let events = LATEST_EVENTS + EVENTS_PER_ROW_MAX * rows;
+        if latest.read_on(&mut pages, payer, sought, events).await? || !seeks_all {
+            return Ok(latest);
+        }
+        note(format_args!(
+            "searching the older payments of wallet {payer}, which --pay-ambiguous skips"
+        ));
+        // A payment is in the histories of both its sides, and either may have billions of events.
+        let mut all = latest.clone();
+        let payers_side = async {
+            let count = all.payments.len();
+            while !all.read_on(&mut pages, payer, sought, LATEST_EVENTS).await? {
+                // Only captures can be a payroll's, and the others might fill the memory.
+                all.payments.extract_if(count.., |it| it.capture().is_none()).for_each(drop);
+            }
+            Ok(all)
+        };
+        tokio::select! {
+            Ok(()) = latest.ask_payees(client, payer, sought) => Ok(latest),
+            all = payers_side => all,
+        }
+    }
+
+    /// Reads about so many more of the payer's events. Says whether they were the last.
+    async fn read_on(
+        &mut self,
+        pages: &mut (impl Stream<Item = Result<Statement, Error>> + Unpin),
+        payer: WalletId,
+        sought: &Sought,
+        mut events_left: usize,
+    ) -> Result<bool> {
         while events_left > 0 {
             let page = match pages.try_next().await {
                 Ok(Some(page)) => page,
-                Ok(None) => break,
+                Ok(None) => return Ok(true),
                 // The payer was never opened, which the request for its hold will tell.
-                Err(error) if error.refusal() == Some(&Refusal::NotFound) => break,
+                Err(error) if error.refusal() == Some(&Refusal::NotFound) => return Ok(true),
                 Err(error) => return Err(without_effect(error).into()),
             };
             events_left = events_left.saturating_sub(page.lines.len());
@@ -52,24 +89,75 @@ impl Recent {
                     continue;
                 }
                 let key = transfer.id.key.clone();
-                let is_wanted = transfer.payee().is_some_and(|it| payees.contains(&it));
-                match (step, Label::of(&transfer)) {
-                    (Step::Refunded(_) | Step::Released(_), _) => _ = ended.insert(key),
-                    (Step::Completed | Step::Debited(_), _)
-                        if is_wanted && !ended.contains(&key) =>
-                    {
-                        recent.payments.push(transfer);
-                    }
-                    (Step::Held(_), Some(label)) => {
-                        if !ended.contains(&key) {
-                            recent.active.push(key.clone());
+                match step {
+                    Step::Refunded(_) | Step::Released(_) => _ = self.ended.insert(key),
+                    Step::Completed | Step::Debited(_) | Step::Held(_) => {
+                        let stands = !self.ended.remove(&key);
+                        if let Some(label) = Label::of(&transfer) {
+                            self.active.extend(stands.then(|| key.clone()));
+                            self.labels.insert(key, label);
+                        } else if stands && is_sought(&transfer, sought) {
+                            self.payments.push(transfer);
                         }
-                        recent.labels.insert(key, label);
                     }
                     _ => {}
                 }
             }
         }
-        Ok(recent)
+        Ok(false)
     }
+
+    /// Finds the older payments in their payees' histories. It fails if the token cannot read one.
+    async fn ask_payees(
+        &mut self,
+        client: &Client,
+        payer: WalletId,
+        sought: &Sought,
+    ) -> Result<()> {
+        let received = async |payee| {
+            let (mut pages, mut found) = (pin!(history(client, payee)), Vec::new());
+            while let Some(page) = pages.try_next().await? {
+                for line in page.lines {
+                    if let Fact::Transfer {
+                        transfer, step: Step::Completed | Step::Credited, ..
+                    } = line.event.fact
+                        && transfer.id.wallet == payer
+                        && transfer.capture().is_some()
+                        && is_sought(&transfer, sought)
+                    {
+                        found.push(transfer);
+                    }
+                }
+            }
+            Ok::<_, Error>(found)
+        };
+        let reads = stream::iter(sought).map(|&it| received(it)).buffer_unordered(PAYEES_AT_ONCE);
+        let mut older: Vec<Transfer> = reads.try_concat().await?;
+        let known = HashSet::<_>::from_iter(self.payments.iter().map(|it| &it.id.key));
+        older.retain(|it| !known.contains(&it.id.key));
+
+        let holds =
+            HashSet::<_>::from_iter(older.iter().filter_map(|it| Some(&it.capture()?.hold)));
+        for key in holds {
+            let id = TransferId { wallet: payer, key: key.clone() };
+            match patiently(client, async || client.lookup(id.clone(), None, Tier::Fast).await)
+                .await
+            {
+                Ok(hold) => self.labels.extend(Label::of(&hold.transfer).map(|it| (id.key, it))),
+                Err(error) if error.refusal() == Some(&Refusal::Expired) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.payments.extend(older);
+        Ok(())
+    }
+}
+
+fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
+    let all = Period { from_ms: None, to_ms: None };
+    client.statement_pages(StatementQuery::new(wallet, all, Order::Newest))
+}
+
+fn is_sought(transfer: &Transfer, sought: &Sought) -> bool {
+    transfer.leg().is_none() && transfer.payee().is_some_and(|payee| sought.contains(&payee))
 }

@@ -87,6 +87,7 @@ impl Row {
                 "ambiguous",
                 Some(format!("{} has paid {}", other.id, movement(&(**other).clone().into()))),
             ),
+            State::Cancelled => ("ambiguous", Some("its last key was cancelled".into())),
             State::Unanswered(_) if self.state.is_overtaken() => {
                 ("unknown", Some("another run has used its key".into()))
             }
@@ -166,11 +167,16 @@ impl Payroll {
                 "no more is paid while a row differs from what its key has paid. Put the row back as it \
                  was. Only a new payroll may have {keys}, since every row is then paid again"
             ));
-        } else if self.rows.iter().any(|row| matches!(row.state, State::Ambiguous(_))) {
+        } else if self
+            .rows
+            .iter()
+            .any(|row| matches!(row.state, State::Ambiguous(_) | State::Cancelled))
+        {
             warn(
                 "no more is paid, since these rows may repeat earlier payments: a paid row has left \
-                 the file, or the file has changed between --key and a `key` column. Put it back as \
-                 it was, or pay these rows as well with --pay-ambiguous",
+                 the file, a key was cancelled or renamed, or the file has changed between --key and \
+                 a `key` column. Put it back as it was, take these rows out, or pay them as well \
+                 with --pay-ambiguous",
             );
         } else if is_stopped {
             warn("no more is paid until every row can be paid");

@@ -116,6 +116,7 @@ impl Row {
             }
             if transfer.legs().is_empty() && status.reason().is_some() {
                 self.failed += 1;
+                self.was_cancelled = status.reason() == Some(Reason::Cancelled);
                 continue;
             }
             self.note_earlier(transfer, status);

@@ -1,7 +1,11 @@
 //! Files that could pay something else than they mean.
 
+use futures::{StreamExt, stream};
+use tollgate_client::new_key;
+use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+
 use super::{File, finals, wallets};
-use crate::harness::{Dev, Ran};
+use crate::harness::{Dev, Ran, until};
 
 /// Wallet 90 has 10,000 EUR, and three payees are open.
 struct Firm(Dev, File);
@@ -101,4 +105,55 @@ async fn a_tied_token_checks_the_payees_that_it_can_read_and_awaits_the_others()
     pay("to,amount\n92,5\n900001,5\n").await.says(3, "5 to 92: unknown_payee");
     assert_eq!(finals(&dev, 1).await, [0]);
     pay("to,amount\n91,5\n900003,5\n").await.says(3, "5 to 900003: unknown_payee");
+}
+
+#[tokio::test]
+async fn a_switch_of_keys_is_stopped_however_much_the_payer_has_done_since() {
+    let (dev, file) = (Dev::start_with(1, 1, |config| config.secure = true).await, File::new());
+    dev.run("wallet open 90 91 900001 900002").await.says(0, "");
+    dev.run("issue --to 90 --amount 1000000 --key funds").await.says(0, "");
+    let token = dev.run("token create hr --scopes read,transfer --wallets 90-99 --json").await;
+    dev.run(&file.pay(NAMED, "--from 90 --key jan")).await.says(0, "");
+
+    let [payer, payee] = [90, 91].map(|it| WalletId::new(it).unwrap());
+    let pay = async || {
+        let payment = Transfer::new(
+            TransferId { wallet: payer, key: new_key() },
+            Kind::Payment(payee),
+            Amount(1),
+        );
+        until(
+            async || {
+                dev.client
+                    .submit_for_acknowledgment(payment.clone(), Tier::Fast, false, Vec::new())
+                    .await
+            },
+            Result::is_ok,
+        )
+        .await
+        .unwrap();
+    };
+    stream::iter(0..255_000).for_each_concurrent(1_024, |_| pay()).await;
+
+    // A tied token cannot read the payees' side.
+    for flags in [String::new(), format!("--token {}", token.json()["token"].as_str().unwrap())] {
+        let stopped = dev.run(&file.pay(KEYED, &format!("--from 90 {flags}"))).await;
+        stopped.says(3, "90:jan.to900002 has paid").says(3, "searching the older payments");
+    }
+    assert_eq!(finals(&dev, 2).await, [10, 20]);
+    dev.run(&file.pay(NAMED, "--from 90 --key feb")).await.says(0, "paid now: 2 rows");
+}
+
+#[tokio::test]
+async fn a_row_whose_key_was_cancelled_or_renamed_is_paid_only_when_told_to() {
+    let (firm, transfer) = (Firm::new().await, "transfer --from 90 --to 900001 --amount 5");
+    firm.0.run(&format!("{transfer} --key inv --cancel")).await.says(3, "cancelled");
+    firm.pay("key,to,amount\ninv,900001,5\n", "").await.says(3, "its last key was cancelled");
+    firm.0.run(&format!("{transfer} --key 007")).await.says(0, "");
+    firm.pay("key,to,amount\n007,900001,5\n", "").await.says(1, "pay-007");
+    firm.pay("key,to,amount\npay-007,900001,5\n", "").await.says(3, "90:007 has paid");
+    assert_eq!(finals(&firm.0, 1).await, [5]);
+    firm.pay("key,to,amount\npay-008,900001,5\n", "").await.says(0, "paid now: 1 row");
+    firm.pay("key,to,amount\ninv,900001,5\n", "--pay-ambiguous").await.says(0, "paid now: 1 row");
+    firm.pay("key,to,amount\ninv,900001,5\n", "").await.says(0, "paid earlier: 1 row");
 }
