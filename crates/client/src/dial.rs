@@ -1,4 +1,4 @@
-//! Where the replicas are, and how to reach one. A client shares this with its task.
+//! Where the replicas are, and how to reach one. A client shares this with its task, and with its siblings.
 
 use std::{
     io,
@@ -24,7 +24,7 @@ use tollgate_wire::{
     tls::{self, CaFile},
 };
 
-use crate::{Error, certificates::Revocable, router::Loss, socket::Socket};
+use crate::{Error, certificates::Revocable, router::Loss, sightings::Sightings, socket::Socket};
 
 /// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
@@ -50,6 +50,7 @@ pub(crate) struct Dialer {
     ca: Option<CaFile>,
     /// Signalled while a shard answers at none of its addresses.
     pub lost: watch::Sender<()>,
+    pub sightings: Sightings,
 }
 
 impl Dialer {
@@ -59,6 +60,7 @@ impl Dialer {
             // Or whoever could forge a cluster file would be sent the token in the clear.
             (None, Some(_)) => Err(Error::config("a CA was given, but this cluster has no TLS")),
             _ => Ok(Self {
+                sightings: Sightings::new(cluster.shard_count()),
                 cluster: RwLock::new(Arc::new(cluster)),
                 ca,
                 lost: watch::Sender::new(()),

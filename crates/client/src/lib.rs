@@ -58,6 +58,7 @@ mod pipeline;
 mod pool;
 pub mod router;
 mod shard;
+mod sightings;
 mod socket;
 mod spacing;
 mod statements;

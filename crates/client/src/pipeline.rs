@@ -84,8 +84,11 @@ impl Pipeline {
     /// A pipeline to `cluster`, whose sockets belong to the current tokio runtime.
     pub fn new(cluster: Cluster, options: &Options) -> Result<Self, Error> {
         cluster.check().map_err(Error::config)?;
+        Self::with_dialer(Arc::new(Dialer::new(cluster, options.ca()?)?), options)
+    }
+
+    pub(crate) fn with_dialer(dialer: Arc<Dialer>, options: &Options) -> Result<Self, Error> {
         runtime::Handle::try_current().map_err(Error::config)?;
-        let dialer = Arc::new(Dialer::new(cluster, options.ca()?)?);
         let (now, cluster) = (Instant::now(), dialer.cluster());
         let shards = (0..cluster.shard_count()).map(|id| Shard::new(now, id, &dialer, options));
         let shards: Vec<_> = shards.collect();

@@ -15,6 +15,7 @@ use crate::{
     dial::{Dialer, Target},
     pool::Pool,
     router::{Action, Loss, Order, Route, Router, Tag},
+    sightings::Sighting,
 };
 
 /// The least time between two requests for the cluster file, and the deadline of each.
@@ -41,6 +42,8 @@ pub(crate) struct Shard {
     /// The shards that the leader should hurry its offers to. Each is there at most once.
     hurries: Vec<ShardId>,
     dialer: Arc<Dialer>,
+    /// The last that the router was told. It is told once, since a shard whose disks went back may forget a term.
+    sighting: Sighting,
     next_describe: Instant,
     /// The seat that was last asked for the cluster file.
     described_by: Seat,
@@ -64,6 +67,7 @@ impl Shard {
             last_standing,
             hurries: Vec::new(),
             dialer: dialer.clone(),
+            sighting: Sighting::default(),
             next_describe: now,
             described_by: 0,
         }
@@ -130,6 +134,10 @@ impl Shard {
         // A seat can move without any connection breaking.
         if self.router.doubted_for(now) >= DESCRIBE_GAP {
             self.ask_around(now, pool);
+        }
+        let latest = self.dialer.sightings.exchange(self.id, self.router.sighting());
+        if std::mem::replace(&mut self.sighting, latest) != latest {
+            self.router.handle_sighting(now, latest);
         }
         self.router.excuse_silence(|seat| pool.busy_at(Node { shard: self.id, seat }));
         self.router.poll_sending(now, |seat, call| {

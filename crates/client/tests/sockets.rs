@@ -37,6 +37,10 @@ async fn replica(
         }
         request => script(request),
     });
+    listen(welcome, script).await
+}
+
+async fn listen(welcome: Welcome, script: Script) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let port = listener.local_addr().unwrap().port();
     tokio::spawn(async move {
@@ -155,6 +159,35 @@ async fn bulk_reads_are_split_and_put_back_in_order() {
     let numbers = (1..45_000).rev();
     let balances = client.balances(numbers.clone().filter_map(WalletId::new)).await.unwrap();
     assert!(balances.into_iter().map(|balance| balance.unwrap().r#final.0).eq(numbers));
+}
+
+#[tokio::test]
+async fn nothing_goes_to_a_leader_whose_successor_a_sibling_has_found() {
+    let leader = watch::Sender::new(0);
+    let mut ports = Vec::new();
+    for seat in 0..3 {
+        let leader = leader.subscribe();
+        let script = move |request| {
+            let leader = *leader.borrow();
+            let term = u64::from(leader) + 1;
+            match request {
+                Request::Ping => Ok(Reply::Leadership(Leadership {
+                    term,
+                    leader: Some(leader),
+                    leaderless_ms: 0,
+                })),
+                request if seat == leader => completes(request),
+                _ => Ok(Reply::Done),
+            }
+        };
+        ports.push(listen(Ok(Accepted { epoch: 1, shared: None }), Arc::new(script)).await);
+    }
+    let pay = async |client: &Client| client.submit(transfer(1), Tier::Safe, false).settled().await;
+    let first = client(&[&ports]);
+    pay(&first).await.unwrap();
+    leader.send_replace(1);
+    pay(&first.sibling().unwrap()).await.unwrap();
+    pay(&first).await.expect("it went to the former leader");
 }
 
 #[tokio::test]

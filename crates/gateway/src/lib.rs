@@ -176,7 +176,7 @@ pub async fn run_on_threads(
     let shared = Arc::new(Shared {
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
-        client: Client::new(cluster.clone(), client_options.clone())?,
+        client: Client::new(cluster.clone(), client_options)?,
         certificates,
         everywhere: Surveyor::new(for_surveys.clone(), None),
         nearby: Surveyor::new(for_surveys, machine),
@@ -189,7 +189,7 @@ pub async fn run_on_threads(
         feeds: Feeds::default(),
         stopping: CancellationToken::new(),
     });
-    let (mut clients, mut handlers, ended) = (Vec::new(), Vec::new(), CancellationToken::new());
+    let (mut handlers, ended) = (Vec::new(), CancellationToken::new());
     let _end_threads = ended.clone().drop_guard();
     for number in 0..count {
         let (runtime, client) = if number == 0 {
@@ -197,9 +197,8 @@ pub async fn run_on_threads(
         } else {
             let runtime = threads::start(&ended).context("the gateway cannot start a thread")?;
             let _there = runtime.enter();
-            (runtime.clone(), Client::new(cluster.clone(), client_options.clone())?)
+            (runtime.clone(), shared.client.sibling()?)
         };
-        clients.push(client.clone());
         let (own_client, hints) = (OwnClient::new(client), Hints::new(cluster.shard_count()));
         let gateway = Arc::new(Gateway { own_client, hints, shared: shared.clone() });
         let (router, contract) = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
@@ -210,7 +209,12 @@ pub async fn run_on_threads(
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
 
     if let Some(path) = watch {
-        tokio::spawn(shared.stopping.clone().run_until_cancelled_owned(follow_file(path, clients)));
+        tokio::spawn(
+            shared
+                .stopping
+                .clone()
+                .run_until_cancelled_owned(follow_file(path, shared.client.clone())),
+        );
     }
     let stop = async {
         shutdown.await;
@@ -220,12 +224,11 @@ pub async fn run_on_threads(
     Ok(())
 }
 
-/// Gives the first client each revision of the cluster file at `path`, and the others whatever the
-/// first has learnt.
-async fn follow_file(path: PathBuf, clients: Vec<Client>) {
-    let (mut seen, mut passed_on) = (None, clients[0].cluster());
+/// Gives the client each revision of the cluster file at `path`.
+async fn follow_file(path: PathBuf, client: Client) {
+    let mut seen = None;
     loop {
-        let (path, client) = (path.clone(), clients[0].clone());
+        let (path, client) = (path.clone(), client.clone());
         let look = move || {
             let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
             if modified != seen {
@@ -234,11 +237,6 @@ async fn follow_file(path: PathBuf, clients: Vec<Client>) {
             modified
         };
         seen = spawn_blocking(look).await.ok().flatten();
-        let latest = clients[0].cluster();
-        if !Arc::ptr_eq(&latest, &passed_on) {
-            clients[1..].iter().for_each(|client| client.learn_cluster(&latest));
-            passed_on = latest;
-        }
         sleep(WATCH_INTERVAL).await;
     }
 }

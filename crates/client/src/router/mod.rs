@@ -45,7 +45,7 @@ use self::{
     jobs::{Jobs, Slot},
     scout::{Awaited, Scout},
 };
-use crate::{Error, ErrorKind, Listener, Progress};
+use crate::{Error, ErrorKind, Listener, Progress, sightings::Sighting};
 
 /// The number of the router's own requests, which are mostly pings. No order is sent under it.
 const PING: u64 = 0;
@@ -258,6 +258,13 @@ impl Router {
         }
     }
 
+    /// Takes the news that another router has found a leader. Nothing more is sent to an earlier one.
+    pub(crate) fn handle_sighting(&mut self, now: Instant, (term, seat): Sighting) {
+        if self.scout.hear_of(term, seat) {
+            self.ping(now, seat);
+        }
+    }
+
     /// Takes the time at which each seat's path was last busy with a large reply. The answer to a ping may be behind that.
     pub(crate) fn excuse_silence(&mut self, busy_at: impl Fn(Seat) -> Option<Instant>) {
         for (seat, line) in (0..).zip(&mut self.lines) {
@@ -305,6 +312,10 @@ impl Router {
     /// The seat that orders go to, if any has said that it leads.
     pub(crate) fn leader(&self) -> Option<Seat> {
         self.scout.leader()
+    }
+
+    pub(crate) fn sighting(&self) -> Option<Sighting> {
+        self.scout.sighting()
     }
 
     /// False while the circuit breaker is open.

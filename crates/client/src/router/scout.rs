@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 use tollgate_ledger::Term;
 use tollgate_wire::{Leadership, Seat};
 
+use crate::sightings::Sighting;
+
 /// How long a leader may go without a sign of its majority before the other seats are asked.
 const DOUBT_AFTER: Duration = Duration::from_millis(100);
 
@@ -62,6 +64,10 @@ impl Scout {
         self.confirmed.then_some(self.favourite)
     }
 
+    pub fn sighting(&self) -> Option<Sighting> {
+        Some((self.term, self.leader()?))
+    }
+
     /// The seat that is thought to lead, while it has not said so itself.
     pub fn sought(&self) -> Option<Seat> {
         (!self.confirmed).then_some(self.favourite)
@@ -101,6 +107,16 @@ impl Scout {
         }
         self.probe_sooner(now);
         is_news.then_some(named)
+    }
+
+    /// Takes a leader that another scout has found. Says whether it is news, and so should be pinged.
+    pub fn hear_of(&mut self, term: Term, seat: Seat) -> bool {
+        let is_news = term > self.term;
+        if is_news {
+            (self.term, self.favourite, self.confirmed, self.lower_term) =
+                (term, seat, false, None);
+        }
+        is_news
     }
 
     /// Notes that a seat does not lead, or cannot be reached.
