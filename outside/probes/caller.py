@@ -17,7 +17,6 @@ RECOVERY_LIMIT_S = 60
 # A gateway looks for a lost leader ten times a second.
 FINDING_LIMIT_S = 2
 LEADER_CHANGES_MAX = 3
-CONNECTIONS_FOR_EVERY_THREAD = 8
 RETENTION_S = 8
 # With these, a leader whose followers are paused goes on speculating for long enough to be probed.
 PATIENT = ["election_timeout_ms=4000", "caps.age_ms=60000", "strain_limit_percent=0"]
@@ -189,11 +188,8 @@ class Caller:
         seat that led before, and rightly calls nothing tentative while that sending is on its way.
         """
         self.wait_for_first_seats()
-        for gateway, shard in itertools.product((0, *via), shards):
-            self.insist("GET", path := f"/v1/wallets/{SHARDS + shard}", via=gateway)
-            # Each of its threads finds the leaders by itself, and a connection goes to the one that has fewest.
-            for answer in [self.send("GET", path, via=gateway) for _ in range(CONNECTIONS_FOR_EVERY_THREAD)]:
-                answer.close()
+        for gateway, shard in itertools.product(via, shards):
+            self.insist("GET", f"/v1/wallets/{SHARDS + shard}", via=gateway)
         for server in {server for shard in shards for server in self.cluster.shards[shard][1:]}:
             server.pause()
         return self.cluster.shards[shards[0]][0]
