@@ -188,7 +188,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [44](bugs/bug-44-election-storm.md) | An overloaded host never calmed down |
 | [45](bugs/bug-45-halted-channel.md) | No command repairs a halted channel (no fix) |
 | [45](bugs/bug-45-hung-snapshot.md) | A hung snapshot let the log grow without limit |
-| [45](bugs/bug-45-lineage-grows.md) | The lineage grows while a seat is away (open) |
+| [45](bugs/bug-45-lineage-grows.md) | The lineage grows while a seat is away |
 | [45](bugs/bug-45-memory-levels-off.md) | Memory seemed to leak, and levels off (no bug) |
 | [45](bugs/bug-45-slow-backup-page.md) | One slow page failed a whole backup |
 | [45](bugs/bug-45-unexplained-hang.md) | The set-up that did not finish (not reproduced) |

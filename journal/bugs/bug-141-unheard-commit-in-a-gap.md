@@ -12,7 +12,7 @@ A majority could record each position that it offers a seat, before the seat may
 
 **Tests.** `a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up` and `a_replica_that_has_lost_its_log_goes_on_from_a_snapshot_of_many_elections_ago` in `crates/consensus`. Both fail with the bound.
 
-**Cost.** The lineage again grows by 17 bytes for each election while a seat is away, so that part of bug 45 is open again.
+**Cost.** The lineage again grows by 17 bytes for each election while a seat is away, so that part of bug 45 was open again, until [another bound](bug-45-lineage-grows.md#the-fix).
 A folder that an unreleased build wrote with a gap in it must be emptied, since the marker would now be read as a leader.
 
 **A second reading** found `lineage.rs` identical to that of the last release, and no code of bugs 129 and 132 left. The tests that changed with the undoing demand more than before, but for the one that shows bug 45 again.

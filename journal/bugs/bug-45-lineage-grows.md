@@ -1,6 +1,8 @@
-# Bug 45, in part: the lineage grows while a seat is away (open)
+# Bug 45, in part: the lineage grows while a seat is away
 
-**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). The expected failure `the_lineage_stays_short_while_a_seat_is_away` shows that.
+**This is [fixed](#the-fix) from version 18.** The earlier attempts come first.
+
+**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). `the_lineage_stays_short_while_a_seat_is_away` showed that.
 It is cut back once the seat has returned or been replaced.
 
 **The cause.** The [lineage](../forgotten-terms.md#telling-histories-apart-without-a-clock) must reach back to the last commit that every seat is known to have. It is how a returning replica learns whether its commits are in the shard's history.
@@ -28,5 +30,25 @@ They therefore need at least a bit for each restart. A hash or a filter does no 
 The argument counts only restarts at which a disk that has gone back could be trusted: by an operator's word, with `strict = false`, or with a mark that went back too. It does not show that an ordinary election must cost anything.
 A list of only those leaders that follow a restart would let the test pass, since that only hands over. It would still have no limit, so it is no fix.
 
-**What is left to try** must therefore do without the verdict. A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.
+**Any bound** must therefore do without the verdict. A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.
 A sound replica would then give up one of the copies of the history on which a [log-only](../far-behind.md) peer relies, and lost commits would no longer show as `diverged`. That risks data to save 17 bytes for each election, and has not been built.
+
+## The fix
+
+The argument above shows that the verdict needs a record of each election. It does not show that consensus must hold that record. The history already has an event for each term,
+and a replica already compares its events with its peers' before it skips or copies. So the gaps are back, with the opposite meaning: **a commit in a gap contradicts nothing, and the history decides.**
+
+A replica keeps the last 256 leaders, and 16 from each seat's last known commit on. That is at most about 340 positions, or 6 KB. A marker for each gap keeps the range of its terms.
+
+- **A sound replica in a gap votes at once**, which is what bugs 129, 132 and 141 needed. It then catches up like any other.
+- **A stale one may vote too.** That costs the shard's history nothing. It has promised nothing there, and it cannot win, since its last commit is at least 256 terms behind. The commits that only it holds were lost that long ago.
+  Once there is a leader it compares its events, and stops as `diverged` with its books.
+- **If the retention has forgotten those events, it stops as well.** Otherwise lost commits could be overwritten unseen.
+
+**Cost.** That last rule can stop a sound replica, which must then be emptied. It must have got 16 leaders beyond what its peers know of it, or gone back to before that, and then missed both 256 elections and a whole retention.
+If two histories have each had over 256 leaders, and wrong clocks gave the lost one the higher terms, its replica may now be elected, and the others then stop as `diverged`, with all their data. That was found by reading, and not staged.
+`288e0d4b` would take a marker for a leader, so gaps begin with version 18.
+
+**Tests.** `the_lineage_stays_short_while_a_seat_is_away` was an expected failure. The tests that guarded the earlier attempts pass unchanged, but their stale commits now lie among the leaders that are kept.
+So `the_history_tells_whether_a_commit_in_a_gap_is_lost` and `a_lost_commit_in_a_gap_is_kept_although_the_history_is_forgotten_too` put one in a gap, with whole replicas.
+`a_thinned_lineage_is_bounded_and_excludes_nothing_of_its_own_history` checks the bound over 2,000 leaders.

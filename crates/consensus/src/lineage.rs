@@ -7,6 +7,12 @@
 //!
 //! The list goes back only to the last entry that every seat is known to have seen committed. Two
 //! histories agree up to that entry, because each has a good disk that holds it.
+//!
+//! That alone is no limit while a seat is away. So the list keeps the latest leaders, and a few after
+//! each seat's last known commit, which is where a returning replica nearly always is. It has a *gap*
+//! between those. A commit in a gap contradicts nothing, which is safe for elections: its log ranks
+//! below all that have the later commits. Whether its books are ours is left to the caller, which
+//! compares histories before such a replica skips or takes a snapshot.
 
 use std::sync::Arc;
 
@@ -15,7 +21,13 @@ use serde::{Deserialize, Serialize};
 use crate::Position;
 use crate::log::Log;
 
-/// The first entry of each leader, in order, and with none left out. The list's own first may be a
+/// How many of the latest leaders are kept, and how many from each seat's last known commit on.
+const LATEST_KEPT: usize = 256;
+const KEPT_PER_SEAT: usize = 16;
+/// In place of a nonce, it says that any leaders may have followed, until the next in the list.
+const GAP: u64 = u64::MAX;
+
+/// The first entry of each leader or gap, in order. The list's own first may be a
 /// later entry of its leader, and nothing is known of the entries before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineage(Arc<[Position]>);
@@ -23,14 +35,25 @@ pub(crate) struct Lineage(Arc<[Position]>);
 impl Lineage {
     /// Whether `position` cannot be in a log that has this lineage.
     pub fn excludes(&self, position: Position) -> bool {
-        let split = self.0.partition_point(|start| start.index <= position.index);
-        let (earlier, later) = self.0.split_at(split);
+        let (earlier, later) = self.0.split_at(self.begun_by(position.index));
         match (earlier.last(), later.first()) {
+            (Some(gap), Some(next)) if gap.nonce == GAP => {
+                !(gap.term..next.term).contains(&position.term)
+            }
             (Some(start), Some(_)) => !start.has_leader_of(position),
             (Some(latest), None) => !latest.may_precede(position),
             (None, Some(earliest)) => !position.may_precede(*earliest),
             (None, None) => false,
         }
+    }
+
+    /// Whether the leader of the entry at `index` has been [left out](Self::thin).
+    pub fn has_gap_at(&self, index: u64) -> bool {
+        self.0[..self.begun_by(index)].last().is_some_and(|start| start.nonce == GAP)
+    }
+
+    fn begun_by(&self, index: u64) -> usize {
+        self.0.partition_point(|start| start.index <= index)
     }
 
     /// Adds the leaders of the entries in `log` up to `commit`.
@@ -70,9 +93,24 @@ impl Lineage {
 
     /// Forgets the leaders whose entries all come before `index`.
     pub fn trim(&mut self, index: u64) {
-        let begun = self.0.partition_point(|start| start.index <= index);
+        let begun = self.begun_by(index);
         if begun > 1 {
             self.0 = self.0[begun - 1..].into();
+        }
+    }
+
+    /// Leaves gaps for the leaders that are neither recent nor just after one of the seats' `commits`.
+    pub fn thin(&mut self, commits: impl Iterator<Item = u64>) {
+        let Some(recent) = self.0.len().checked_sub(LATEST_KEPT) else { return };
+        let firsts = Vec::from_iter(commits.map(|index| self.begun_by(index).saturating_sub(1)));
+        let is_kept = |place| firsts.iter().any(|&it| (it..it + KEPT_PER_SEAT).contains(&place));
+        let mut old = Vec::from_iter(self.0[..recent].iter().enumerate().map(|(place, &start)| {
+            // The first may not be where its term begins.
+            if place == 0 || is_kept(place) { start } else { Position { nonce: GAP, ..start } }
+        }));
+        old.dedup_by(|next, start| next.nonce == GAP && start.nonce == GAP);
+        if old != self.0[..recent] {
+            self.0 = old.iter().chain(&self.0[recent..]).copied().collect();
         }
     }
 }
@@ -100,6 +138,22 @@ mod tests {
             assert!(ours.excludes(position), "{position:?}");
         }
         assert!(namesakes.iter().all(|it| ours.excludes(*it)));
+    }
+
+    #[test]
+    fn a_thinned_lineage_is_bounded_and_excludes_nothing_of_its_own_history() {
+        let mut ours = Lineage::default();
+        for term in 1..=2_000 {
+            ours.0 = ours.0.iter().copied().chain([at(term, term * 3)]).collect();
+            ours.thin([0, 1_500.min(term * 3), term * 3].into_iter());
+            assert!(ours.0.len() <= LATEST_KEPT + 2 * (KEPT_PER_SEAT + 1));
+        }
+        assert!((3..6_003).all(|index| !ours.excludes(at(index / 3, index))));
+        for term in [1, 16, 500, 515, 1_745] {
+            assert!(ours.excludes(Position { nonce: 7, ..at(term, term * 3) }), "{term}");
+        }
+        assert!([17, 499, 516, 1_744].iter().all(|term| ours.has_gap_at(term * 3)));
+        assert!(ours.excludes(at(16, 900)) && ours.excludes(at(500, 900)));
     }
 
     #[test]

@@ -359,9 +359,7 @@ fn a_stale_replica_is_known_however_many_elections_it_has_missed() {
     assert_that_only_a_stops(&mut shard);
 }
 
-/// A known issue. Any of those leaders might be the first of a history that A does not share.
 #[test]
-#[should_panic(expected = "the lineage grows with every election")]
 fn the_lineage_stays_short_while_a_seat_is_away() {
     let (mut shard, _) = before_the_fork(1);
     shard.start_all();

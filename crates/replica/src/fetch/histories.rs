@@ -41,10 +41,20 @@ impl BooksEnd {
         Self { event: books.last_event(), leader: books.last_leader() }
     }
 
+    /// Whether only the history can show that a replica with these books, which has `committed` this,
+    /// holds nothing that its shard has lost. If that has been forgotten too, it must keep what it has.
+    pub fn needs_history(self, committed: Position, consensus: &Consensus) -> bool {
+        self.event > 0 && consensus.has_forgotten_leader_of(committed)
+    }
+
+    pub fn is_forgotten_by(self, books: &Books) -> bool {
+        self.event < books.horizon().forgotten()
+    }
+
     /// Whether `books` have this event too, or have forgotten it. Gives none if they have yet to
     /// get that far, or if `archive` has dropped what would tell.
     pub fn is_in(self, books: &Books, archive: &dyn Archive) -> Option<bool> {
-        if self.event < books.horizon().forgotten() {
+        if self.is_forgotten_by(books) {
             return Some(true);
         }
         // Only events from a backup of an earlier format have no leader, and all histories share those.

@@ -82,6 +82,7 @@ impl<A: Archive> Replica<A> {
             self.state.out.accepted = Some(stage.accepted);
             if stage.accepted >= VERSION_18 {
                 self.consensus.begin_stating_lease();
+                self.consensus.begin_thinning_lineage();
             }
         }
     }
