@@ -214,6 +214,8 @@ mod tests {
     fn books_with_one_id() -> Books {
         let issue = Transfer::new(dated(NOW), Kind::Issue, Amount(1));
         let mut books = Books::new(0, 1);
+        let upgrade = Op::Upgrade(Stage::at(VERSION_18));
+        books.apply(&upgrade, NOW, &mut MemoryArchive::default()).unwrap();
         books
             .apply(
                 &Op::Reject(issue, Reason::UnknownPayee, None),
