@@ -1,4 +1,4 @@
-# Bug 408: a past balance expires up to 5 s early (open)
+# Bug 408: a past balance expired up to 5 s early
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** An event's time may be 5 s ahead of the leader's clock, so `Fall::search` distrusts the 5 s after the horizon. The horizon leaves no such margin.
 
-**No fix has been tried.** The horizon could lag by that much.
+**Fix.** From version 18 a milestone is dated by the books' clock, as its events are, so no margin is needed. The upgrade adds 5 s to the older milestones, and the books remember how far the events that were already forgotten may reach. Before version 18 the leader keeps the horizon 5 s further back.
 
-**Test.** `a_time_just_after_the_horizon_has_a_balance` is expected to fail.
+A lag in every version would have been shorter, but the simulator's retentions of 0.1 to 2 s would then hardly forget anything.
+
+**Tests.** `a_time_just_within_the_retention_has_a_balance` and `but_no_time_before_a_forgotten_event_has_whenever_version_18_begins`, in `shard`.

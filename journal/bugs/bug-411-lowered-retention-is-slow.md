@@ -1,4 +1,4 @@
-# Bug 411: a lowered retention takes four times the difference to take effect (open)
+# Bug 411: a lowered retention took four times the difference to take effect
 
 **Found by** an independent tester of the core (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** The horizon catches up at most a quarter faster than time passes, so that wrong clocks cannot delete history. It cannot tell a lowered retention from those.
 
-**No fix has been tried.** The books could record the retention that set their horizon, so that a leader may jump by the difference.
+**Fix.** The leader now paces the time, and not the horizon, which simply stays one retention behind that time. From version 18 it logs the paced time in `Op::Pace`, so a successor with another retention goes on from it. The time also goes on while a raised or removed retention keeps the horizon still. Wrong clocks gain no more than before.
 
-**Test.** `a_lowered_retention_takes_effect_at_the_next_step` is expected to fail.
+Recording the retention, and jumping by the difference, would have left a retention that was raised for ten days and lowered again ten days behind.
+
+**Cost.** One more small op a minute. Before version 18 only the leader that sees the change knows the paced time, but settings are not to be changed during an upgrade. A horizon that `288e0d4b` has left behind still catches up at the old rate.
+
+**Tests.** `a_lowered_retention_takes_effect_at_the_next_step` and `so_does_one_that_was_raised_or_removed_for_a_while`, in `shard`.

@@ -52,9 +52,9 @@ pub(crate) struct Writer {
 impl Writer {
     pub async fn create(path: PathBuf) -> Result<Self> {
         let mut options = tokio::fs::File::options();
-        let file = options.write(true).create(true).truncate(true).mode(PRIVATE).open(&path).await;
+        let file = options.write(true).create(true).truncate(true).mode(PRIVATE).open(&path);
         Ok(Self {
-            file: file.with_context(|| unwritable(&path))?,
+            file: in_time(&path, file).await?,
             path,
             hasher: Default::default(),
             unsynced: 0,
@@ -65,7 +65,7 @@ impl Writer {
         let mut bytes = Vec::new();
         items.iter().for_each(|item| frame::encode(item, &mut bytes));
         self.hasher.update(&bytes);
-        self.file.write_all(&bytes).await.with_context(|| unwritable(&self.path))?;
+        in_time(&self.path, self.file.write_all(&bytes)).await?;
         self.unsynced += bytes.len();
         if self.unsynced > UNSYNCED_BYTES_MAX {
             self.sync().await?;
@@ -80,9 +80,15 @@ impl Writer {
 
     async fn sync(&mut self) -> Result<()> {
         self.unsynced = 0;
-        self.file.flush().await.with_context(|| unwritable(&self.path))?;
-        self.file.sync_data().await.with_context(|| unwritable(&self.path))
+        in_time(&self.path, self.file.flush()).await?;
+        in_time(&self.path, self.file.sync_data()).await
     }
+}
+
+/// The shards forget nothing that a backup still needs, so it must not wait for its own disk for good.
+async fn in_time<T>(path: &Path, work: impl Future<Output = std::io::Result<T>>) -> Result<T> {
+    let result = tokio::time::timeout(crate::take::PIECE_DEADLINE_MIN, work).await;
+    result.unwrap_or_else(|late| Err(late.into())).with_context(|| unwritable(path))
 }
 
 pub(crate) struct Reader<T> {

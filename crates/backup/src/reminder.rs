@@ -3,45 +3,108 @@
 //! A leader lets go of a cut's books, and of its oldest events, once nobody has asked for them for a while. On a
 //! slow link a shard may wait longer than that for its turn, or even between two of its pieces.
 
-use std::time::Duration;
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
 
-use tokio::{task::JoinSet, time::sleep};
+use futures::future::join_all;
+use tokio::{sync::watch, task::JoinSet, time::sleep};
 use tollgate_client::Client;
-use tollgate_ledger::{PAGES, ShardId};
-use tollgate_wire::{Cursor, Request};
+use tollgate_ledger::{Cut, PAGES, ShardId, VERSION_18};
+use tollgate_wire::{Cursor, Refusal, Request};
+
+use crate::take::after;
 
 /// The pause before each request, and the longest wait for its answer.
 const GAP: Duration = Duration::from_secs(2);
 
 /// Asks a shard for next to nothing, again and again, until it is dropped. Its client should be
 /// [apart](Client::apart), since a server does not read a connection whose replies are queued.
-pub(crate) struct Reminder(JoinSet<()>);
+pub(crate) struct Reminder {
+    client: Client,
+    shard: ShardId,
+    request: watch::Sender<Request>,
+    _task: JoinSet<()>,
+}
 
 impl Reminder {
     pub fn of_books(client: &Client, shard: ShardId, checkpoint: u64) -> Self {
-        Self::start(client, shard, Request::Pages { checkpoint, from: PAGES as u32 })
+        Self::start(client, shard, no_pages(checkpoint))
     }
 
+    /// The shard waits for this by a quarter of its retention at most. A [`Bookmark`] needs the admin scope.
     pub fn of_events(client: &Client, shard: ShardId, after: Cursor) -> Self {
         Self::start(client, shard, Request::Feed { after: Some(after), wallet: None, limit: 1 })
     }
 
     /// Goes on until `work` is done.
-    pub async fn during<T>(mut self, work: impl Future<Output = T>) -> T {
-        let result = work.await;
-        self.0.abort_all();
-        result
+    pub async fn during<T>(self, work: impl Future<Output = T>) -> T {
+        work.await
     }
 
     fn start(client: &Client, shard: ShardId, request: Request) -> Self {
         let (client, mut task) = (client.with_deadline(GAP), JoinSet::new());
+        let ((request, latest), asker) = (watch::channel(request), client.clone());
         task.spawn(async move {
             loop {
                 sleep(GAP).await;
+                let request = latest.borrow().clone();
                 // The work itself finds out if it was too late.
-                _ = client.insist(shard, request.clone()).await;
+                _ = asker.insist(shard, request).await;
             }
         });
-        Self(task)
+        Self { client, shard, request, _task: task }
     }
+
+    /// Asks at once. Gives false if the shard says that it is too late.
+    async fn ask(&self) -> bool {
+        let request = self.request.borrow().clone();
+        let reply = self.client.insist(self.shard, request).await;
+        !reply.is_err_and(|it| {
+            matches!(it.refusal(), Some(Refusal::CheckpointGone(_) | Refusal::Forgotten(..)))
+        })
+    }
+}
+
+/// Keeps a retention from forgetting those of a shard's events that have yet to be fetched.
+pub(crate) struct Bookmark(Reminder);
+
+impl Bookmark {
+    /// Gives none if the shard has already forgotten the event after this one.
+    pub async fn place(client: &Client, shard: ShardId, cut: &Cut, event: u64) -> Option<Self> {
+        if cut.version < VERSION_18 {
+            return Some(Self(Reminder::of_events(client, shard, after(event))));
+        }
+        let request = Request::Keep { backup: RandomState::new().hash_one(()), after: event };
+        let reminder = Reminder::start(client, shard, request);
+        reminder.ask().await.then_some(Self(reminder))
+    }
+
+    /// The events through this one have been fetched.
+    pub fn advance(&self, event: u64) {
+        self.0.request.send_modify(|request| {
+            if let Request::Keep { after, .. } = request {
+                *after = event;
+            }
+        });
+    }
+
+    /// Tells the shard so, or backups that follow each other closely would hold its horizon for good.
+    pub async fn remove(self) {
+        self.advance(u64::MAX);
+        if matches!(*self.0.request.borrow(), Request::Keep { .. }) {
+            self.0.ask().await;
+        }
+    }
+}
+
+/// Has each shard's horizon stand still for a while, so that it does not move between a cut and its bookmark.
+pub(crate) async fn announce_backup(client: &Client) {
+    let client = client.with_deadline(GAP);
+    join_all((0..client.shard_count()).map(|shard| client.insist(shard, no_pages(0)))).await;
+}
+
+fn no_pages(checkpoint: u64) -> Request {
+    Request::Pages { checkpoint, from: PAGES as u32 }
 }

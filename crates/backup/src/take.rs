@@ -13,7 +13,7 @@
 use std::{fs::File, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tollgate_client::{Checkpoint, Client};
 use tollgate_ledger::{Cut, Event, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
@@ -23,7 +23,7 @@ use crate::{
     chain::WITHOUT_BASE,
     file::{Part, Writer},
     flaw, folder, history,
-    reminder::Reminder,
+    reminder::{Bookmark, Reminder, announce_backup},
 };
 
 /// A server drops a client for which it has 16 MiB queued, and a piece of books is a little over 256 KiB.
@@ -34,7 +34,7 @@ const TRIES_MAX: usize = 5;
 
 /// The least time that one piece is given. A piece that fails wastes all the work before it, so a
 /// backup waits out a slow disk or an outage that its client's other requests would not.
-const PIECE_DEADLINE_MIN: Duration = Duration::from_secs(300);
+pub(crate) const PIECE_DEADLINE_MIN: Duration = Duration::from_secs(300);
 
 impl Backup {
     /// Cuts a checkpoint and writes it to `dir`, which must be new or empty. It holds everything
@@ -97,10 +97,18 @@ async fn fetch(
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
-    for _ in 0..TRIES_MAX {
+    for tried in 0..TRIES_MAX {
+        if tried > 0 || client.cluster().settings.retention().is_some() {
+            announce_backup(client).await;
+        }
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
         let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
+        let bookmarks = each_shard(&checkpoint, |shard, cut| {
+            let event = starts[usize::from(shard)].event.max(cut.forgotten);
+            Bookmark::place(&apart, shard, cut, event).map(Ok)
+        });
+        let Some(mut bookmarks) = bookmarks.await?.map(Vec::into_iter) else { continue };
         let ends = each_shard(&checkpoint, |shard, cut| {
             fetch_page(patient, shard, cut.last_event, after(cut.last_event.saturating_sub(1)))
         });
@@ -123,13 +131,8 @@ async fn fetch(
         let Some(books) = books.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
-            Reminder::of_events(&apart, shard, start).during(fetch_events(
-                patient,
-                dir,
-                shard,
-                cut,
-                (start, end),
-            ))
+            let bookmark = bookmarks.next().expect("each shard has one");
+            fetch_events(patient, dir, shard, cut, (start, end), bookmark)
         });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
@@ -216,6 +219,7 @@ async fn fetch_events(
     shard: ShardId,
     cut: &Cut,
     (mut cursor, end): (Cursor, Cursor),
+    bookmark: Bookmark,
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
     while cursor.event < cut.last_event {
@@ -224,7 +228,9 @@ async fn fetch_events(
         };
         cursor = Cursor { notice: (0, 0), ..next };
         file.append(&events).await?;
+        bookmark.advance(cursor.event);
     }
+    bookmark.remove().await;
     let is_same_history = (cursor.term, cursor.nonce) == (end.term, end.nonce);
     file.finish().await.map(|hash| is_same_history.then_some(hash))
 }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Books, TransferId, VERSION_18};
+use crate::{Books, TransferId, VERSION_18, period::CLOCK_SKEW_MS};
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
 const MILESTONES_MAX: usize = 128;
@@ -29,6 +29,9 @@ pub struct Horizon {
     /// IDs dated far ahead, which nothing refuses until a retention is set. They are remembered by
     /// name, so that one client's wrong clock does not keep everybody's history for centuries.
     pub(crate) outliers: BTreeSet<TransferId>,
+    pub(crate) paced_ms: u64,
+    /// Every event that was forgotten before version 18 has an earlier time than this.
+    pub(crate) skewed_until_ms: u64,
 }
 
 /// The events through this one, and their IDs, are dated no later than this.
@@ -52,6 +55,33 @@ impl Books {
             self.front.horizon.youngest_ms = self.horizon().youngest_ms.max(id.key.date_ms());
         }
     }
+
+    /// How much later than the horizon an event's time may be when it is forgotten.
+    pub fn horizon_skew_ms(&self) -> u64 {
+        if self.version() >= VERSION_18 { 0 } else { CLOCK_SKEW_MS }
+    }
+
+    /// Every forgotten event has an earlier time than this, unless the clock has since stepped back.
+    pub(crate) fn forgotten_until_ms(&self) -> u64 {
+        let horizon = self.horizon();
+        horizon.at_ms.saturating_add(self.horizon_skew_ms()).max(horizon.skewed_until_ms)
+    }
+
+    /// Raises the horizon. Events have the time of the books' clock, which may be ahead of `leaders_ms`.
+    pub(crate) fn forget(&mut self, before_ms: u64, leaders_ms: u64) {
+        let now_ms = if self.version() >= VERSION_18 { self.clock_ms() } else { leaders_ms };
+        self.front.horizon.raise(before_ms, now_ms, self.front.last_event);
+    }
+
+    /// Whether this payment or the tally of its refunds may have been forgotten, or its key has expired.
+    pub fn bars_refunds(&self, payment: &TransferId) -> bool {
+        let horizon = self.horizon();
+        // Undated keys and outliers are barred as soon as a retention is set, long before they are forgotten.
+        if self.version() >= VERSION_18 && horizon.forgotten == 0 {
+            return (1..horizon.at_ms).contains(&payment.key.date_ms());
+        }
+        horizon.bars(payment)
+    }
 }
 
 impl Horizon {
@@ -65,9 +95,22 @@ impl Horizon {
         self.forgotten
     }
 
-    /// The last event of the stretch that will be forgotten next.
-    pub fn forgotten_next(&self) -> u64 {
-        self.milestones.first().map_or(self.forgotten, |milestone| milestone.event)
+    /// The last event of the stretch that will be forgotten next, once the horizon is at `at_ms`.
+    pub fn forgotten_next(&self, at_ms: u64) -> u64 {
+        let next = self.milestones.iter().find(|milestone| milestone.at_ms >= at_ms);
+        next.or(self.milestones.last()).map_or(self.forgotten, |milestone| milestone.event)
+    }
+
+    /// The latest time that a leader has reached by its monotonic clock, or 0. The horizon is due to be one
+    /// retention before it, whatever the retention was at the time.
+    pub fn paced_ms(&self) -> u64 {
+        self.paced_ms
+    }
+
+    /// The highest horizon that keeps the events after this one, if they are kept and their time is set.
+    pub fn limit_to_keep(&self, after: u64) -> Option<u64> {
+        let milestone = self.milestones.iter().find(|milestone| after < milestone.event)?;
+        (after >= self.forgotten).then_some(milestone.at_ms)
     }
 
     /// Whether the event after this one has been given its time to be forgotten.
@@ -102,8 +145,18 @@ impl Horizon {
         number > self.forgotten && id.key.date_ms() >= self.unindexed_before_ms()
     }
 
-    /// Rises to `at_ms`, at a moment when the leader's clock says `now_ms`.
-    pub(crate) fn raise(&mut self, at_ms: u64, now_ms: u64, last_event: u64) {
+    /// Version 18 begins. Until now, milestones had the leader's time, so their events may be a little later.
+    pub(crate) fn absorb_skew(&mut self) {
+        for milestone in &mut self.milestones {
+            milestone.at_ms = milestone.at_ms.saturating_add(CLOCK_SKEW_MS);
+        }
+        if self.forgotten > 0 {
+            self.skewed_until_ms = self.at_ms.saturating_add(CLOCK_SKEW_MS);
+        }
+    }
+
+    /// Rises to `at_ms`, at a moment when the time is `now_ms`.
+    fn raise(&mut self, at_ms: u64, now_ms: u64, last_event: u64) {
         self.at_ms = at_ms;
         let youngest_ms = if planted::bug("forget-by-event-time") { 0 } else { self.youngest_ms };
         self.add(Milestone { event: last_event, at_ms: now_ms.max(youngest_ms) });

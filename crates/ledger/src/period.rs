@@ -10,7 +10,7 @@ use crate::{Books, Op, Stage, VERSION_18, books::Front};
 
 /// The books' clock stands still for a leader whose own is this little behind it. If the gap is
 /// larger, one of the two was wrong, and to wait would misdate every event until the gap had closed.
-const CLOCK_SKEW_MS: u64 = 5_000;
+pub(crate) const CLOCK_SKEW_MS: u64 = 5_000;
 /// How many steps back the books remember.
 const SETBACKS_MAX: usize = 1_024;
 
@@ -77,14 +77,12 @@ impl Fall {
     }
 
     /// Gives none if the time has not fallen yet.
-    fn search(
-        Front { setbacks, last_event, clock_ms, horizon, .. }: &Front,
-        at_ms: u64,
-    ) -> Option<Self> {
+    fn search(books: &Books, at_ms: u64) -> Option<Self> {
+        let Front { setbacks, last_event, clock_ms, horizon, .. } = &books.front;
         let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
         let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
         let forgotten = horizon.forgotten();
-        let is_old = forgotten > 0 && at_ms < horizon.at_ms().saturating_add(CLOCK_SKEW_MS);
+        let is_old = forgotten > 0 && at_ms < books.forgotten_until_ms();
         Some(Self {
             at_ms,
             low: forgotten.min(high),
@@ -120,8 +118,7 @@ impl Books {
 
     /// Begins to look for the events of a period. One without a start has all that is not forgotten.
     pub fn search_span(&self, period: Period) -> SpanSearch {
-        let (fall, now) =
-            (|at_ms| Fall::search(&self.front, at_ms), Fall::known(self.last_event()));
+        let (fall, now) = (|at_ms| Fall::search(self, at_ms), Fall::known(self.last_event()));
         let start = period.from_ms.map_or(Some(Fall::known(self.horizon().forgotten())), fall);
         let end = period.to_ms.and_then(fall);
         SpanSearch { ends: [start, end].map(|it| it.unwrap_or(now)), is_complete: end.is_some() }

@@ -89,6 +89,9 @@ impl Books {
         if to.active > to.accepted {
             return Err(Breach("an active version that is not accepted"));
         }
+        if self.version() < VERSION_18 && to.active >= VERSION_18 {
+            self.front.horizon.absorb_skew();
+        }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));
         Ok(())

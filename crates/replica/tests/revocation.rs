@@ -210,6 +210,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Checkpoint(_)
         | Request::CutFrom { .. }
         | Request::Pages { .. }
+        | Request::Keep { .. }
         | Request::Lots
         | Request::Grant(_)
         | Request::Grants
@@ -252,6 +253,7 @@ fn requests() -> Vec<Request> {
         Request::Checkpoint(2),
         Request::CutFrom { checkpoint: 1, from: 0 },
         Request::Pages { checkpoint: 1, from: 0 },
+        Request::Keep { backup: 1, after: 0 },
         Request::Lots,
         grant("planted", &Scope::ALL),
         Request::Grants,

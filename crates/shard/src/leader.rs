@@ -196,7 +196,7 @@ impl Leader {
 
     /// A backup is about to read the events that are next to be forgotten.
     pub fn hold_horizon(&mut self, now: Instant) {
-        self.transfers.retention().hold_horizon(now);
+        self.transfers.retention().readers().note_checkpoint(now);
     }
 
     pub fn term(&self) -> Term {
@@ -330,7 +330,8 @@ impl Leader {
             }
             Request::Feed { after: Some(after), wallet, limit } => {
                 check_wallets(cx.books, wallet.as_slice())?;
-                self.transfers.retention().note_reader(cx.now, cx.books.horizon(), after.event);
+                let readers = self.transfers.retention().readers();
+                readers.note_feed(cx.now, cx.books.horizon(), after.event);
                 let permit = self.commons.budgets.admit(caller, Class::Feed, 0)?;
                 let mut reader = self.subscriptions.open(cx.now, after, wallet, limit);
                 if cx.books.horizon().is_closing_in_on(after.event) {
@@ -342,6 +343,13 @@ impl Leader {
                     self.subscriptions.enter(permit, reader);
                 }
                 self.commons.speculation.set_watched(true);
+            }
+            Request::Keep { backup, after } => {
+                if after < cx.books.horizon().forgotten() {
+                    return Err(Refusal::CheckpointGone(cx.books.checkpoint()));
+                }
+                self.transfers.retention().readers().note_backup(cx.now, backup, after);
+                cx.answer(caller, Ok(Reply::Done));
             }
             Request::HandOver(to) => {
                 self.handover.check_seat(to)?;
@@ -648,6 +656,7 @@ impl Leader {
                 }
             }
             Op::Credit { source, receipt, .. } => {
+                self.transfers.retention().note_credited(&receipt.transfer.id);
                 self.transfers.credited(cx, &mut self.commons, *source, receipt)
             }
             Op::Reject(transfer, why, cap) => {
@@ -681,6 +690,7 @@ impl Leader {
             | Op::Settle(..)
             | Op::Begin(..)
             | Op::Forget(_)
+            | Op::Pace(_)
             | Op::Configure(_)
             | Op::Succeed(_)
             | Op::SealKey(..) => {}

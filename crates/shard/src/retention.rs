@@ -5,17 +5,22 @@
 //!
 //! - It goes by the [shard's time](crate::clocks), which a minority of clocks cannot move.
 //! - It first takes a date when that time and a client's key agree to within the retention.
-//! - After that it follows that time, but no faster than the monotonic clock runs. It catches up a
-//!   little faster only as far as the clients' keys show that it is behind.
+//! - After that it stays one retention behind the *paced* time. That follows the shard's time, but no faster
+//!   than the monotonic clock runs. It catches up a little faster only as far as the clients' keys show that
+//!   it is behind. The books record it, so a retention that is lowered takes effect at the next step.
+//! - It waits for [`readers`] of the oldest events.
 //! - It never passes a transfer that has been accepted and is not yet in the books, or whose sender may
 //!   still be waiting for its answer.
+
+mod readers;
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Books, Horizon, Op, TransferId};
+use readers::Readers;
+use tollgate_ledger::{Books, Op, TransferId, VERSION_18};
 use tollgate_wire::{Refusal, Settings};
 
 /// A horizon that bars undated keys, and no date yet.
@@ -26,8 +31,6 @@ const STEP_MAX: Duration = Duration::from_secs(60);
 const GRACE_MAX: Duration = STEP_MAX;
 /// How far ahead a new key may be dated. Everything after it is kept that much longer.
 const LEAD_MAX: Duration = Duration::from_secs(3_600);
-/// How long the horizon waits for a reader of the oldest events to ask for more.
-const READER_PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) struct Retention {
     period: Option<Duration>,
@@ -38,7 +41,12 @@ pub(crate) struct Retention {
     reached_ms: u64,
     proposed_ms: u64,
     stepped_at: Instant,
-    read_at: Option<Instant>,
+    /// The paced time, or 0 if it is not known.
+    paced_ms: u64,
+    proposed_pace_ms: u64,
+    /// The date of the last key that another shard paid us with. We may have none of our own.
+    credited_ms: u64,
+    readers: Readers,
     /// The oldest date that was accepted since the last tick, and that of each tick within the grace.
     oldest_accepted_ms: u64,
     graces: VecDeque<(Instant, u64)>,
@@ -47,18 +55,19 @@ pub(crate) struct Retention {
 impl Retention {
     /// Its first [op](Self::advance) must come before this term's first transfer.
     pub fn new(now: Instant, settings: &Settings, books: &Books) -> Self {
-        Self::starting(now, settings.retention(), books.horizon().at_ms())
+        let horizon = books.horizon();
+        Self::starting(now, settings.retention(), horizon.at_ms(), horizon.paced_ms())
     }
 
     /// With another period it starts over from the horizon that it has proposed.
     pub fn reconfigure(&mut self, now: Instant, settings: &Settings) {
         if settings.retention() != self.period {
-            let fresh = Self::starting(now, settings.retention(), self.proposed_ms);
-            *self = Self { read_at: self.read_at, ..fresh };
+            let fresh = Self::starting(now, settings.retention(), self.proposed_ms, self.paced_ms);
+            *self = Self { readers: std::mem::take(&mut self.readers), ..fresh };
         }
     }
 
-    fn starting(now: Instant, period: Option<Duration>, proposed_ms: u64) -> Self {
+    fn starting(now: Instant, period: Option<Duration>, proposed_ms: u64, paced_ms: u64) -> Self {
         let floor_ms = if period.is_some() { proposed_ms.max(UNDATED) } else { proposed_ms };
         Self {
             period,
@@ -66,7 +75,10 @@ impl Retention {
             reached_ms: floor_ms,
             proposed_ms,
             stepped_at: now,
-            read_at: None,
+            paced_ms,
+            proposed_pace_ms: paced_ms,
+            credited_ms: 0,
+            readers: Readers::default(),
             oldest_accepted_ms: u64::MAX,
             graces: VecDeque::new(),
         }
@@ -78,6 +90,16 @@ impl Retention {
         self.oldest_accepted_ms = self.oldest_accepted_ms.min(id.key.date_ms());
     }
 
+    /// A payment with this ID has come from another shard.
+    #[inline]
+    pub fn note_credited(&mut self, id: &TransferId) {
+        self.credited_ms = id.key.date_ms();
+    }
+
+    pub fn readers(&mut self) -> &mut Readers {
+        &mut self.readers
+    }
+
     fn renew_graces(&mut self, now: Instant, period: Duration) {
         // It ends well before a fresh key would expire, so those never hold the horizon back.
         let until = now + GRACE_MAX.min(period * 7 / 8);
@@ -86,34 +108,58 @@ impl Retention {
     }
 
     /// Raises the floor, if it is time to.
-    pub fn step(&mut self, now: Instant, wall_ms: u64, horizon: &Horizon) {
-        let Some(period) = self.period else { return };
-        self.renew_graces(now, period);
-        let (period_ms, elapsed) = (period.as_millis() as u64, now - self.stepped_at);
-        let mut goal_ms = wall_ms.saturating_sub(period_ms);
-        let by_keys_ms = horizon.youngest_ms().saturating_sub(period_ms);
-        if self.floor_ms == UNDATED {
-            if horizon.youngest_ms().abs_diff(wall_ms) > period_ms {
-                return;
+    pub fn step(&mut self, now: Instant, wall_ms: u64, books: &Books) {
+        let (horizon, elapsed) = (books.horizon(), now - self.stepped_at);
+        let keys_ms = [horizon.youngest_ms(), self.credited_ms];
+        let Some(period) = self.period else {
+            // A retention that has been removed may be set again.
+            if self.paced_ms > 0 && elapsed >= STEP_MAX {
+                self.pace(now, wall_ms, keys_ms);
             }
-            goal_ms = goal_ms.min(by_keys_ms);
+            return;
+        };
+        self.renew_graces(now, period);
+        let period_ms = period.as_millis() as u64;
+        let lag_ms = period_ms.saturating_add(books.horizon_skew_ms());
+        if self.floor_ms == UNDATED {
+            let agreeing = keys_ms.into_iter().filter(|it| it.abs_diff(wall_ms) <= period_ms);
+            let Some(key_ms) = agreeing.max() else { return };
+            (self.paced_ms, self.stepped_at) = (wall_ms.min(key_ms), now);
         } else if elapsed < STEP_MAX.min(period / 32) {
             return;
         } else {
-            if self.read_at.is_some_and(|at| now - at < READER_PATIENCE.min(period)) {
-                goal_ms = goal_ms.saturating_sub(period_ms / 4);
+            if self.paced_ms == 0 {
+                // No earlier version recorded it. The floor tells, unless the retention has been raised.
+                let latest_ms = wall_ms.max(horizon.youngest_ms()).max(self.floor_ms);
+                self.paced_ms = self.floor_ms.saturating_add(lag_ms).min(latest_ms);
             }
-            let after = |time: Duration| self.floor_ms.saturating_add(time.as_millis() as u64);
-            let reach_ms = by_keys_ms.clamp(after(elapsed), after(elapsed * 5 / 4));
-            if goal_ms.saturating_sub(reach_ms) > period_ms {
-                tracing::warn!(wall_ms, reach_ms, "the horizon is far behind; is the clock right?");
+            self.pace(now, wall_ms, keys_ms);
+            if wall_ms.saturating_sub(self.paced_ms) > period_ms {
+                let paced_ms = self.paced_ms;
+                tracing::warn!(wall_ms, paced_ms, "the horizon is far behind; is the clock right?");
             }
-            goal_ms = goal_ms.min(reach_ms);
         }
+        let limit_ms = self.readers.limit(now, wall_ms.saturating_sub(lag_ms), period, horizon);
+        let goal_ms = limit_ms.min(self.paced_ms.saturating_sub(lag_ms));
         if goal_ms > self.floor_ms {
-            (self.floor_ms, self.reached_ms) = (goal_ms, goal_ms + period_ms);
+            (self.floor_ms, self.reached_ms) = (goal_ms, goal_ms + lag_ms);
         }
-        self.stepped_at = now;
+    }
+
+    fn pace(&mut self, now: Instant, wall_ms: u64, [own_ms, credited_ms]: [u64; 2]) {
+        let elapsed = now - std::mem::replace(&mut self.stepped_at, now);
+        let after = |time: Duration| self.paced_ms.saturating_add(time.as_millis() as u64);
+        let reach_ms = own_ms.max(credited_ms).clamp(after(elapsed), after(elapsed * 5 / 4));
+        self.paced_ms = wall_ms.clamp(self.paced_ms, reach_ms);
+    }
+
+    /// The op that tells later leaders of the paced time, if that has moved.
+    pub fn record_pace(&mut self, books: &Books) -> Option<Op> {
+        if self.paced_ms <= self.proposed_pace_ms || books.version() < VERSION_18 {
+            return None;
+        }
+        self.proposed_pace_ms = self.paced_ms;
+        Some(Op::Pace(self.paced_ms))
     }
 
     /// The op that brings the books' horizon up to the floor, as far as the `undecided` IDs allow.
@@ -134,19 +180,6 @@ impl Retention {
         }
         self.proposed_ms = at_ms;
         Some(Op::Forget(at_ms))
-    }
-
-    /// Somebody is reading, or about to read, the events that are next to go: a backup, most likely.
-    /// The horizon waits for it, by a quarter of the retention at most.
-    pub fn hold_horizon(&mut self, now: Instant) {
-        self.read_at = Some(now);
-    }
-
-    /// A reader of the feed has got as far as this event.
-    pub fn note_reader(&mut self, now: Instant, horizon: &Horizon, event: u64) {
-        if (horizon.forgotten()..horizon.forgotten_next()).contains(&event) {
-            self.hold_horizon(now);
-        }
     }
 
     pub fn key_rules(&self, wall_ms: u64) -> KeyRules {
@@ -233,9 +266,11 @@ mod tests {
         let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
         let mut retention = Retention::new(now, &settings, &books);
         walls_ms.map(|wall_ms| {
-            retention.read_at = is_read.then_some(now);
+            if is_read && retention.floor_ms != UNDATED {
+                retention.readers.note_checkpoint(now);
+            }
             now += Duration::from_millis(MINUTE);
-            retention.step(now, wall_ms, books.horizon());
+            retention.step(now, wall_ms, &books);
             retention.floor_ms
         })
     }
@@ -291,41 +326,108 @@ mod tests {
         let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
         let mut retention = Retention::new(now, &settings, &books);
         retention.floor_ms = NOW - 2 * DAY;
-        retention.step(now + Duration::from_millis(4 * MINUTE), NOW, books.horizon());
+        retention.step(now + Duration::from_millis(4 * MINUTE), NOW, &books);
         assert_eq!(retention.floor_ms, NOW - 2 * DAY + 5 * MINUTE);
     }
 
-    /// A known issue (bug 411).
-    #[test]
-    #[should_panic(expected = "the floor is 28 days behind")]
-    fn a_lowered_retention_takes_effect_at_the_next_step() {
-        let (mut books, now) = (books_with_one_id(), Instant::now());
-        books.apply(&Op::Forget(NOW - 30 * DAY), NOW, &mut MemoryArchive::default()).unwrap();
-        let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
-        let mut retention = Retention::new(now, &settings, &books);
-        retention.step(now + STEP_MAX, NOW, books.horizon());
-        let days = (NOW - DAY - retention.floor_ms) / DAY;
-        assert!(days == 0, "the floor is {days} days behind");
+    /// A new leader makes one step, a minute after it began. Gives the horizon.
+    fn lead(books: &mut Books, retention_hours: Option<f64>, wall_ms: u64) -> u64 {
+        let (now, settings) = (Instant::now(), Settings { retention_hours, ..Settings::default() });
+        let mut retention = Retention::new(now, &settings, books);
+        retention.step(now + STEP_MAX, wall_ms, books);
+        for op in retention.advance([]).into_iter().chain(retention.record_pace(books)) {
+            books.apply(&op, wall_ms, &mut MemoryArchive::default()).unwrap();
+        }
+        books.horizon().at_ms()
     }
 
-    /// A known issue (bug 408).
+    /// Bug 411.
     #[test]
-    #[should_panic(expected = "it counts as forgotten")]
-    fn a_time_just_after_the_horizon_has_a_balance() {
-        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
-        let ops = [
-            (Op::Begin(1, [0; 32], 1), NOW),
-            (Op::Forget(1), NOW),
-            (Op::Begin(2, [0; 32], 1), NOW + DAY),
-            (Op::Forget(NOW + MINUTE), NOW + DAY),
-        ];
-        ops.iter().for_each(|(op, at_ms)| books.apply(op, *at_ms, &mut archive).unwrap());
-        let mut search =
-            books.search_span(Period { from_ms: None, to_ms: Some(NOW + MINUTE + 2_000) });
+    fn a_lowered_retention_takes_effect_at_the_next_step() {
+        for wall_ms in [NOW + MINUTE, NOW + 999 * DAY] {
+            let books = &mut books_with_one_id();
+            assert_eq!(lead(books, Some(720.0), NOW), NOW - 30 * DAY);
+            assert_eq!(lead(books, Some(24.0), wall_ms), NOW + MINUTE - DAY);
+        }
+    }
+
+    #[test]
+    fn so_does_one_that_was_raised_or_removed_for_a_while() {
+        for meanwhile in [Some(720.0), None] {
+            let books = &mut books_with_one_id();
+            lead(books, Some(24.0), NOW);
+            for minutes in 1..100 {
+                assert_eq!(lead(books, meanwhile, NOW + minutes * MINUTE), NOW - DAY);
+            }
+            assert_eq!(lead(books, Some(24.0), NOW + 100 * MINUTE), NOW + 100 * MINUTE - DAY);
+        }
+    }
+
+    /// The last event before this time, if the books can tell. All that they keep are a day later than `NOW`.
+    fn last_before(books: &Books, to_ms: u64) -> Option<u64> {
+        let mut search = books.search_span(Period { from_ms: None, to_ms: Some(to_ms) });
         while search.needs().is_some() {
             search.take(NOW + DAY);
         }
-        search.found().expect("it counts as forgotten");
+        search.found().map(|span| span.through)
+    }
+
+    /// Bug 408.
+    #[test]
+    fn a_time_just_within_the_retention_has_a_balance() {
+        for version in [VERSION_18 - 1, VERSION_18] {
+            let (books, archive) = (&mut Books::new(0, 1), &mut MemoryArchive::default());
+            books.apply(&Op::Upgrade(Stage::at(version)), NOW, archive).unwrap();
+            for at_ms in [NOW, NOW + DAY + MINUTE] {
+                let issue = Transfer::new(dated(at_ms), Kind::Issue, Amount(1));
+                books
+                    .apply(&Op::Reject(issue, Reason::UnknownPayee, None), at_ms, archive)
+                    .unwrap();
+                if at_ms == NOW {
+                    books.apply(&Op::Forget(UNDATED), NOW, archive).unwrap();
+                }
+            }
+            lead(books, Some(24.0), NOW + DAY + MINUTE);
+            assert_eq!(books.horizon().forgotten(), 1);
+            assert_eq!(last_before(books, NOW + MINUTE), Some(1));
+        }
+    }
+
+    #[test]
+    fn but_no_time_before_a_forgotten_event_has_whenever_version_18_begins() {
+        for place in 0..=4 {
+            let mut ops = vec![
+                (Op::Begin(1, [0; 32], 1), NOW + 4_000),
+                (Op::Forget(UNDATED), NOW),
+                (Op::Begin(2, [0; 32], 1), NOW + DAY),
+                (Op::Forget(NOW + 1_000), NOW + DAY),
+            ];
+            ops.insert(place, (Op::Upgrade(Stage::at(VERSION_18)), ops[place.min(3)].1));
+            let (mut books, archive) = (Books::new(0, 1), &mut MemoryArchive::default());
+            ops.iter().for_each(|(op, at_ms)| books.apply(op, *at_ms, archive).unwrap());
+            assert_eq!(last_before(&books, NOW + 2_000), (place < 4).then_some(0), "{place}");
+        }
+    }
+
+    /// Bug 400.
+    #[test]
+    fn a_backup_holds_the_horizon_until_it_has_moved_on_or_fallen_silent() {
+        for falls_silent in [false, true] {
+            let (mut books, mut now) = (books_with_one_id(), Instant::now());
+            lead(&mut books, Some(24.0), NOW);
+            let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
+            let mut retention = Retention::new(now, &settings, &books);
+            now += Duration::from_millis(9 * DAY);
+            retention.readers().note_backup(now, 7, 0);
+            retention.readers().note_backup(now, 8, 1);
+            retention.step(now, NOW + 9 * DAY, &books);
+            assert_eq!(retention.floor_ms, NOW);
+            let minutes = if falls_silent { 3 } else { 1 };
+            retention.readers().note_backup(now, 7, u64::from(!falls_silent));
+            now += Duration::from_millis(minutes * MINUTE);
+            retention.step(now, NOW + 9 * DAY + minutes * MINUTE, &books);
+            assert_eq!(retention.floor_ms, NOW + 8 * DAY + minutes * MINUTE);
+        }
     }
 
     #[test]
@@ -337,7 +439,7 @@ mod tests {
             let mut retention = Retention::new(now, &settings, &books);
             for (minutes, wall_ms) in [(1, NOW + MINUTE), (2, 0)] {
                 let now = now + Duration::from_millis(minutes * MINUTE);
-                retention.step(now, wall_ms, books.horizon());
+                retention.step(now, wall_ms, &books);
             }
             retention.reached_ms
         });

@@ -116,7 +116,8 @@ impl Transfers {
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
         self.refunds.trim(cx.now, &self.inflight);
-        self.retention.step(cx.now, self.wall_ms, cx.books.horizon());
+        self.retention.step(cx.now, self.wall_ms, cx.books);
+        commons.proposer.extend(self.retention.record_pace(cx.books));
         commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
     }
 }

@@ -424,6 +424,7 @@ impl Speculation {
             | Op::Succeed(_)
             | Op::Cut(_)
             | Op::Forget(_)
+            | Op::Pace(_)
             | Op::Witness(..)
             | Op::WitnessAll(_)
             | Op::Lineage(..)

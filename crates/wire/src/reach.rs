@@ -53,6 +53,7 @@ impl Request {
             | Self::Span(_)
             | Self::Lots => check_all(read),
             Self::Pages { .. }
+            | Self::Keep { .. }
             | Self::Grant(_)
             | Self::GrantWithin(_)
             | Self::Grants

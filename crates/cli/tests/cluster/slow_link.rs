@@ -12,10 +12,10 @@ use tokio::{
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Tier, WalletId};
 use tollgate_wire::Cluster;
 
-use crate::harness::{Dev, files_in};
+use crate::harness::{Dev, files_in, payment};
 
 const STEP_BYTES: usize = 1 << 10;
 /// So much of the first piece of books takes 13 s, for which a leader would not keep them by itself.
@@ -64,4 +64,25 @@ async fn a_backup_over_a_slow_link_fetches_nothing_twice() {
     let stored: u64 = files_in(&dir).iter().map(|it| it.metadata().unwrap().len()).sum();
     let downloaded = DOWNLOADED.load(Relaxed);
     assert!(downloaded < stored as usize + (20 << 10), "{downloaded} bytes for {stored}");
+}
+
+/// Bug 400. The backup is not polled for longer than the retention, as on a slow disk, but its reminders run.
+#[tokio::test]
+async fn a_backup_may_take_longer_than_the_retention() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(0.001)).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let dir = dev.folder().path().join("backup");
+    let mut backup = Box::pin(Backup::take(&dev.client, &dir));
+    while !dir.join("shard-0.books").exists() {
+        assert!(futures::FutureExt::now_or_never(&mut backup).is_none());
+        sleep(Duration::from_millis(5)).await;
+    }
+    let last_event = dev.client.feed(0, None, None).await.unwrap().cursor.event;
+    for _ in 0..70 {
+        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
+        sleep(Duration::from_millis(100)).await;
+    }
+    let (_, checkpoint) = backup.await.unwrap();
+    assert!(checkpoint.cuts[0].last_event <= last_event, "it had to begin again");
+    assert!(checkpoint.is_balanced());
 }

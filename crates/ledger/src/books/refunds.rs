@@ -4,7 +4,7 @@ use super::Books;
 use crate::{Archive, Fact, PartId, Step, Tally, Transfer, VERSION_18};
 
 impl Books {
-    /// The tally after this shard's last refund of `payment`. If the horizon bars that ID, there may
+    /// The tally after this shard's last refund of `payment`. If its refunds are barred, there may
     /// have been more.
     pub fn tally(&self, payment: &PartId, archive: &dyn Archive) -> Option<Tally> {
         let id = &payment.transfer;
@@ -26,7 +26,7 @@ impl Books {
     #[cold]
     pub(super) fn count(&mut self, refund: &Transfer, tally: Tally, archive: &mut impl Archive) {
         // A barred payment gets no more refunds, and an archive may already have dropped its ID.
-        if let Some(payment) = refund.refund_of().filter(|it| !self.horizon().bars(&it.transfer)) {
+        if let Some(payment) = refund.refund_of().filter(|it| !self.bars_refunds(&it.transfer)) {
             self.note_decided(&payment.transfer);
             self.record(refund, Step::Counted(tally.into()), None, archive);
         }

@@ -67,6 +67,11 @@ struct StoredHorizon {
     youngest_ms: u64,
     milestones: Vec<Milestone>,
     outliers: BTreeSet<TransferId>,
+    /// These two came later, and have a section of their own.
+    #[serde(skip)]
+    paced_ms: u64,
+    #[serde(skip)]
+    skewed_until_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -58,6 +58,7 @@ enum StoredOp {
     OpenAs(Vec<WalletId>, Asset),
     Configure(FileSettings),
     Setbacks(Vec<(u64, u64)>),
+    Pace(u64),
 }
 
 #[derive(Serialize, Deserialize)]

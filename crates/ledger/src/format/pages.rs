@@ -47,6 +47,7 @@ mod tag {
     pub const TERMS: Tag = 10;
     pub const ASSETS: Tag = 11;
     pub const SETBACKS: Tag = 12;
+    pub const HORIZON_TIMES: Tag = 13;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -173,6 +174,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     );
     page.put(tag::CHANNELS, channels);
     page.put(tag::HORIZON, horizon);
+    page.put(tag::HORIZON_TIMES, &(horizon.paced_ms, horizon.skewed_until_ms));
     page.put(tag::SECRET, secret);
     page.put(tag::GRANTS, grants);
     page.put(tag::TOKEN_LIMITS, token_limits);
@@ -194,6 +196,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
     let mut page = Reader::new(sections)?;
     let StoredCounters { shard, issued, last_event, clock_ms, checkpoint, term } =
         page.take(tag::COUNTERS)?;
+    let (paced_ms, skewed_until_ms) = page.take(tag::HORIZON_TIMES)?;
     let front = Front {
         shard,
         issued,
@@ -202,7 +205,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         checkpoint,
         term,
         channels: page.take(tag::CHANNELS)?,
-        horizon: page.take(tag::HORIZON)?,
+        horizon: crate::Horizon { paced_ms, skewed_until_ms, ..page.take(tag::HORIZON)? },
         secret: page.take(tag::SECRET)?,
         grants: page.take(tag::GRANTS)?,
         token_limits: page.take(tag::TOKEN_LIMITS)?,

@@ -212,6 +212,7 @@ pub fn log() -> Vec<Batch> {
             text: "[settings]".into(),
         })],
         vec![Op::Setbacks(vec![(3, START_MS + DAY_MS)])],
+        vec![Op::Pace(START_MS + DAY_MS)],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

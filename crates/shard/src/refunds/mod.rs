@@ -76,7 +76,7 @@ impl Refunds {
         since: Instant,
     ) -> Option<Result<Tally, Reason>> {
         let payment = refund.refund_of().expect("it is a refund");
-        if cx.books.horizon().bars(&payment.transfer) {
+        if cx.books.bars_refunds(&payment.transfer) {
             return Some(Err(Reason::PaymentExpired));
         }
         let paid = self.paid(cx, peers, (payment, refund.id.wallet), since)?;
@@ -205,7 +205,7 @@ fn look_up(
     PaymentQuery { payment, payee, .. }: &PaymentQuery,
 ) -> Option<Paid> {
     let (id, index) = (&payment.transfer, usize::from(payment.index()));
-    if cx.books.horizon().bars(id) {
+    if cx.books.bars_refunds(id) {
         return Some(Err(Reason::PaymentExpired));
     }
     let Some((transfer, _, parts)) = cx.books.outcome(id, cx.archive) else {

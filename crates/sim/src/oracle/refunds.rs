@@ -37,7 +37,7 @@ impl Truth {
     fn is_beyond_retention(&self, refund: &Transfer, payment: &PartId) -> bool {
         [refund.id.wallet, payment.transfer.wallet]
             .into_iter()
-            .any(|wallet| self.books_of(wallet).horizon().bars(&payment.transfer))
+            .any(|wallet| self.books_of(wallet).bars_refunds(&payment.transfer))
     }
 }
 
@@ -140,7 +140,7 @@ impl Oracle {
         ensure!(is_counted, "refund", "{refund:?} was {acceptance:?}, and not {due:?}");
         let books = self.truth.books(shard);
         let kept = books.tally(payment, self.truth.archive(shard));
-        let is_kept = kept == Some(due) || books.horizon().bars(&payment.transfer);
+        let is_kept = kept == Some(due) || books.bars_refunds(&payment.transfer);
         ensure!(is_kept, "refund", "the books have {kept:?} after {refund:?}");
         if due.number > 1 {
             self.paths.hit(Path::RefundedAgain);

@@ -402,3 +402,40 @@ async fn a_stream_from_the_start_does_not_expire_if_the_leaders_disk_is_slow() {
     }
     assert!(first["code"].is_null(), "{first}");
 }
+
+#[tokio::test]
+async fn a_shard_that_only_receives_forgets_too() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.retention_hours = Some(0.001)).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(1, 0).await);
+    let read_from_zero = async || {
+        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
+        dev.client.history(bob, Some(2), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
+    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_payment_with_an_undated_key_can_be_refunded_after_a_retention_is_set() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(2, 1, |config| {
+            (config.dir, config.settings.retention_hours) = (kept.path().into(), hours);
+        })
+        .await
+    };
+    let dev = start(None).await;
+    let (buyer, seller) = (dev.wallet(0, 100).await, dev.wallet(1, 500).await);
+    Http::new(&dev).pay("order", buyer, seller, 10, "safe").await;
+    dev.stop().await;
+
+    let dev = start(Some(24.0)).await;
+    let (http, order) = (Http::new(&dev), format!("{buyer}:order"));
+    let (paid, excess) = (json!({"status": "completed"}), json!({"reason": "exceeds_payment"}));
+    for (amount, expected) in [(6, &paid), (5, &excess), (4, &paid), (1, &excess)] {
+        let key = new_key().to_string();
+        let body = json!({"key": key, "from": seller, "amount": amount, "refund_of": order});
+        let send = async || http.post("/v1/transfers", &body).await;
+        has(&until(send, |answer| answer.status != 503).await.ok(), expected.clone());
+    }
+}
