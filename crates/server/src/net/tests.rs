@@ -455,7 +455,7 @@ fn a_silent_unauthenticated_caller_is_dropped_in_time() {
     let socket = all.connect(&[]);
     all.run_until(|all| all.networks[0].unauthenticated_callers.len() == 1);
     all.networks[0].flush(Instant::now() + GREETING_TIMEOUT);
-    assert_eq!(all.last_words(socket), []);
+    assert_eq!(all.last_words(socket), [0u8; 0]);
 }
 
 #[test]
