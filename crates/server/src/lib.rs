@@ -18,6 +18,7 @@
 
 mod boot;
 mod cgroup;
+mod donors;
 mod event_loop;
 mod events;
 mod lifecycle;

@@ -26,6 +26,7 @@ use tollgate_wire::{Cluster, LoopId, Node, ServerId, clock};
 use tracing::{debug, error, info, warn};
 
 use crate::{
+    donors::Donors,
     events::{Event, Notifier},
     pool::Pool,
     saved_cluster::SavedCluster,
@@ -61,6 +62,7 @@ pub struct Lifecycle {
     view: Arc<Cluster>,
     dir: PathBuf,
     store: Store,
+    donors: Donors,
     seats: BTreeMap<Node, Seat>,
     /// Whether they all ran at the last poll, and none has stopped or been added since.
     is_settled: bool,
@@ -122,7 +124,7 @@ impl Lifecycle {
         now: Instant,
         (server, event_loop, machine, dir): (ServerId, LoopId, String, PathBuf),
         cluster: &Cluster,
-        store: Store,
+        (store, donors): (Store, Donors),
         threads: &Threads,
         notifier: Notifier,
     ) -> Self {
@@ -133,6 +135,7 @@ impl Lifecycle {
             machine,
             dir,
             store,
+            donors,
             seats: BTreeMap::new(),
             is_settled: false,
             threads: threads.share(&notifier),
@@ -178,8 +181,9 @@ impl Lifecycle {
         for node in due {
             let (view, machine) = (self.view.clone(), self.machine.clone());
             let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
+            let donors = self.donors.clone();
             self.threads.loaders.run(move || {
-                let loaded = load(&store, cluster, (&view, &machine), node);
+                let loaded = load((&store, &donors), cluster, (&view, &machine), node);
                 let context = || format!("cannot run replica {node} in {}", dir.display());
                 Event::Loaded(node, loaded.with_context(context))
             });
@@ -309,12 +313,13 @@ impl Lifecycle {
 }
 
 fn load(
-    store: &Store,
+    (store, donors): (&Store, &Donors),
     cluster: Arc<Cluster>,
     (view, machine): (&Cluster, &str),
     node: Node,
 ) -> Result<Box<Loaded>> {
     let _span = tracing::error_span!("replica", %node).entered();
+    store.give_up_unreadable(view, node, || donors.can_rebuild(view, &[node]))?;
     let Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. } =
         store.open_replica(view, node)?;
     let port = view.address(node).map(|(_, port)| port);

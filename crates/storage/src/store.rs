@@ -142,6 +142,23 @@ impl<A: Archive> Store<A> {
         Ok(opened)
     }
 
+    /// Has the next [opening](Self::open_replica) discard this replica's files, if one stays unreadable and they
+    /// `can_be_rebuilt`. The replica must not be open.
+    pub fn give_up_unreadable(
+        &self,
+        cluster: &Cluster,
+        node: Node,
+        can_be_rebuilt: impl FnOnce() -> bool,
+    ) -> Result<()> {
+        if !self.0.server.is_shared() {
+            // It shares its folder with the log, and so was dealt with before that was opened.
+            return Ok(());
+        }
+        let id = GroupId::new(cluster, node)?;
+        let folder = self.claim_folder(id, &folder_name(&self.0.server, id))?;
+        crate::unreadable::give_up(&folder.0, can_be_rebuilt)
+    }
+
     /// Reads back entries that an open replica has evicted. It waits for the disk. After an error
     /// the server must stop.
     pub fn read_log(&self, node: Node, read: Read) -> Result<Vec<Entry>> {
@@ -254,7 +271,7 @@ fn is_folder_name(name: &str) -> bool {
     name.split_once("-g").map_or(name, |(node, _)| node).parse::<Node>().is_ok()
 }
 
-fn is_of_log(name: &str) -> bool {
+pub(crate) fn is_of_log(name: &str) -> bool {
     name == SERVER || log::segment_number(name).is_some()
 }
 
@@ -286,7 +303,7 @@ fn read_log(files: &dyn Files, identity: &Identity) -> Result<Contents> {
     }
 }
 
-fn discard_log(files: &Arc<dyn Files>, why: &str) -> Result<()> {
+pub(crate) fn discard_log(files: &Arc<dyn Files>, why: &str) -> Result<()> {
     let mut names = files.list()?;
     // Unless this discarding was begun before, the segments that are aside are of an earlier log.
     if names.iter().any(|name| name == ASIDE) && !names.iter().any(|name| name == DAMAGED_LOG) {

@@ -279,9 +279,8 @@ async fn nor_do_those_of_another_cluster_that_was_restored_too() {
     assert!(is_refused(&log), "it serves the other cluster's books");
 }
 
-/// A known issue (bug 385). A process that reads the unmapped start of its own memory gets EIO, as from a bad sector.
+/// Bug 385. A process that reads the unmapped start of its own memory gets EIO, as from a bad sector.
 #[tokio::test]
-#[should_panic(expected = "it fails on the same file at every start")]
 async fn a_file_that_the_disk_cannot_read_is_repaired() {
     for name in ["log-", "snapshot", "archive/events/tables/"] {
         let (dev, load) = loaded().await;
@@ -310,5 +309,36 @@ async fn a_file_that_the_disk_cannot_read_is_repaired() {
         };
         until(is_left, |is_left| !is_left).await;
         recovers(&dev, load).await;
+    }
+}
+
+#[tokio::test]
+async fn but_nothing_is_discarded_while_most_disks_cannot_read() {
+    for pick in [log, |dir: &Path| dir.join("snapshot")] {
+        let dev = Dev::start(1, 3).await;
+        let (alice, victims) =
+            (dev.wallet(0, 777).await, [0, 1].map(|seat| Node { shard: 0, seat }));
+        let mut files = Vec::new();
+        for node in victims {
+            dev.kill(node).await;
+            let file = pick(&dev.dir_of(node));
+            fs::rename(&file, file.with_file_name("kept")).unwrap();
+            symlink("/proc/self/mem", &file).unwrap();
+            files.push(file);
+        }
+        for node in victims {
+            dev.resume(node).await;
+            let log = async || fs::read_to_string(dev.process(node).log()).unwrap();
+            until(log, |log| log.contains("it is kept until a majority")).await;
+        }
+        for (node, file) in victims.into_iter().zip(&files) {
+            dev.kill(node).await;
+            fs::rename(file.with_file_name("kept"), file).unwrap();
+        }
+        for node in victims {
+            dev.resume(node).await;
+        }
+        assert_eq!(dev.finals([alice]).await, [777]);
+        assert!(victims.iter().all(|&node| !dev.dir_of(node).join("aside").exists()));
     }
 }

@@ -20,6 +20,7 @@ use crate::{
     Error,
     error::{Result, damaged},
     recovery::EVENTS_HEAD,
+    unreadable::Source,
 };
 
 pub(super) const EVENT_TABLES: &str = "events/tables";
@@ -94,11 +95,14 @@ impl Disk {
         let mut opened = None;
         move |range: Range<u64>| {
             let blame = |error| self.blame(name, error);
-            let file = match &opened {
-                Some(file) => file,
-                None => opened.insert(File::open(self.path(name)).map_err(blame)?),
+            let (file, path) = match &opened {
+                Some(both) => both,
+                None => {
+                    let path = self.path(name);
+                    opened.insert((File::open(&path).map_err(blame)?, path))
+                }
             };
-            read_range(file, range).map_err(blame)
+            read_range(file, path, range).map_err(blame)
         }
     }
 
@@ -161,9 +165,9 @@ impl Disk {
     }
 }
 
-pub(super) fn read_range(file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
+pub(super) fn read_range(file: &File, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
-    file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
+    Source::in_archive(path).read_at(file, &mut bytes, range.start).map(|()| bytes)
 }
 
 /// It depends on the piece's place within the archive. Other archives have the same places, so each kind

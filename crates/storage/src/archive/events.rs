@@ -37,6 +37,7 @@ use super::{
 use crate::{
     Error,
     error::{Result, damaged},
+    unreadable::Source,
 };
 
 /// A table has about 3 MB.
@@ -96,7 +97,7 @@ pub(super) struct Events {
 
 impl Events {
     pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
-        let head: Head = match fs::read(disk.path(Name::Head)) {
+        let head: Head = match Source::in_archive(&disk.path(Name::Head)).read_whole() {
             Ok(file) => {
                 let bytes = disk.unseal(Name::Head, 0, &file)?;
                 let (head, rest) = postcard::take_from_bytes(bytes).map_err(unreadable)?;

@@ -35,7 +35,10 @@ use super::{
     key::{FINGERPRINT_BITS, SCATTER, Secret},
     write_chunks::Rests,
 };
-use crate::error::{Result, damaged};
+use crate::{
+    error::{Result, damaged},
+    unreadable::Source,
+};
 
 /// On average. That leaves 12.8 bits of filter for each, and about one mistake in 230.
 const BUCKET_KEYS: u64 = 80;
@@ -105,7 +108,7 @@ impl Run {
 
     pub fn open(dir: &Path, writes: Range<u64>) -> Result<(Self, Secret)> {
         let (mut run, mut header) = (Self::new(dir, writes, 0, 0), [0; HEADER_BYTES]);
-        File::open(&run.path).and_then(|it| it.read_exact_at(&mut header, 0)).map_err(classify)?;
+        run.read_at(&mut header, 0)?;
         let (secret, entries) = run.unseal(&header, 0)?.split_first_chunk().expect("it fits");
         run.entries = word(entries, 0);
         run.index = index_id(secret);
@@ -251,7 +254,7 @@ impl Run {
     }
 
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        let mut read = |file: &File| file.read_exact_at(bytes, offset);
+        let mut read = |file: &File| Source::in_archive(&self.path).read_at(file, bytes, offset);
         match self.file.get() {
             Some(file) => read(file),
             None => File::open(&self.path).and_then(|file| read(&file)),

@@ -12,7 +12,7 @@ use std::{
 };
 
 use super::{ASIDE, File, Files, Reader, Stamp};
-use crate::{Error, background::Pace, disposal, error::Result};
+use crate::{Error, background::Pace, disposal, error::Result, unreadable::Source};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
 const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
@@ -87,11 +87,12 @@ impl Files for RealFiles {
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        unless_absent(fs::read(self.path.join(name)))
+        unless_absent(Source::in_folder(&self.path, &self.path.join(name)).read_whole())
     }
 
     fn reader(&self, name: &str) -> io::Result<Box<dyn Reader>> {
-        Ok(Box::new(fs::File::open(self.path.join(name))?))
+        let path = self.path.join(name);
+        Ok(Box::new(RealReader { file: fs::File::open(&path)?, folder: self.path.clone(), path }))
     }
 
     fn subfolder(&self, name: &str) -> io::Result<Arc<dyn Files>> {
@@ -164,9 +165,15 @@ impl Files for RealFiles {
     }
 }
 
-impl Reader for fs::File {
+struct RealReader {
+    file: fs::File,
+    folder: PathBuf,
+    path: PathBuf,
+}
+
+impl Reader for RealReader {
     fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(bytes, offset)
+        Source::in_folder(&self.folder, &self.path).read_at(&self.file, bytes, offset)
     }
 }
 

@@ -69,9 +69,11 @@ impl<'a> Walk<'a> {
 
     fn open(&self, head: &Head, number: u64) -> Option<OpenTable> {
         let offsets = self.events.stored_offsets(head, number).ok()?;
-        let file = File::open(self.events.disk.path(Name::Events(number))).ok()?;
+        let path = self.events.disk.path(Name::Events(number));
+        let file = File::open(&path).ok()?;
         let end = offsets.last_chunk().copied().map(u32::from_le_bytes);
-        head.check_end(|range| Ok(super::disk::read_range(&file, range)?), number, end).ok()?;
+        head.check_end(|range| Ok(super::disk::read_range(&file, &path, range)?), number, end)
+            .ok()?;
         Some(OpenTable { number, file, offsets })
     }
 }

@@ -1,0 +1,45 @@
+//! Asking whether a replica that is not running could be rebuilt from its peers.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use futures::future::join_all;
+use tollgate_client::{Client, Options};
+use tollgate_wire::{Cluster, Node, Request, tls::SecretsDir};
+
+/// A start whose peers are away is held up for this long.
+const DEADLINE: Duration = Duration::from_secs(2);
+
+/// Asks as any client could, since the server has no connections of its own until it has read its log.
+#[derive(Clone)]
+pub struct Donors {
+    pub secrets: Option<PathBuf>,
+}
+
+impl Donors {
+    /// Whether each of these replicas' shards has a majority without it, all sound and serving. This blocks.
+    pub fn can_rebuild(&self, cluster: &Cluster, nodes: &[Node]) -> bool {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let answer =
+            runtime.map_err(Into::into).and_then(|it| it.block_on(self.ask(cluster, nodes)));
+        answer
+            .inspect_err(|error| tracing::error!("cannot ask the peers: {error:#}"))
+            .unwrap_or(false)
+    }
+
+    async fn ask(&self, cluster: &Cluster, nodes: &[Node]) -> Result<bool> {
+        let secrets = self.secrets.as_ref().filter(|_| cluster.root_token().is_some());
+        let ca_pem = secrets.map(|dir| SecretsDir::new(dir).ca_pem()).transpose()?;
+        let options = Options { ca_pem, deadline: DEADLINE, ..Options::default() };
+        let client = Client::new(cluster.clone(), options)?;
+        let answers = join_all(nodes.iter().map(|&node| has_majority_without(&client, node))).await;
+        Ok(!answers.is_empty() && !answers.contains(&false))
+    }
+}
+
+async fn has_majority_without(client: &Client, own: Node) -> bool {
+    let seats = client.cluster().seat_count();
+    let peers = (0..seats).filter(|&seat| seat != own.seat).map(|seat| Node { seat, ..own });
+    let replies = join_all(peers.map(|peer| client.ask_node(peer, Request::Ready))).await;
+    replies.iter().flatten().count() > usize::from(seats / 2)
+}
