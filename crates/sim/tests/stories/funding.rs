@@ -133,7 +133,7 @@ stories! {
         slow disks of dave by 1000ms
         pay dave alice 80 instant                => tentative
         pay alice carol 150 instant              => tentative, depends on dave:1
-        send alice bob 20 safe                   # waits for dave's money
+        send alice carol 20 safe                 # waits for dave's money
         send bob carol 50 safe after alice:1 alice:2 alice:3 bob:1 bob:2
         heard bob:1                              => rejected, insufficient_funds
         heal
