@@ -32,9 +32,9 @@ No legs or more than 16, a leg to the payer, and a sum above 2^64-1 are a 422 `i
 
 `after` takes up to 8 IDs. It is needed only for a funding that has not been acknowledged yet. Until it has been, a resend should repeat `after`,
 because nothing remembers what an earlier request named. It is no part of the transfer's identity, so a resend may also name others. It is no condition either:
-a transfer that has its money goes at once, whatever became of those that it names. Only a transfer that has been accepted and
+a transfer that has its money goes at once, whatever became of those that it names. Only a transfer that has been accepted or is waiting, and
 that pays this wallet is waited for. Any other ID is ignored, and the answer does not say why: one that is unknown or expired,
-that pays another wallet, or that is itself still waiting. So in a chain of payments, send each when the one before
+that pays another wallet, or that lacks the money and expects none. So in a chain of payments, send each when the one before
 it has been acknowledged, or put them in one batch.
 
 Put the funding first. A row that names an earlier row, and is paid by it, stays in the gateway until that row

@@ -6,20 +6,20 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, WalletId,
+    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, VERSION_18, WalletId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings};
 
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Review},
+    admission::{Admission, Decision, Delay, Outlook, Review},
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
     peer::{
         Disagreement, Priority, Receipts,
-        message::{ChannelItem, FundingItem, FundingQuery},
+        message::{ChannelItem, DelayNotice, FundingItem, FundingQuery},
     },
     read_index::Deferred,
     reads::Task,
@@ -115,6 +115,7 @@ impl Transfers {
     }
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
+        self.admission.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace(cx.books));
@@ -165,15 +166,17 @@ impl Transfers {
             }
             None => self.decide(cx, commons, &mut submission),
         };
-        let (class, bytes) = match tried {
+        let delay = match tried {
             Ok(decision) => return self.conclude(cx, commons, submission, decision),
-            Err(delay) => delay.needs(&submission),
+            Err(delay) => delay,
         };
+        let (class, bytes) = delay.needs(&submission);
         let id = &submission.transfer.id;
         match commons.budgets.admit_payment(submission.sender.caller, id.wallet, class, bytes) {
             Ok(permit) => {
                 self.inflight.open(id.clone(), None);
-                self.admission.join(cx.now, submission, permit);
+                self.admission.join(cx.now, &commons.peers, submission, delay, permit);
+                self.send_notices(cx, commons);
             }
             Err(refusal) => {
                 if let Class::ThrottledPayment | Class::FundedPayment = class {
@@ -233,6 +236,7 @@ impl Transfers {
         decision: Decision,
     ) {
         if !matches!(decision, Decision::Refused(_)) {
+            self.admission.note_decided(&submission.transfer.id);
             self.retention.note_accepted(&submission.transfer.id);
         }
         match decision {
@@ -414,6 +418,7 @@ impl Transfers {
             }
         }
         roll.update(now, &review.short, &review.done);
+        self.send_notices(cx, commons);
         self.send_queries(cx, commons);
     }
 }
@@ -508,37 +513,53 @@ impl Transfers {
         cx: &Context,
         commons: &mut Commons,
         peer: ShardId,
-        query: FundingQuery,
+        mut query: FundingQuery,
         confirmed: bool,
     ) {
-        let coming = self.await_funding(cx.now, commons, &query);
+        let coming = self.await_funding(cx.now, commons, &mut query);
         self.send_queries(cx, commons);
         commons.peers.get_mut(peer).reply(cx.now, query, coming, confirmed);
     }
 
+    pub fn take_notice(&mut self, now: Instant, notice: &DelayNotice) {
+        self.admission.take_notice(now, notice);
+    }
+
+    fn send_notices(&mut self, cx: &Context, commons: &mut Commons) {
+        for notice in self.admission.drain_notices().filter(|_| cx.books.version() >= VERSION_18) {
+            let link = &mut commons.peers.get_mut(notice.payee.shard(cx.books.shards())).link;
+            link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
+        }
+    }
+
     /// Sends the queries for other shards, and answers those for this one.
     fn send_queries(&mut self, cx: &Context, commons: &mut Commons) {
-        while let Some(query) = self.admission.poll_query() {
+        while let Some(mut query) = self.admission.poll_query() {
             if let Some(peer) = cx.books.remote(query.id.wallet) {
                 let query = FundingItem::Query(query);
                 commons.peers.get_mut(peer).link.send(cx.now, Priority::Awaited, query);
             } else {
                 // Its payee has counted the amount since it was accepted. A "no" needs no read index,
                 // because a rejection commits only if this is still the leader.
-                let coming = self.await_funding(cx.now, commons, &query).map(|_| Amount::ZERO);
+                let coming = self.await_funding(cx.now, commons, &mut query).map(|_| Amount::ZERO);
                 self.admission.take_reply(cx.now, &query, coming);
             }
         }
     }
 
     /// If the transfer in a query may still arrive, hurries it and all that it rests on, and gives
-    /// the part of its amount that no offer has announced.
+    /// the part of its amount that no offer has announced. If nobody can tell yet, the "no" is left unconfirmed.
     fn await_funding(
         &mut self,
         now: Instant,
         commons: &mut Commons,
-        query: &FundingQuery,
+        query: &mut FundingQuery,
     ) -> Option<Amount> {
+        match self.admission.outlook(&query.id, query.payee) {
+            Outlook::Good => return Some(Amount::ZERO),
+            Outlook::Unsure => query.confirm = false,
+            Outlook::Bad => {}
+        }
         let (unannounced, rests_on) = self.inflight.await_credit(&query.id, query.payee)?;
         commons.proposer.mark_urgent();
         rests_on.into_iter().for_each(|id| self.admission.hurry(now, id, query.id.wallet));

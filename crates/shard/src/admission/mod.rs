@@ -11,9 +11,13 @@
 //! | `line` | One wallet's waiting transfers in order |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
+//! | `outlooks` | What is said of them to the transfers that name them |
+//! | `delayed` | The payments to this shard that only wait for their turn |
 
+mod delayed;
 mod fundings;
 mod line;
+mod outlooks;
 mod reservations;
 mod waiter;
 
@@ -27,17 +31,22 @@ use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, Wall
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings};
 
-pub(crate) use self::waiter::Delay;
 use self::{
+    delayed::Delayed,
     fundings::Prospect,
     line::Line,
+    outlooks::Outlooks,
     waiter::{Course, Waiter},
 };
+pub(crate) use self::{outlooks::Outlook, waiter::Delay};
 use crate::{
     Caller, Context,
     budgets::{Budgets, Permit},
-    peer::{Peers, message::FundingQuery},
-    request::peers_paid,
+    peer::{
+        Peers,
+        message::{DelayNotice, FundingQuery},
+    },
+    request::{PATIENCE, peers_paid},
     roll::Progress,
     watcher::Submission,
 };
@@ -94,11 +103,23 @@ pub(crate) struct Admission {
     /// When each line is next reviewed.
     agenda: BTreeSet<(Instant, WalletId)>,
     queries: Vec<FundingQuery>,
+    outlooks: Outlooks,
+    delayed: Delayed,
+    /// For the payees on other shards.
+    notices: Vec<DelayNotice>,
 }
 
 impl Admission {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, lines: HashMap::default(), agenda: BTreeSet::new(), queries: Vec::new() }
+        Self {
+            began: now,
+            lines: HashMap::default(),
+            agenda: BTreeSet::new(),
+            queries: Vec::new(),
+            outlooks: Outlooks::default(),
+            delayed: Delayed::default(),
+            notices: Vec::new(),
+        }
     }
 
     /// Decides a transfer, at the fast tier if a cap forbids the instant one and its sender allows that.
@@ -157,9 +178,10 @@ impl Admission {
     /// What the transfers that wait ahead of this one mean for it.
     fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
         let wallet = transfer.id.wallet;
-        let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
+        let coming = self.delayed.due_to(wallet).map_or(Amount::ZERO, |(amount, _)| amount);
+        let Some(line) = self.lines.get(&wallet) else { return Mode { coming, ..Mode::default() } };
         let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
-        let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
+        let coming = unshown.chain([coming]).fold(line.fundings.coming(), Amount::saturating_add);
         Mode { coming, ..line.reserved(transfer) }
     }
 
@@ -209,17 +231,105 @@ impl Admission {
     }
 
     /// Puts a transfer in its wallet's line.
-    pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
+    pub fn join(
+        &mut self,
+        now: Instant,
+        peers: &Peers,
+        submission: Submission,
+        delay: Delay,
+        permit: Permit,
+    ) {
         let wallet = submission.transfer.id.wallet;
+        let prospect =
+            if submission.after.is_empty() { Prospect::Nothing } else { Prospect::Unanswered };
+        let mut waiter = Waiter::new(now, submission, permit);
+        self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, true));
+        self.announce(now, peers, &mut waiter, delay);
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
-        line.fundings.name(&submission.after);
-        line.join(Waiter::new(now, submission, permit));
+        line.fundings.name(&waiter.submission.after);
+        line.join(waiter);
         self.schedule(wallet, now);
+    }
+
+    /// Has its payees expect a waiter, if only its turn holds it up, or a funding that waits for its own.
+    fn announce(&mut self, now: Instant, peers: &Peers, waiter: &mut Waiter, delay: Delay) {
+        let transfer = &waiter.submission.transfer;
+        let until = match delay {
+            Delay::Blocked(Obstacle::Turn) => Some(now + PATIENCE),
+            // With a time of its own, two such payments could keep each other expected for ever.
+            Delay::Blocked(Obstacle::PendingFunds) => {
+                self.delayed.due_to(transfer.id.wallet).map(|(_, until)| until)
+            }
+            Delay::Blocked(_) | Delay::Capped(_) | Delay::Payment(_) => None,
+        };
+        if let Some(until) = until
+            && !std::mem::replace(&mut waiter.is_announced, true)
+        {
+            self.tell_payees(now, peers, transfer, Some(until - now));
+        }
+    }
+
+    /// Tells them for how long to expect `transfer`, or to expect it no longer.
+    fn tell_payees(
+        &mut self,
+        now: Instant,
+        peers: &Peers,
+        transfer: &Transfer,
+        time: Option<Duration>,
+    ) {
+        for payee in transfer.payees() {
+            let paid =
+                transfer.postings().filter(|it| time.is_some() && it.to == Account::Wallet(payee));
+            let amount = paid.map(|it| it.amount).fold(Amount::ZERO, Amount::saturating_add);
+            let notice = DelayNotice {
+                id: transfer.id.clone(),
+                payee,
+                amount,
+                time: time.unwrap_or_default(),
+            };
+            if payee.shard(peers.shard_count()) == peers.own() {
+                self.take_notice(now, &notice);
+            } else {
+                self.notices.push(notice);
+            }
+        }
+    }
+
+    pub fn take_notice(
+        &mut self,
+        now: Instant,
+        DelayNotice { id, payee, amount, time }: &DelayNotice,
+    ) {
+        self.delayed.note(id, *payee, *amount, now + PATIENCE.min(*time));
+        if self.lines.contains_key(payee) {
+            self.wake(now, *payee);
+        }
+    }
+
+    pub fn drain_notices(&mut self) -> impl Iterator<Item = DelayNotice> {
+        self.notices.drain(..)
+    }
+
+    /// What a spend of `payee` can hope for from the transfer with this ID, which has not been accepted.
+    pub fn outlook(&self, id: &TransferId, payee: WalletId) -> Outlook {
+        self.outlooks.get(id, payee)
+    }
+
+    /// A transfer has been accepted or rejected, whatever was said of an earlier sending.
+    #[inline]
+    pub fn note_decided(&mut self, id: &TransferId) {
+        self.outlooks.remove(id);
+    }
+
+    pub fn trim(&mut self, now: Instant) {
+        self.outlooks.trim(now);
+        self.delayed.trim(now);
     }
 
     /// Takes the transfer with this ID out of its line, if it is waiting.
     pub fn remove(&mut self, now: Instant, id: &TransferId) -> Option<Submission> {
         let waiter = self.lines.get_mut(&id.wallet)?.remove(id)?;
+        self.outlooks.remove(id);
         self.wake(now, id.wallet);
         Some(self.leave(waiter))
     }
@@ -227,9 +337,9 @@ impl Admission {
     /// The offer or the receipt of this transfer has arrived, or it was accepted here.
     #[inline]
     pub fn note_payment(&mut self, now: Instant, id: &TransferId, posting: Posting) {
-        if let Account::Wallet(to) = posting.to
-            && let Some(line) = self.lines.get_mut(&to)
-        {
+        let Account::Wallet(to) = posting.to else { return };
+        self.delayed.remove(id, to);
+        if let Some(line) = self.lines.get_mut(&to) {
             line.fundings.note_announced(id);
             self.wake(now, to);
         }
@@ -299,6 +409,9 @@ impl Admission {
             Ok(decision) => decision,
             Err(delay) => {
                 let prospect = self.prospect(now, &waiter.submission, peers);
+                let is_early = now < waiter.submission.sender.since + review.funds_wait;
+                self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, is_early));
+                self.announce(now, peers, &mut waiter, delay);
                 let has_asked = waiter.needs_roll_call();
                 let course =
                     waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);
@@ -311,6 +424,13 @@ impl Admission {
                             waiter.keep_place(now, delay, &refusal, review.funds_wait, budgets)
                         {
                             self.line(wallet).keep(kept);
+                        }
+                        // Short ones that name each other must not keep up each other's hopes.
+                        if delay != Delay::Blocked(Obstacle::Shortfall)
+                            || prospect != Prospect::Live
+                        {
+                            self.outlooks
+                                .refused(&waiter.submission.transfer.id, now + review.funds_wait);
                         }
                         Decision::Refused(refusal)
                     }
@@ -326,6 +446,11 @@ impl Admission {
                 }
             }
         };
+        let transfer = &waiter.submission.transfer;
+        self.outlooks.left(&transfer.id);
+        if waiter.is_announced && matches!(decision, Decision::Rejected | Decision::Unfunded) {
+            self.tell_payees(now, peers, transfer, None);
+        }
         self.line(wallet).has_moved = true;
         Some((self.leave(waiter), decision))
     }

@@ -7,8 +7,8 @@
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
 //!
-//! Any other wait for money ends in `FundsPending`. A transfer waits only for fundings that have
-//! been accepted, and never for one that is itself waiting, so waits cannot form a cycle.
+//! Any other wait for money ends in `FundsPending`. A funding that is itself waiting is waited for too,
+//! unless its [outlook](Delay::outlook) is bad.
 
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use tollgate_ledger::ShardId;
 use tollgate_speculation::{Cap, Obstacle};
 use tollgate_wire::Refusal;
 
-use super::{fundings::Prospect, line::Kept};
+use super::{fundings::Prospect, line::Kept, outlooks::Outlook};
 use crate::{
     budgets::{Budgets, Class, Permit},
     peer::Peers,
@@ -44,6 +44,18 @@ pub(crate) enum Delay {
 }
 
 impl Delay {
+    /// That of a transfer which waits for this, and has `prospect` from what it names. Transfers that name
+    /// each other would be unsure for ever, so only one that `is_early` in its wait passes on that doubt.
+    pub(super) fn outlook(self, prospect: Prospect, is_early: bool) -> Outlook {
+        match prospect {
+            _ if self != Self::Blocked(Obstacle::Shortfall) => Outlook::Good,
+            Prospect::Live => Outlook::Good,
+            Prospect::Unanswered | Prospect::Unreachable(_) => Outlook::Unsure,
+            Prospect::Unconfirmed if is_early => Outlook::Unsure,
+            Prospect::Unconfirmed | Prospect::Nothing => Outlook::Bad,
+        }
+    }
+
     /// The budget in which a submission waits out this delay, and the bytes that it takes there. Overdrafts
     /// have one of their own, so they cannot crowd out payments whose money is known to be coming.
     pub fn needs(self, submission: &Submission) -> (Class, usize) {
@@ -78,6 +90,8 @@ pub(crate) struct Waiter {
     pub(super) placed_at: Instant,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
+    /// Whether its payees have been told to expect it.
+    pub(super) is_announced: bool,
 }
 
 /// What to do about a transfer that was tried in vain.
@@ -91,7 +105,14 @@ pub(super) enum Course {
 
 impl Waiter {
     pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
-        Self { submission, _permit: permit, retry_at: now, placed_at: now, roll_call: None }
+        Self {
+            submission,
+            _permit: permit,
+            retry_at: now,
+            placed_at: now,
+            roll_call: None,
+            is_announced: false,
+        }
     }
 
     /// What stays in the line now that it is refused after this `delay`. `wait` is `funds_wait_ms`.

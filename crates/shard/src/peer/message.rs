@@ -104,6 +104,18 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
+    /// From version 18.
+    Delayed(DelayNotice),
+}
+
+/// A payment to the receiver's shard only waits for its turn.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DelayNotice {
+    pub id: TransferId,
+    pub payee: WalletId,
+    /// What to expect, and for how long. It is zero once the payment has been rejected.
+    pub amount: Amount,
+    pub time: Duration,
 }
 
 /// The history on which the sender's money rests. See [`witness`](super::witness).

@@ -1,8 +1,8 @@
 //! Questions between leaders about one transfer that somebody is waiting for.
 //!
-//! The reply says whether the transfer is accepted, uncommitted, and pays the wallet that asks. It
+//! The reply says whether the transfer is accepted or waits with hope, is uncommitted, and pays the wallet that asks. It
 //! travels behind the transfer's offer or receipt, so "no" means that whatever the transfer brings
-//! has arrived. It is the same "no" for an ID that is unknown, expired, waiting, decided, or paying
+//! has arrived. It is the same "no" for an ID that is unknown, expired, unfunded, decided, or paying
 //! another wallet, and the books are not consulted, so a query reveals and records nothing.
 //!
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has

@@ -140,6 +140,50 @@ stories! {
         status dave:1                            => completed
         pay alice bob 5 safe as 3                => completed
     "
+    a_funding_that_is_itself_waiting_is_waited_for: "
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        fund dave 100
+        slow disks of dave by 150ms
+        send dave alice 80 safe ; send alice bob 70 instant after dave:1 ; send bob carol 60 instant after alice:1 ; send carol dave 50 instant after bob:1
+        status bob:1                             => completed
+        status carol:1                           => completed
+    "
+    if_that_is_told_to_try_again_so_is_its_spend: "
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                => tentative
+        send alice bob 70 safe
+        wait 100ms
+        pay bob carol 60 safe after alice:1      => refused, FundsPending
+    "
+    an_overdraft_ahead_of_a_funding_does_not_get_its_spend_rejected: "
+        fund alice 1
+        open erin beside alice
+        open frank beside alice
+        fund frank 100
+        fund bob 1
+        stall alice towards bob for 50ms ; send frank bob 900 safe   # the others share the next roll call
+        send frank bob 500 safe ; send frank erin 80 safe ; send erin alice 70 safe ; send alice bob 60 safe
+        status frank:2                           => rejected, insufficient_funds
+        status alice:1                           => completed
+        status erin:1                            => completed
+    "
+    nor_if_that_spend_is_on_another_shard: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stall alice towards dave for 100ms ; stall dave towards alice for 100ms
+        stall alice towards carol for 100ms      # dave's roll call ends after bob's
+        send dave alice 500 safe ; send dave bob 1 instant ; send bob alice 2 instant
+        status dave:1                            => rejected, insufficient_funds
+        status bob:1                             => completed
+    "
     two_payments_that_name_each_other_are_both_rejected: "
         fund alice 1
         fund bob 1
