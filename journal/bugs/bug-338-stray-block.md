@@ -17,6 +17,8 @@
 
 The ID and the watermark lie where `288e0d4b` does not look, so they need not wait for version 18. An index that an earlier release has written to may hold a stray block already, so it is never consulted. It is made again from the events at the start.
 
-**Cost.** The first start reads the whole history, and needs room for a second index meanwhile. A page holds 9 bytes less, and a filter errs once in 230 lookups, not 300. Putting the new index in place takes four renames and three syncs. `288e0d4b` takes a folder that was stopped between those for damaged, until this release has started on it again.
+**Cost.** The first start reads the whole history, and needs room for a second index meanwhile. A page holds 9 bytes less, and a filter errs once in 230 lookups, not 300.
+
+**The swap.** At first the new index took its place in four renames and a new head. An independent tester (a model) stopped a first start between those, and `288e0d4b` took the folder for damaged. Now the new index is built beside the archive, gets hard links to the events, and changes places with the archive in one `renameat2`. A file system without links or that call, such as NFS, gets the old steps. `the_earlier_release_can_take_over_whenever_the_new_indexing_is_cut_short` stops it at every sync.
 
 **Tests.** `stray_writes` in `storage` puts each block of another archive in the same place of ours, cuts the new indexing short at every sync, and swaps a sector between two logs. The second failed at first, because the crash model knew folders by their paths and did not follow a rename. By hand, a real cluster went from `288e0d4b` to this build, back, and on to version 18, and resent all keys at each step. None paid twice, and nothing was taken for damage.

@@ -24,7 +24,7 @@ use super::{
     write_chunks::{COMPACTION_LEISURE, Pacing},
 };
 
-const FOLDER: &str = "markers";
+pub(super) const FOLDER: &str = "markers";
 const RECORD_BYTES: u64 = 32;
 /// With so many in memory a file is due.
 const FRESH_DUE: usize = if cfg!(test) { 16 } else { 2_048 };

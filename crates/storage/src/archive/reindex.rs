@@ -3,20 +3,26 @@
 //! Nothing ties the blocks of those releases to their index, so one that came from another shard's would pass
 //! for sound, and its keys would be paid again. Such an index may hold one already, so it is never consulted.
 //!
-//! The new index is built in a folder of its own, so the earlier release can take over again meanwhile.
-//! Putting it in place takes several steps, so a marker is written first and removed last.
+//! The new index is built beside the archive, so the earlier release can take over again meanwhile. That folder
+//! then gets links to the events, and changes places with the archive in one step. On a file system that cannot
+//! do that, the parts are replaced one by one, and a marker is written first and removed last.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{
-    disk::{self, DATED_FOLDER, Disk, UNDATED_FOLDER},
+    disk::{self, DATED_FOLDER, Disk, EVENT_TABLES, UNDATED_FOLDER},
     events::{Events, Head},
+    markers,
     store::{Store, Writer},
     write_chunks::Pacing,
 };
-use crate::error::Result;
+use crate::{error::Result, recovery::EVENTS_HEAD};
 
-const DRAFT_FOLDER: &str = "new-index";
 const MARKER: &str = "replacing-index";
 /// About so many events make one write of the index. Their keys take 16 MB.
 const WRITE_EVENTS: usize = if cfg!(test) { 1 << 9 } else { 1 << 18 };
@@ -26,17 +32,62 @@ pub(super) fn was_interrupted(disk: &Disk) -> Result<bool> {
     Ok(disk.dir.join(MARKER).try_exists()?)
 }
 
-/// Replaces the index, durably. Nobody else may be using the archive.
+fn draft_folder(disk: &Disk) -> PathBuf {
+    disk.dir.with_extension("new-index")
+}
+
+/// Removes a new index that was not finished, or makes an exchange durable and removes the old one.
+pub(super) fn remove_draft(disk: &Disk) -> Result<()> {
+    let draft = draft_folder(disk);
+    if draft.try_exists()? {
+        // A process that was killed may have left an exchange that a power cut would still take back.
+        disk::sync_folder(disk.dir.parent().expect("it is in one"))?;
+        fs::remove_dir_all(draft)?;
+    }
+    Ok(())
+}
+
+/// Replaces the index, durably. Nobody else may be using the archive, and there must be no draft.
 pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> Result<Events> {
-    let draft = disk.dir.join(DRAFT_FOLDER);
-    remove_folder(&draft)?;
+    let draft = Disk { dir: draft_folder(disk), ..disk.clone() };
     for part in [DATED_FOLDER, UNDATED_FOLDER] {
-        fs::create_dir_all(draft.join(part))?;
+        fs::create_dir_all(draft.dir.join(part))?;
     }
     // The new tables take the names of old ones.
     disk.clear_cache();
-    let (events, head) = build(&Disk { dir: draft.clone(), ..disk.clone() }, events, pacing)?;
+    let (events, head) = build(&draft, events, pacing)?;
 
+    let exchanged = link_history(&disk.dir, &draft.dir).and_then(|()| {
+        Events::open(draft.clone(), pacing())?.replace_head(&head)?;
+        let exchanged = renameat_with(CWD, &disk.dir, CWD, &draft.dir, RenameFlags::EXCHANGE);
+        Ok(exchanged.map_err(io::Error::from)?)
+    });
+    if let Err(error) = exchanged {
+        tracing::info!("the index is replaced in several steps: {error}");
+        replace_parts(disk, &draft.dir, &events, &head)?;
+    }
+    remove_draft(disk)?;
+    Events::open(disk.clone(), pacing())
+}
+
+/// Gives `draft` all of the archive but its index, durably. That takes no room.
+fn link_history(archive: &Path, draft: &Path) -> Result<()> {
+    for folder in [EVENT_TABLES, markers::FOLDER] {
+        let (from, to) = (archive.join(folder), draft.join(folder));
+        fs::create_dir_all(&to)?;
+        if from.try_exists()? {
+            for file in fs::read_dir(&from)? {
+                let name = file?.file_name();
+                fs::hard_link(from.join(&name), to.join(&name))?;
+            }
+        }
+        disk::sync_folder(&to)?;
+    }
+    fs::hard_link(archive.join(EVENTS_HEAD), draft.join(EVENTS_HEAD))?;
+    disk::sync_folder(draft)
+}
+
+fn replace_parts(disk: &Disk, draft: &Path, events: &Events, head: &Head) -> Result<()> {
     fs::write(disk.dir.join(MARKER), [])?;
     disk::sync_folder(&disk.dir)?;
     for part in [DATED_FOLDER, UNDATED_FOLDER] {
@@ -47,11 +98,9 @@ pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> 
         fs::rename(draft.join(part), disk.dir.join(part))?;
     }
     disk::sync_folder(&disk.dir)?;
-    events.replace_head(&head)?;
-    remove_folder(&draft)?;
+    events.replace_head(head)?;
     fs::remove_file(disk.dir.join(MARKER))?;
-    disk::sync_folder(&disk.dir)?;
-    Ok(events)
+    disk::sync_folder(&disk.dir)
 }
 
 /// Indexes all events that are kept in the folder of `draft`, and gives the head that goes with that index.
@@ -67,11 +116,4 @@ fn build(draft: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> Result<(
     }
     let Writer(head) = writer;
     Ok((store.events, head))
-}
-
-fn remove_folder(folder: &Path) -> Result<()> {
-    match fs::remove_dir_all(folder) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        Ok(()) | Err(_) => Ok(()),
-    }
 }

@@ -103,6 +103,37 @@ fn an_earlier_index_that_holds_a_stray_block_is_made_again_whenever_that_is_cut_
     }
 }
 
+/// Bug 338. `288e0d4b` knows no marker, and opens whatever index is there by the head that is there.
+#[test]
+fn the_earlier_release_can_take_over_whenever_the_new_indexing_is_cut_short() {
+    let pool = ArchivePool::new(MIB, 1).shared;
+    let pacing = || Pacing::new(&pool, &Arc::default());
+    for syncs in 0.. {
+        let (root, image) = (folder_in_memory(), folder_in_memory());
+        let (dir, kill_at) = (root.path().join("archive"), Some(usize::MAX));
+        CRASHES.set(Some(Crashes { root: root.path().into(), kill_at, ..Crashes::default() }));
+        fill(&dir, ours);
+        let table = dir.join(RUN_TABLES).join("0-1");
+        fs::write(&table, as_released(&dir).concat()).unwrap();
+        note_sync(&table, true);
+
+        let crashes = CRASHES.take().unwrap();
+        CRASHES.set(Some(Crashes { kill_at: Some(crashes.syncs + syncs), ..crashes }));
+        let opened = panic::catch_unwind(|| History::open(&dir, ours).map(drop));
+        CRASHES.take().unwrap().copy(root.path(), image.path(), &|_| false, false);
+        for dir in [dir, image.path().join("archive")] {
+            let disk = Disk { dir, archive: 0, cache: pool.cache.clone() };
+            disk.clear_cache();
+            let events = crate::archive::events::Events::open(disk.clone(), pacing()).unwrap();
+            let head = events.head();
+            Store::open_index(&disk, events, head, &pacing).unwrap();
+        }
+        if opened.is_ok() {
+            return assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+        }
+    }
+}
+
 #[test]
 fn an_index_of_this_release_is_kept() {
     let dir = folder_in_memory();
