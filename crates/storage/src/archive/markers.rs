@@ -101,8 +101,11 @@ impl Markers {
             let (name, covers) = (numbers.next()??, (numbers.next()??, numbers.next()??));
             Some(Run { name, covers, count: file.metadata().ok()?.len() / RECORD_BYTES })
         };
-        let mut runs =
-            Vec::from_iter(fs::read_dir(&dir).into_iter().flatten().flatten().filter_map(run));
+        let files = fs::read_dir(&dir).into_iter().flatten().flatten();
+        let (drafts, files): (Vec<_>, _) = files.partition(|it| it.path() == draft_of(&it.path()));
+        // A crash has left them, and later files have other names.
+        drafts.iter().for_each(|draft| _ = crate::disposal::remove_file(draft.path()));
+        let mut runs = Vec::from_iter(files.into_iter().filter_map(run));
         runs.sort_unstable();
         let state = State { fresh: Vec::new(), whole: covered(&runs), runs, applied: (0, 0) };
         Self { dir, pacing, state: Mutex::new(state) }
@@ -203,7 +206,9 @@ impl Markers {
         let mut inputs = Vec::from_iter(merged.iter().map(|path| input(records(path))));
         inputs.push(input(fresh.into_iter()));
         let run = Run { name, covers: (covered(&runs), whole), count: 0 };
-        let count = self.write(&self.path(run), merge(inputs).filter(|it| it.event > dropped))?;
+        let path = self.path(run);
+        let written = self.write(&path, merge(inputs).filter(|it| it.event > dropped));
+        let count = written.inspect_err(|_| _ = crate::disposal::remove_file(draft_of(&path)))?;
         runs.push(Run { count, ..run });
 
         let mut state = self.lock();

@@ -53,3 +53,16 @@ fn markers_are_found_in_few_files_and_after_a_restart_and_their_loss_fails_nothi
     assert_eq!(after(&archive, 4_000)[0], marker(4_007));
     assert_works(&mut archive);
 }
+
+#[test]
+fn a_draft_that_a_crash_has_left_is_deleted() {
+    let server = Server::new(2 * MIB, 1);
+    let mut archive = server.open(0);
+    grow(&mut archive, 1);
+    note(&archive, 1..40);
+    drop(archive);
+    let draft = server.dir(0).join("archive/markers/9-0-77.draft");
+    fs::write(&draft, [1; 64]).unwrap();
+    assert_eq!(after(&server.open(0), 1)[0], marker(8));
+    assert!(!draft.exists());
+}
