@@ -91,9 +91,14 @@ impl Link {
         Ok(Some(Self { dir, near: Vec::new(), manifest, needed }))
     }
 
+    /// Opens its own file of a shard's events, which checks the hash.
+    fn open(&self, shard: ShardId) -> Result<Reader<Event>> {
+        let hash = &self.manifest.shards[usize::from(shard)].events_hash;
+        Reader::open(Part::Events.path(&self.dir, shard), hash)
+    }
+
     fn events(&self, shard: ShardId) -> Result<impl Iterator<Item = Result<Event>> + use<>> {
-        let (path, shard) = (Part::Events.path(&self.dir, shard), usize::from(shard));
-        let mut events = Reader::open(path, &self.manifest.shards[shard].events_hash)?;
+        let (mut events, shard) = (self.open(shard)?, usize::from(shard));
         let forgotten = self.own(shard).saturating_sub(self.needed[shard]);
         events.by_ref().take(forgotten as usize).try_for_each(|it| it.map(drop))?;
         Ok(events)
@@ -188,7 +193,10 @@ impl Backup {
         );
         ensure!(flaw.is_none(), "in {dir} {}; {WITHOUT_BASE}", flaw.as_deref().unwrap_or_default());
         let end = |shard| {
-            let books = self.links(shard).and_then(|_| self.books(shard))?;
+            for link in self.links(shard)? {
+                link.open(shard).context("a backup that adds to it could not be restored")?;
+            }
+            let books = self.books(shard)?;
             let (term, nonce) = books.last_leader();
             Ok(Cursor { event: books.last_event(), term, nonce, ..Cursor::default() })
         };

@@ -43,8 +43,7 @@ impl Backup {
         Self::take_after(client, dir, None).await
     }
 
-    /// The same without the events that `base` has. Those are not read, so only a later
-    /// [`verify`](Self::verify) finds damage to them.
+    /// The same without the events that `base` has. It fails if their files are damaged.
     pub async fn take_after(
         client: &Client,
         dir: &Path,

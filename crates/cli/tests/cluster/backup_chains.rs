@@ -167,3 +167,17 @@ async fn a_chain_in_nested_folders_survives_a_move_and_the_loss_of_a_backup_that
         run(&moved, &format!("backup {name} --verify")).await.says(0, "issued 200");
     }
 }
+
+#[tokio::test]
+async fn no_backup_is_added_to_a_chain_with_damaged_events() {
+    let (kept, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
+    let root = kept.path();
+    dev.wallet(0, 100).await;
+    Backup::take(&dev.client, &root.join("a")).await.unwrap();
+    dev.run(&adding(root, "b", "a")).await.says(0, "balanced");
+    let mut events = fs::read(root.join("a/shard-0.events")).unwrap();
+    *events.last_mut().unwrap() ^= 1;
+    fs::write(root.join("a/shard-0.events"), events).unwrap();
+    dev.run(&adding(root, "c", "b")).await.says(1, "a/shard-0.events is damaged");
+    assert!(!root.join("c").exists());
+}
