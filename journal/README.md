@@ -329,7 +329,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [181](bugs/bug-181-witness-without-its-disks.md) | A shard that had lost most of its disks answered as a witness |
 | [182](bugs/bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back |
 | [183](bugs/bug-183-witness-left-out-what-it-carried.md) | A witness left out a snapshot that it had fetched, and entries that it had relayed |
-| [184](bugs/bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards (open again) |
+| [184](bugs/bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards |
 | [185](bugs/bug-185-lots-looked-at-for-nothing.md) | A reader could have a leader go through all its lots many times in one turn |
 | [186](bugs/bug-186-snapshot-of-a-stale-donor.md) | A replica installed a snapshot of a lost history, and the shard's new commits were undone |
 | [187](bugs/bug-187-parted-log-undid-a-backfill.md) | A peer whose log had parted restarted a leader's backfill for ever |

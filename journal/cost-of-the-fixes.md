@@ -42,7 +42,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | A cluster starts for the first time, or is restored | A majority of each shard is enough | It needs every replica of every shard | [63](bugs/bug-63-founded-witnesses.md) |
 | Most of a shard's folders are copies | It serves | It waits for `trust-disk` | [3](bugs/bug-03-old-copies.md) |
 | Most of a shard's machines have rebooted, and another shard is away or has mostly doubted disks | It serves | It waits for that shard, or for `tollgate vouch` | [102](bugs/bug-102-long-election-timeout-eats-the-grace.md), [181](bugs/bug-181-witness-without-its-disks.md) |
-| After a power cut of the whole cluster, two replicas of a shard cannot reach each other | It serves | Every shard waits for the path, or for `tollgate vouch` | [165](bugs/bug-165-witness-had-not-met-its-leader.md), [182](bugs/bug-182-returning-disk-brings-a-credit-back.md), [184](bugs/bug-184-one-broken-path-held-up-all-shards.md) |
+| After a power cut of the whole cluster, two replicas of a shard cannot reach each other | It serves | Before version 18, every shard waits for the path, or for `tollgate vouch` | [165](bugs/bug-165-witness-had-not-met-its-leader.md), [182](bugs/bug-182-returning-disk-brings-a-credit-back.md), [184](bugs/bug-184-one-broken-path-held-up-all-shards.md) |
 | Most of a shard's machines have rebooted, and another shard has no leader | It serves | It waits for that one's election if most of that one's disks have marks, or if its logs cannot be compared | [182](bugs/bug-182-returning-disk-brings-a-credit-back.md), [255](bugs/bug-255-logs-that-cannot-be-compared.md) |
 | Most of a shard's machines have rebooted, and its books disagree with another's, or one of its channels has halted | It serves, with that channel halted | It waits for the right disks, a restore or `tollgate vouch` | [182](bugs/bug-182-returning-disk-brings-a-credit-back.md) |
 | A founder is killed before its shard's first commit | It restarts as any other | It starts as after a reboot | [247](bugs/bug-247-founders-were-not-reconciled.md) |

@@ -68,11 +68,22 @@ So it had the entry before it answered, and told of it, even if it had dropped i
 The argument assumes four things.
 
 1. **One process runs in each seat at a time, in S and in W.** A move or a claim fences the earlier one out. A clone that you [vouch for](#twins-and-clones) breaks this.
-2. **Once a replica has met a process, no message of an earlier one in that seat arrives.** A server closes the earlier connection when it hears the next.
+2. **Once a replica has met a process, no message of an earlier one in that seat arrives.** A server closes the earlier connection when it hears the next. A meeting [through a third replica](#meeting-through-a-third-replica) has rules of its own for that.
 3. **W goes on with the disks that answered.** If most of them are doubted, W is itself waiting for others, and its answers do not count. The answer of a disk that is doubted or has no mark counts only once its peers have synced its claim,
    so a better disk that takes its place is known as superseded, and [its log is left out](#a-disk-that-is-put-back). But the peers' disks may be exchanged too, or the better disk may hold a higher claim that they never heard of.
    W can then commit what rests on a lost commit, and [reconciliation](#reconciliation) keeps it from serving.
 4. **Nobody cuts the wait short.** After `vouch` or the override, or with `strict = false`, S waits for no answer and raises no fence.
+
+## Meeting through a third replica
+
+From version 18, two replicas of a shard without a leader exchange their reports through a third if the direct path is silent. The report is the same, and leaves after the same syncs, so it counts for meetings, claims and floors as any other.
+It does not show that its author is within reach, so it counts for no grace, and nobody tries to copy that log directly.
+
+No connection is closed at such a meeting, so assumption 2 needs other grounds. The process is known by *hearsay* until a message of its own arrives directly.
+
+- A relayed report replaces a known process, and any report replaces one known by hearsay, only if it names that very process as its predecessor. A process names only one that it has seen addressed in its own seat. By assumption 1 that one ran earlier, so the known process never goes back.
+- Entries are taken only from the known process, as always.
+- The pieces of a snapshot name no sender's process. So none is taken from a seat that is known by hearsay.
 
 ## Reconciliation
 

@@ -1,6 +1,24 @@
-# Bug 184: after a power cut, one broken path within one shard held up all the shards (open again)
+# Bug 184: after a power cut, one broken path within one shard held up all the shards
 
-**Why it is open again.** The fix below let a disk answer before it had claimed its seat, and a claim needs every path within the shard. Such an answer could [create money](bug-182-returning-disk-brings-a-credit-back.md),
+**How it showed.** After a power cut, two replicas of Bob's shard could not reach each other. They could neither meet nor claim their seats, so their answers did not count, and every other shard waited.
+
+**Cause.** Reports went only by the direct path.
+
+**Fix.** From version 18, a replica without a leader that has not heard a peer for an election timeout also sends its reports through the others. No rule for claims, floors or answers is relaxed, and the shard with the broken path now serves too.
+A process that is met through a third replaces another, or is replaced, only by one that names it as its predecessor, and no piece of a snapshot is taken from its seat until it is heard directly. [The argument](../recovery-argument.md#meeting-through-a-third-replica) has the reasons.
+
+**What failed.** At first every report was relayed. Each copy was answered, so twins multiplied them, and the random tests of consensus did not end. Now one greeting and one answer go to each peer in half a heartbeat.
+
+**Cost.** A new message, and more reports while a shard has no leader and a peer is silent. A report passes through only one replica, and version 17 waits as before.
+The wait had also saved a commit by chance, if all of the payer's disks had gone back while the only disk with the credit was out. That commit is now lost as it is on a sound network, and the returning disk is known as superseded.
+
+**Tests.** The three expected failures are ordinary tests: `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, `one_broken_path_within_a_shard_holds_up_no_shard_after_a_power_cut` and `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers`.
+New are `a_process_that_is_met_through_a_third_keeps_its_predecessor_out`, `a_replica_may_restart_again_behind_a_broken_path` and `a_disk_that_returns_after_a_claim_by_a_detour_brings_no_credit_back`.
+Stories that used the broken path to hold up a claim now run on version 17, and `nor_until_every_peer_has_synced_that_claim` holds it up on 18 with a slow disk.
+
+## Earlier attempts
+
+**Why it was opened again.** The fix below let a disk answer before it had claimed its seat, and a claim needs every path within the shard. Such an answer could [create money](bug-182-returning-disk-brings-a-credit-back.md),
 which is worse than an outage that `vouch` ends. So it no longer counts, and the two stories below are expected to fail. `vouching_ends_the_wait_for_a_shard_with_a_broken_path` shows the way out.
 The naming of processes below has been removed, with its three tests. It helped only a shard with a majority of marks, which must now [answer through a leader](../../docs/disks.md#reconciliation). What is left to try is a claim that needs no direct path.
 

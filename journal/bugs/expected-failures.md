@@ -8,7 +8,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A refused token exits with 3](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 397](bug-397-refused-token-exits-3.md) | `a_refused_token_exits_as_the_guide_says` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
-| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 184](bug-184-one-broken-path-held-up-all-shards.md) | `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut`, `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others`, `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 335](bug-335-helper-cut-from-its-leader.md) | `even_if_that_follower_is_cut_from_the_leader` |

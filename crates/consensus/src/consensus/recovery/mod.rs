@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `rejoin` | every start is recovering until it has shown that it forgot nothing that matters. Begin here |
 //! | `reports`, `floor` | gathering the evidence for that, and acting on the verdict |
+//! | `detours` | reports get round a broken path |
 //! | `forgotten_terms` | no term is given twice after a disk has been trusted |
 //! | `reconciled` | when a replica no longer needs its shard to compare books with the others |
 //! | `twins` | a twin of the leader does not help to replace it within its lease |
@@ -14,6 +15,7 @@
 //! | `controls` | what the caller may ask and say |
 
 mod controls;
+mod detours;
 mod floor;
 mod forgotten_terms;
 mod reconciled;
@@ -24,6 +26,7 @@ mod vacancy;
 
 use std::time::Instant;
 
+pub(crate) use self::detours::Way;
 use self::rejoin::Rejoin;
 pub use self::rejoin::{Evidence, PeerSummary, Recovering};
 pub use self::vacancy::Objection;
@@ -57,6 +60,7 @@ pub(super) struct Recovery {
     /// The seats that are owed a report, and whether to ask for theirs.
     reports_due: BySeat<Option<Ask>>,
     absence: Option<vacancy::Absence>,
+    detours: detours::Detours,
     greet_at: Instant,
     hail_at: BySeat<Instant>,
 }
@@ -85,6 +89,7 @@ impl Recovery {
             boot_write: None,
             reports_due: BySeat::default(),
             absence: None,
+            detours: Default::default(),
             greet_at: now,
             hail_at: [now; _],
         }

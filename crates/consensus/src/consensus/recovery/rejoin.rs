@@ -150,7 +150,8 @@ pub(crate) struct Rejoin {
     doubt: Doubt,
     /// The doubt as it was at the start, before any peer was heard.
     first_doubt: Doubt,
-    reports: BySeat<Option<(Instant, Box<RecoveryReport>)>>,
+    /// Each peer's last report, and when one last came directly, which shows that the peer is within reach.
+    reports: BySeat<Option<(Option<Instant>, Box<RecoveryReport>)>>,
     /// None while no majority is heard.
     grace: Option<Grace>,
     /// The peers that report a better log than ours, and do not send it when asked.
@@ -332,7 +333,7 @@ impl Rejoin {
     /// A disk that may be old counts its grace in rounds of greetings that a majority has answered.
     /// A pause or a cut, in which no witness could answer either, then uses up next to none of it.
     fn count_grace(&mut self, now: Instant, config: &Config) {
-        let is_majority_heard = |is_heard: &dyn Fn(Instant) -> bool| {
+        let is_majority_heard = |is_heard: &dyn Fn(Option<Instant>) -> bool| {
             let heard = self.reports.iter().flatten().filter(|(at, _)| is_heard(*at));
             1 + heard.count() >= config.majority()
         };
@@ -345,7 +346,7 @@ impl Rejoin {
         let gap = now - grace.counted_at;
         if config.is_vouched_for {
             grace.passed += gap;
-        } else if gap >= config.heartbeat && is_majority_heard(&|at| at > grace.counted_at) {
+        } else if gap >= config.heartbeat && is_majority_heard(&|at| at > Some(grace.counted_at)) {
             grace.passed += gap.min(2 * config.heartbeat);
         } else {
             return;
@@ -452,7 +453,14 @@ impl Rejoin {
 
     pub fn note_report(&mut self, now: Instant, from: Seat, report: Box<RecoveryReport>) {
         if self.is_under_way() {
-            self.reports[usize::from(from)] = Some((now, report));
+            self.reports[usize::from(from)] = Some((Some(now), report));
+        }
+    }
+
+    pub fn note_relayed_report(&mut self, from: Seat, report: Box<RecoveryReport>) {
+        if self.is_under_way() {
+            let kept = &mut self.reports[usize::from(from)];
+            *kept = Some((kept.as_ref().and_then(|(at, _)| *at), report));
         }
     }
 
@@ -699,6 +707,6 @@ impl Rejoin {
 }
 
 /// Whether a report that arrived `at` still shows that its sender is within reach.
-fn is_recent(at: Instant, now: Instant, config: &Config) -> bool {
-    now < at + 2 * config.election_timeout
+fn is_recent(at: Option<Instant>, now: Instant, config: &Config) -> bool {
+    at.is_some_and(|at| now < at + 2 * config.election_timeout)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use super::{Ask, Consensus, Recovering};
+use super::{Ask, Consensus, Recovering, Way};
 use crate::entry::BySeat;
 use crate::message::{Append, Body, RecoveryReport};
 use crate::outbox::After;
@@ -86,7 +86,7 @@ impl Consensus {
         }
     }
 
-    pub(crate) fn handle_report(&mut self, from: Seat, report: Box<RecoveryReport>) {
+    pub(crate) fn handle_report(&mut self, from: Seat, way: Way, report: Box<RecoveryReport>) {
         if let Some(leadership) = self.role.leadership_mut().filter(|_| report.needs_floor) {
             leadership.lay_floor(&mut self.node, from);
         }
@@ -117,6 +117,9 @@ impl Consensus {
         if self.roster.is_vacant(from) {
             // What it knows to be committed still counts, but other shards have been answered without its log.
             return;
+        }
+        if way == Way::Relayed {
+            return self.recovery.rejoin.note_relayed_report(from, report);
         }
         let last = match report.doubt {
             Doubt::Superseded => Position::default(),

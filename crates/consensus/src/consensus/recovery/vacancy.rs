@@ -134,7 +134,7 @@ impl Consensus {
     }
 
     /// For how long this process has not heard `seat`.
-    fn silence(&self, seat: Seat) -> Duration {
+    pub(super) fn silence(&self, seat: Seat) -> Duration {
         self.now - self.heard_at[usize::from(seat)].unwrap_or(self.recovery.started_at)
     }
 

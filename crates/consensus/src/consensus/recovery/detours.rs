@@ -1,0 +1,199 @@
+//! Two replicas that cannot reach each other exchange their reports through a third.
+//!
+//! Without a leader, a claim and a floor need every two replicas to have met. So one broken path would
+//! hold up the shard after a reboot, and with it all the shards that wait for its answers.
+//!
+//! A meeting must keep out the seat's earlier processes. The server sees to that only for a direct one, since
+//! it closes the earlier connection. So a process that is met through a third is known by *hearsay*, until it is
+//! heard directly. Hearsay replaces a process, or is replaced, only by one that says it *succeeds* that very
+//! process. Whoever gets a message that is meant for another in its own seat may say so, since that one ran earlier.
+
+use std::time::Instant;
+
+use super::Consensus;
+use crate::entry::BySeat;
+use crate::message::{Body, Incarnation, Route, STRANGER};
+use crate::{Message, Seat};
+
+#[derive(Default)]
+pub(super) struct Detours {
+    peers: BySeat<Peer>,
+    to_pass_on: Vec<(Seat, Message)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    is_hearsay: bool,
+    /// The last of our predecessors that it has addressed.
+    mistaken_for: Incarnation,
+    /// When it last showed that it may need a detour, as by sending one.
+    detoured_at: Option<Instant>,
+    /// When an answer, and when a greeting, last went to it through others. Each copy may be answered,
+    /// so without a pause, twins that keep mistaking each other would multiply them.
+    relayed_at: [Option<Instant>; 2],
+}
+
+/// How a message has come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    Direct,
+    Relayed,
+}
+
+impl Consensus {
+    /// Whether what comes from `seat`, and names no process, may be taken. If not, it may be from a predecessor
+    /// of the one that we have met. A round trip settles that.
+    pub fn admits(&mut self, seat: Seat) -> bool {
+        let peer = self.recovery.detours.peers.get(usize::from(seat));
+        let is_hearsay = peer.is_some_and(|it| it.is_hearsay);
+        if is_hearsay {
+            self.unsettle();
+            self.hail(seat);
+        }
+        !is_hearsay
+    }
+
+    /// Gives a message as its author wrote it, with that one's seat. Gives none if it is for another
+    /// seat, or may be from a process that we must no longer hear.
+    pub(crate) fn unwrap(
+        &mut self,
+        now: Instant,
+        from: Seat,
+        mut message: Message,
+    ) -> Option<(Seat, Way, Message)> {
+        let (mut author, mut succeeds) = (from, None);
+        match message.body {
+            Body::Detour(route, _) if route.target != self.config.seat => {
+                if route.author == from && self.is_peer(route.target) && !self.has_leader() {
+                    self.recovery.detours.to_pass_on.push((route.target, message));
+                }
+                return None;
+            }
+            Body::Detour(route, report) => {
+                (author, succeeds) = (route.author, Some(route.succeeds));
+                message.body = Body::Report(report);
+            }
+            _ => {}
+        }
+        if !self.is_peer(author) || self.roster.is_fenced(author, &message) {
+            return None;
+        }
+        let way = if author == from { Way::Direct } else { Way::Relayed };
+        let met = self.roster.met()[usize::from(author)];
+        // One that cannot hear us may have an empty disk, and then does not know that it may send a detour.
+        let may_be_deaf = message.to == STRANGER
+            && self.may_begin_detour()
+            && now >= self.recovery.started_at + self.config.election_timeout;
+        let peer = &mut self.recovery.detours.peers[usize::from(author)];
+        if succeeds.is_some() || may_be_deaf {
+            peer.detoured_at = Some(now);
+        }
+        if message.to != STRANGER && !self.roster.is_for_us(&message) {
+            peer.mistaken_for = message.to;
+        }
+        if message.from == met {
+            peer.is_hearsay &= way == Way::Relayed;
+        } else if matches!(message.body, Body::Report(_)) {
+            let needs_proof = met != STRANGER && (peer.is_hearsay || way == Way::Relayed);
+            if needs_proof && succeeds != Some(met) {
+                self.unsettle();
+                self.hail(author);
+                return None;
+            }
+            peer.is_hearsay = way == Way::Relayed;
+        }
+        Some((author, way, message))
+    }
+
+    /// Sends the reports among `messages[first..]` by detours where need be, and adds those of others.
+    pub(crate) fn add_detours(&mut self, messages: &mut Vec<(Seat, Message)>, first: usize) {
+        for at in first..messages.len() {
+            let (target, message) = &mut messages[at];
+            let Body::Report(report) = &message.body else { continue };
+            let target = *target;
+            if !self.needs_detour(target) {
+                continue;
+            }
+            let peer = &mut self.recovery.detours.peers[usize::from(target)];
+            let route = Route { author: self.config.seat, target, succeeds: peer.mistaken_for };
+            let relayed_at = &mut peer.relayed_at[usize::from(report.asking)];
+            message.body = Body::Detour(route, report.clone());
+            if relayed_at.is_some_and(|at| self.now < at + self.config.heartbeat / 2) {
+                continue;
+            }
+            *relayed_at = Some(self.now);
+            let message = message.clone();
+            let thirds = self.config.peers().filter(|&it| it != target && !self.is_quiet(it));
+            messages.extend(thirds.map(|third| (third, message.clone())));
+        }
+        let to_pass_on = std::mem::take(&mut self.recovery.detours.to_pass_on);
+        if !self.is_halted() {
+            messages.extend(to_pass_on);
+        }
+    }
+
+    /// A replica with an empty disk may not know the version, but a peer's detour shows that all can read one.
+    fn needs_detour(&self, seat: Seat) -> bool {
+        let peer = self.recovery.detours.peers[usize::from(seat)];
+        peer.is_hearsay
+            || peer.detoured_at.is_some_and(|at| self.now < at + self.config.election_timeout)
+            || (self.may_begin_detour() && self.is_quiet(seat))
+    }
+
+    fn may_begin_detour(&self) -> bool {
+        self.config.states_lease && !self.has_leader()
+    }
+
+    fn is_quiet(&self, seat: Seat) -> bool {
+        self.silence(seat) >= self.config.election_timeout
+    }
+
+    /// A leader gives floors and answers other shards without any such meeting.
+    fn has_leader(&self) -> bool {
+        self.role.leads() || (self.leader().is_some() && !self.election.is_leaderless(self.now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Disk, Output, Position, Recovered};
+
+    fn start(seat: Seat, incarnation: Incarnation, now: Instant) -> Consensus {
+        let recovered = Recovered::new(Disk::Founding, Position::default());
+        Consensus::new(Config::new(seat, 3), recovered, incarnation, now)
+    }
+
+    /// What a process in seat 2 first says to seat 0.
+    fn greeting(process: Incarnation, succeeds: Option<Incarnation>, now: Instant) -> Message {
+        let (mut sender, mut out) = (start(2, process, now), Output::default());
+        sender.poll(now, &mut out);
+        out.writes.iter().for_each(|write| sender.handle_synced(write.number));
+        sender.poll(now, &mut out);
+        let (_, mut message) = out.messages.remove(0);
+        if let (Body::Report(report), Some(succeeds)) = (&message.body, succeeds) {
+            message.body = Body::Detour(Route { author: 2, target: 0, succeeds }, report.clone());
+        }
+        message
+    }
+
+    /// The predecessor could otherwise bring an entry that no answer to another shard has covered.
+    #[test]
+    fn a_process_that_is_met_through_a_third_keeps_its_predecessor_out() {
+        let now = Instant::now();
+        let mut replica = start(0, 1, now);
+        let mut hear = |from, process, succeeds| {
+            replica.handle_message(now, from, greeting(process, succeeds, now));
+            (replica.incarnations()[2], replica.admits(2))
+        };
+        assert_eq!(hear(1, 21, Some(STRANGER)), (21, false));
+        assert_eq!(hear(2, 20, None), (21, false));
+        assert_eq!(hear(2, 20, Some(19)), (21, false));
+        assert_eq!(hear(1, 20, Some(19)), (21, false));
+        assert_eq!(hear(1, 22, Some(21)), (22, false));
+        assert_eq!(hear(2, 22, None), (22, true));
+        assert_eq!(hear(1, 21, Some(20)), (22, true));
+        assert_eq!(hear(1, 23, Some(22)), (23, false));
+        assert_eq!(hear(2, 24, Some(23)), (24, true));
+    }
+}
