@@ -119,7 +119,8 @@ fn a_commit_that_only_a_doubted_replica_holds_is_kept() {
 
 #[test]
 fn a_log_that_has_parted_from_the_longest_is_replaced_from_where_they_part() {
-    let mut shard = Shard::found(1, Config::new(0, 5));
+    // With detours the longest log's holder would get a vote, and others than B could win.
+    let mut shard = Shard::found(1, Config { states_lease: false, ..Config::new(0, 5) });
     shard.cut(&[A, B], &[C, D, E]);
     (0..30).for_each(|_| _ = shard.propose(A));
     shard.until("another leads", |shard| shard.leader().is_some_and(|id| id > B));

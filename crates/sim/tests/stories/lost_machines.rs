@@ -92,7 +92,8 @@ stories! {
         declare 0,1,2 lost at seat 3 of alice => Majority
     "
     or_if_any_survivor_still_hears_the_machine: "
-        fund alice 100
+        fund alice 100; fund bob 1
+        separate alice from bob        # so that her shard waits
         cut 0 of alice from 2 of alice; restart shard of alice; wait 3000ms
         declare 2 lost at seat 0 of alice => Heard(2)
     "

@@ -472,9 +472,8 @@ fn a_shard_serves_within_10_s_of_a_reboot_while_another_is_away() {
     );
 }
 
-/// A known issue. Bob's replicas cannot claim their seats, so their answers do not count.
+/// Bug 184.
 #[test]
-#[should_panic(expected = "left: \"awaits_shards\"")]
 fn a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet() {
     tollgate_sim::tell(
         "

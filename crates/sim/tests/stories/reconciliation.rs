@@ -896,7 +896,7 @@ fn a_disk_returns_with_a_forgotten_term(before: &str) {
             restart the client; stop shard of alice
             {win_a_term}{win_a_term}
             stop seat 0 of bob; stop seat 1 of bob; slow disks of bob by 0ms; slow disks 0 of bob by 200ms
-            reconnect; separate bob from carol; cut 0 of bob from 2 of bob; start seat 0 of bob; roll back seat 1 of bob
+            reconnect; separate bob from carol; cut 0,1 of bob from 2 of bob; start seat 0 of bob; roll back seat 1 of bob
             wait 1000ms
             reconnect; separate bob from carol; wait 150ms; cut 0 of bob towards 1,2 of bob   # it is syncing its claim
             wait 600ms

@@ -82,6 +82,7 @@ stories! {
         it waits for good
     "
     vouching_ends_the_wait_for_a_shard_with_a_broken_path: "
+        version 17
         fund alice 100
         fund bob 1
         fund carol 1
@@ -134,6 +135,7 @@ stories! {
         pay alice bob 10 safe          => completed
     "
     an_empty_disk_is_no_witness_until_it_has_claimed_its_seat: "
+        version 17                     # in which the broken path holds up the claim
         fund alice 100
         fund bob 1
         fund carol 1
@@ -151,6 +153,28 @@ stories! {
         trouble of seat 0 of alice     => awaits_shards
         roll back seat 0 of bob        # the true disk returns
         reconnect
+        wait 5000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
+    nor_until_every_peer_has_synced_that_claim: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        slow disks 2 of bob by 4000ms  # so that it has yet to sync the claim
+        save seat 0 of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        roll back seat 0 of bob        # the true disk returns
+        slow disks of bob by 0ms
         wait 5000ms
         trouble of seat 0 of alice     => missing_commit
         it waits for good
@@ -209,6 +233,7 @@ stories! {
 fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
     tollgate_sim::tell(
         "
+        version 17
         fund alice 100
         fund bob 1
         fund carol 1
@@ -233,10 +258,9 @@ fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_c
     );
 }
 
-/// A known issue. Bob's replicas cannot claim their seats, so their answers do not count.
+/// Bug 184.
 #[test]
-#[should_panic(expected = "at `pay alice carol 10 safe`\n  left: \"no answer\"")]
-fn one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut() {
+fn one_broken_path_within_a_shard_holds_up_no_shard_after_a_power_cut() {
     tollgate_sim::tell(
         "
         fund alice 100
@@ -247,17 +271,13 @@ fn one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut() {
         restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
         wait 1000ms
         pay alice carol 10 safe        => completed
-        trouble of seat 2 of bob       => strict
-        vouch for seat 0 of bob; vouch for seat 1 of bob; vouch for seat 2 of bob
-        wait 5000ms
         pay alice bob 10 safe          => completed
         ",
     );
 }
 
-/// A known issue, as bug 184 is. The log-only replica cannot claim its seat.
+/// Bug 184.
 #[test]
-#[should_panic(expected = "left: \"awaits_shards\"")]
 fn a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers() {
     tollgate_sim::tell(
         "
@@ -434,4 +454,48 @@ fn one_superseded_disk_cannot_speak_for_the_log_of_another() {
         balances                       => alice 100, bob 1, carol 1
         "
     ));
+}
+
+/// The claim goes through seat 1, so the true disk is known for a superseded one, as if no path were broken.
+#[test]
+fn a_disk_that_returns_after_a_claim_by_a_detour_brings_no_credit_back() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol; cut 0 of bob from 2 of bob
+        save seat 0 of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        roll back seat 0 of bob        # the true disk returns
+        reconnect; cut 0 of bob from 2 of bob
+        wait 5000ms
+        trouble of seat 1 of bob       => superseded_log
+        vouch for seat 1 of bob; vouch for seat 2 of bob
+        wait 5000ms
+        balances                       => alice 99, bob 2, carol 1
+        ",
+    );
+}
+
+/// Seat 0 knows each of seat 2's processes only by hearsay.
+#[test]
+fn a_replica_may_restart_again_behind_a_broken_path() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1
+        separate alice from bob; cut 0 of bob from 2 of bob
+        restart shard of alice; restart shard of bob; wait 1000ms
+        stop seat 2 of bob; start seat 2 of bob; wait 1000ms
+        reconnect; cut 0 of bob from 2 of bob
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+        ",
+    );
 }
