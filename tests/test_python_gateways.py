@@ -26,7 +26,7 @@ def stream(*events):
 
 def healthy(request):
     if request.path == "/readyz":
-        return reply({"unreachable": []})
+        return reply({"shards": 2, "unreachable": []})
     if "events" in request.path:
         return stream({"type": "credited"})
     if "batch" in request.path:

@@ -95,7 +95,10 @@ test("a stream whose only gateway dies resumes from its cursor", async () => {
 
 test("a batch leaves a gateway that cannot reach its shard", async () => {
   const answering = (row: object): Promise<string> =>
-    serve((_, response) => response.end(JSON.stringify({ results: [row] })));
+    serve(({ url }, response) => {
+      const answer = url === "/readyz" ? { shards: 2, unreachable: [] } : { results: [row] };
+      response.end(JSON.stringify(answer));
+    });
   const url = [
     await answering({ ...NOT_FOUND, code: "unavailable", status: 503 }),
     await answering(NOT_FOUND),
@@ -122,7 +125,7 @@ test("so does a stream, with its cursor", async () => {
   let asked: string | undefined;
   const other = await serve((request, response) => {
     asked = request.url;
-    if (asked === "/readyz") response.end(JSON.stringify({ unreachable: [] }));
+    if (asked === "/readyz") response.end(JSON.stringify({ shards: 2, unreachable: [] }));
     else refuse(response);
   });
   await assert.rejects(take(connect({ url: [cutOff, other] }).events(), 100), {
@@ -138,10 +141,10 @@ test("a stream stays until another gateway reaches the shard", async () => {
     await serve((request) => asked.add(request.url)),
     await serve((request, response) => {
       asked.add(request.url);
-      response.end(JSON.stringify({ unreachable: [0] }));
+      response.end(JSON.stringify({ shards: 2, unreachable: [0] }));
     }),
     await serve((request, response) => {
-      if (request.url === "/readyz") response.end(JSON.stringify({ unreachable: [] }));
+      if (request.url === "/readyz") response.end(JSON.stringify({ shards: 2, unreachable: [] }));
       else refuse(response);
     }),
   ];
