@@ -178,7 +178,8 @@ test("any_credit includes a payment within a shard, and leaves out a rejection",
   await events.next();
   await ledger.transfer({ ...payment, to, key: "too-much", amount: 1000 });
   await ledger.transfer({ ...payment, to });
-  const { value: event } = await events.next();
+  let { value: event } = await events.next();
+  while (event?.type === "cursor") event = (await events.next()).value;
   await events.return();
   assert(event?.type === "completed");
   assert.equal(event.credit, to);
