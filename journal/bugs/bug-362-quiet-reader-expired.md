@@ -11,3 +11,5 @@
 **Left.** `cursor=start`, opened while a shard is away, still expires if that outage lasts half the retention. The reader is told, and nothing is skipped.
 
 **Test.** `cli/tests/cluster/http/quiet_readers.rs`.
+
+Seed 110062 was then run again with the check unchanged, on four shards of shared servers, and judged whole. Its one breach was a ticket shown after 99 s, which is [bug 103](bug-103-ticket-outlives-the-retention.md).

@@ -56,7 +56,9 @@ def tickets_are_not_rejected(history, check):
         # A gateway follows the ticket of an answer that never arrived, too.
         unheard = any(call["code"] is None and call["request"].get("tier") == "instant" for call in transfer.sends)
         resent = accepted and len(transfer.sends) > 1 and transfer.outcome in ("rejected", "reverted")
-        due = (rejected and accepted) <= own <= (rejected and (accepted or unheard))
+        # A shard learns of a lost payment from its ticket. D27 judges whether `expired` came too early.
+        shown = {call["body"].get("code") for call in transfer.lookups if call["ticket"] and call["code"] in (200, 410)}
+        due = (rejected and accepted and shown != {"expired"}) <= own <= (rejected and (accepted or unheard))
         check(due, f"it has {own} reverts as superseded", transfer, telling=resent)
         for event in transfer.superseded:
             sound = event.body["type"] == "reverted" and not event.body["debit"] and not event.body["credit"]
