@@ -175,6 +175,14 @@ def test_a_receiver_that_hangs_holds_up_neither_payments_nor_other_shards(dev, r
     assert list(dict.fromkeys(receiver.amounts())) == [3, 1, 2]
 
 
+def test_an_answer_whose_body_never_ends_holds_up_no_event(dev, receiver, start):
+    payer, payee = dev.wallet(0, 100), dev.wallet(0)
+    receiver.answer = lambda _: (200, {"Connection": "keep-alive", "Content-Length": "1"})
+    start(receiver.url, "--types=any_credit", "--timeout=1h")
+    pay(dev, payer, payee, 1, 2, 3)
+    until(lambda: receiver.amounts() == [1, 2, 3])
+
+
 def test_pauses_grow_and_a_redirect_is_no_delivery(dev, receiver, start):
     answers = [(503, {"retry-after": "1"}), (307, {"location": "/else"}), (404, {}), (200, {})]
     receiver.answer = lambda _: answers.pop(0)

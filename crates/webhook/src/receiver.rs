@@ -11,6 +11,8 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 /// The longest pause that a receiver can ask for.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(3_600);
+/// How long the body of an acceptance is worth waiting for. A new connection costs about as much.
+const DRAIN_MAX: Duration = Duration::from_millis(100);
 
 /// The URL that events go to.
 pub struct Receiver {
@@ -77,7 +79,8 @@ impl Receiver {
 
 /// A connection can be used again only once its answer has been read.
 async fn drain(mut answer: Response) {
-    while let Ok(Some(_)) = answer.chunk().await {}
+    let read = async { while let Ok(Some(_)) = answer.chunk().await {} };
+    _ = tokio::time::timeout(DRAIN_MAX, read).await;
 }
 
 fn retry_after(answer: &Response) -> Option<Duration> {
