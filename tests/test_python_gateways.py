@@ -109,3 +109,56 @@ def test_a_stream_that_is_refused_first_withdraws_what_was_pending(connect):
         assert [event.type for event in islice(events, 2)] == ["pending", "withdrawn"]
         with pytest.raises(TollgateError, match="unauthenticated"):
             next(events)
+
+
+@both_clients
+def test_a_batch_pays_its_healthy_rows_although_the_other_gateways_are_silent(connect):
+    def without_shard_1(request):
+        rows = request.json["transfers"]
+        return reply({"results": [UNAVAILABLE if it["from"] == 1 else outcome(it) for it in rows]})
+
+    rows = [Payment(key=f"k{n}", payer=2 if n else 1, payee=4, amount=1) for n in range(2001)]
+    with stub_gateway(without_shard_1) as first, socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = [first.url, f"http://127.0.0.1:{silent.getsockname()[1]}"]
+        results = connect(urls, deadline_s=5).batch(rows)
+    assert [it.status for it in results] == [503] + ["completed"] * 2000
+
+
+@both_clients
+def test_a_forbidden_row_holds_up_no_row_of_a_later_request(connect):
+    def tied(request):
+        forbidden = UNAVAILABLE | {"code": "forbidden", "status": 403}
+        rows = request.json["transfers"]
+        return reply({"results": [forbidden if it["from"] == 1 else outcome(it) for it in rows]})
+
+    rows = [Payment(key=f"k{n}", payer=2, payee=4, amount=1, after=["1:k"]) for n in range(1001)]
+    with stub_gateway(tied) as gateway:
+        results = connect(gateway.url, deadline_s=5).batch([Payment(**ORDER), *rows])
+    assert [it.status for it in results] == [403] + ["completed"] * 1001
+
+
+@both_clients
+@pytest.mark.parametrize("status", [500, 502])
+def test_a_stream_outlasts_a_proxys_own_problem(connect, status):
+    def proxy(request):
+        is_first = len(gateway.requests) == 1
+        problem = {"code": "no_upstream", "detail": "", "status": status}
+        return reply(problem) if is_first else healthy(request)
+
+    with stub_gateway(proxy) as gateway, closing(connect(gateway.url).events()) as events:
+        assert next(events).type == "credited"
+
+
+@both_clients
+def test_a_reader_does_not_settle_a_lost_payment_by_another_under_its_key(connect):
+    def answer(request):
+        if "ticket" in request.path:
+            return reply(UNAVAILABLE | {"code": "forbidden", "status": 403})
+        if request.json:
+            return reply(outcome(request.json) | {"status": "tentative", "ticket": "t"})
+        return reply(outcome({"key": "k", "from": 1, "to": 3, "amount": 1}))
+
+    with stub_gateway(answer) as gateway:
+        ledger = connect(gateway.url)
+        end = ledger.settle(ledger.transfer(**ORDER, tier="instant"))
+    assert (end.status, end.reason, end.payee, end.amount) == ("reverted", "superseded", 2, 5)

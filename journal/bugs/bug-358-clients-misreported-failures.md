@@ -9,3 +9,5 @@
 **Fix.** A problem needs only the right ID. A failure after a response has begun is never a lasting fault, for streams and other calls alike.
 
 **Tests.** `tests/test_refusals.py` runs one table of calls and refusals through the Rust, Python and TypeScript clients on a real cluster. The last test in `clients/typescript/test/recovery.test.ts` cuts a stream. Both fail without their fixes. The table also runs behind a first URL that fails in seven ways, and after the crash of a machine, with one URL and with three.
+
+**A proxy's own `application/problem+json` still ended a stream**, as an independent tester of the clients (a model) found. A problem that is not Tollgate's now counts as any other answer of a proxy, and both clients try again after every status from 500 up. Each tests a proxy's own problem.

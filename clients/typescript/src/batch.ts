@@ -5,7 +5,7 @@ import type { Deadline } from "./deadline.js";
 import { caught, TollgateError, uncommitted, withEffect } from "./error.js";
 import type { Gateway, Request } from "./gateway.js";
 import { idOf, isOutcomeOf, type PaymentBody } from "./requests.js";
-import { isGatewaysFault, type Router } from "./router.js";
+import type { Router } from "./router.js";
 
 const CHUNK_ROWS = 1000;
 /** A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead. */
@@ -36,11 +36,11 @@ class Row {
   /** Takes the gateway's answer for this row. */
   answer(answer: Outcome | Problem): void {
     if ("code" in answer) {
-      const { code, effect, transient, status } = this.fail(new TollgateError(answer));
+      const { code, effect, transient } = this.fail(new TollgateError(answer));
       const isEarly =
         code === "invalid_key" && (effect === "none" || DATED_KEY.test(this.body.key));
-      const isRefusedForNow = ["capped", "unauthenticated", "forbidden"].includes(code);
-      this.isDecided = !(transient || isEarly || isRefusedForNow || status === 500);
+      const isRefusedForNow = ["capped", "unauthenticated"].includes(code);
+      this.isDecided = !(transient || isEarly || isRefusedForNow);
     } else if (answer.status === "tentative" && this.error?.effect === "unknown") {
       this.fail(uncommitted());
     } else {
@@ -64,6 +64,8 @@ export async function sendBatch(
 ): Promise<(Outcome | TollgateError)[]> {
   const rows = link(bodies);
   const misconfigured = new Set<Gateway>();
+  /** The payers whose shard a gateway has said, in this round, that it did not reach. */
+  const unreached = new Set<string>();
   let deadline = newDeadline();
 
   /** Returns the rows that are worth another round. */
@@ -88,8 +90,7 @@ export async function sendBatch(
         const mayPass = router.noteFailure(gateway, error, misconfigured);
         return mayPass ? again.concat(left.slice(start)) : [];
       }
-      const fault = sent.find(({ error }) => error && isGatewaysFault(error))?.error;
-      if (fault) router.noteFailure(gateway, fault, misconfigured);
+      for (const row of sent) if (row.error?.status === 503) unreached.add(row.body.from);
       for (const row of sent.filter(lacksFunding)) waitingPayers.add(row.body.from);
       if (sent.some((row) => row.isDecided)) deadline = newDeadline();
       again.push(...chunk.filter((row) => row.error?.transient));
@@ -98,7 +99,11 @@ export async function sendBatch(
   }
 
   let left = await round(rows);
-  while (left.length > 0 && (await deadline.pause())) left = await round(left);
+  while (left.length > 0 && (await deadline.pause())) {
+    if (unreached.size > 0) await router.findBetterFor([...unreached], deadline);
+    unreached.clear();
+    left = await round(left);
+  }
   return rows.map((row) => row.result);
 }
 

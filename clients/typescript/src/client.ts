@@ -1,6 +1,7 @@
 import { X509Certificate } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { createSecureContext, type SecureContext } from "node:tls";
+import { isDeepStrictEqual } from "node:util";
 import type * as z from "zod";
 import * as answers from "./answers.js";
 import type {
@@ -290,13 +291,25 @@ export class Client {
         : this.lookup(id, { ...options, ticket, wait: "safe" });
       const latest = await asPayer.catch((error: unknown) => {
         if (caught(error).code !== "forbidden") throw error;
-        // A token that can only read may neither show a ticket nor send a payment again.
-        return this.lookup(id, { ...options, wait: "safe" });
+        return this.#followAsReader(outcome, options);
       });
       if (answers.isTerminal(latest)) return latest;
       const detail = `${id} is still ${latest.status}`;
       throw new TollgateError({ code: "unavailable", detail, status: 503, id });
     });
+  }
+
+  /** A reader may neither show a ticket nor pay again, so it learns only what has the ID. */
+  async #followAsReader(outcome: Outcome, options?: CallOptions): Promise<Outcome> {
+    const { id } = outcome;
+    const existing = await this.lookup(id, { ...options, wait: "safe" });
+    const content = (it: Outcome): unknown[] => [it.to, it.amount, paymentOf(it)];
+    if (isDeepStrictEqual(content(existing), content(outcome))) return existing;
+    if (outcome.ticket && existing.status !== "tentative") {
+      return { ...outcome, status: "reverted", reason: "superseded", ticket: null };
+    }
+    const detail = `another transfer now has the ID ${id}`;
+    throw new TollgateError({ code: "conflict", detail, status: 409, id, existing });
   }
 
   /** Holds money for payments that name its `id` as their `hold`. Check that it is `active`. */

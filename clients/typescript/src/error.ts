@@ -37,7 +37,7 @@ export class TollgateError extends Error {
   /** Whether the same request may succeed later. A cap is what `downgrade: false` asks for. */
   get transient(): boolean {
     if (this.code === "capped") return false;
-    return this.code === "unreachable" || this.status === 429 || this.status === 503;
+    return this.code === "unreachable" || this.status === 429 || (this.status ?? 0) >= 500;
   }
 }
 

@@ -8,7 +8,7 @@ import { Deadline } from "./deadline.js";
 import { caught, TollgateError } from "./error.js";
 import type { Gateway } from "./gateway.js";
 import { encode, whole, type Whole } from "./requests.js";
-import type { Router } from "./router.js";
+import { type Router, SEARCH_MS } from "./router.js";
 
 export interface EventOptions {
   /** Only this wallet's events. */
@@ -26,8 +26,6 @@ export interface EventOptions {
 }
 
 const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
-/** Another gateway may reach a shard that has stalled. They are asked this often, for this long. */
-const SEARCH_MS = 3000;
 const KNOWN_TYPES = [
   ...answers.transferEvent.shape.type.options,
   ...answers.freezeEvent.shape.type.options,
@@ -130,7 +128,7 @@ async function* read(
         if (stalled.size > 0 && performance.now() >= searchAt) {
           searchAt = performance.now() + SEARCH_MS;
           const search = new Deadline(SEARCH_MS, connection.signal);
-          router.findBetter(gateway, [...stalled], search).then(abort, () => undefined);
+          router.findBetter(gateway, () => [...stalled], search).then(abort, () => undefined);
         }
       }
     }

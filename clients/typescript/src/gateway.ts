@@ -211,7 +211,11 @@ export class Gateway {
 
   #refusal({ status, headers, chunks }: Response): TollgateError {
     if (String(headers["content-type"]).startsWith("application/problem+json")) {
-      return new TollgateError(this.decode(problem, Buffer.concat(chunks).toString()));
+      try {
+        return new TollgateError(this.decode(problem, Buffer.concat(chunks).toString()));
+      } catch {
+        // Proxies use this type too.
+      }
     }
     // This is a proxy's answer, which proves nothing. A redirect could draw the token elsewhere.
     const code = status >= 500 || status === 408 || status === 429 ? "unreachable" : "bad_gateway";

@@ -3,12 +3,14 @@
 // draw the token elsewhere.
 
 import { readiness } from "./answers.js";
-import type { Deadline } from "./deadline.js";
+import { Deadline } from "./deadline.js";
 import { caught, type TollgateError, uncommitted, withEffect } from "./error.js";
 import { type Gateway, type Request, SILENCE_MAX_MS } from "./gateway.js";
 
 const HINT = /^(?<address>\S+); shard=(?<shard>\d{1,4}); shards=(?<shards>[1-9]\d{0,3})$/;
-const REACH = readiness.pick({ unreachable: true });
+const REACH = readiness.pick({ shards: true, unreachable: true });
+/** How long a gateway has to say which shards it reaches, and how often a stalled stream asks. */
+export const SEARCH_MS = 3000;
 const AVOID_MS = 10_000;
 /** For a gateway that was chosen only to save time. The next try is patient. */
 const HINTED_PATIENCE_MS = 500;
@@ -21,7 +23,7 @@ export interface Call<T> extends Request<T> {
 }
 
 /** Whether another gateway might have done better. */
-export function isGatewaysFault({ code, status }: TollgateError): boolean {
+function isGatewaysFault({ code, status }: TollgateError): boolean {
   return code === "unreachable" || code === "bad_gateway" || (status ?? 0) >= 500;
 }
 
@@ -96,15 +98,28 @@ export class Router {
     return misconfigured.add(gateway).size < this.#gateways.length;
   }
 
-  /** Makes another gateway that reaches one of `shards` the usual one. It rejects if none does. */
-  async findBetter(current: Gateway, shards: number[], deadline: Deadline): Promise<void> {
+  /** Makes another gateway that reaches a wanted shard the usual one. It rejects if none does. */
+  async findBetter(
+    current: Gateway,
+    wanted: (shards: number) => number[],
+    deadline: Deadline,
+  ): Promise<void> {
     const request = { method: "GET", path: "/readyz", answer: REACH } as const;
     const ask = async (gateway: Gateway): Promise<Gateway> => {
       const { answer } = await gateway.send(request, deadline, deadline.totalMs);
-      if (shards.some((shard) => !answer.unreachable.includes(shard))) return gateway;
+      if (wanted(answer.shards).some((shard) => !answer.unreachable.includes(shard)))
+        return gateway;
       throw new Error(`${gateway.address} does no better`);
     };
     this.#usual = await Promise.any(this.#gateways.filter((each) => each !== current).map(ask));
+  }
+
+  /** Leaves the usual gateway, if another reaches the shard of one of `wallets`. */
+  async findBetterFor(wallets: string[], { leftMs, signal }: Deadline): Promise<void> {
+    const wanted = (shards: number): number[] =>
+      wallets.map((wallet) => Number(BigInt(wallet) % BigInt(shards)));
+    const search = new Deadline(Math.min(SEARCH_MS, leftMs / 2), signal);
+    await this.findBetter(this.#usual, wanted, search).catch(() => undefined);
   }
 
   async close(): Promise<void> {

@@ -66,6 +66,14 @@ test("a token that can only read can settle a payment", async () => {
   assert.equal((await reader.settle({ ...paid, status: "debited" })).status, "completed");
 });
 
+test("and does not settle a lost payment by another under its key", async () => {
+  const [from, to] = [await wallet(ledger, 0, 1), await wallet(ledger, 1)];
+  const other = await ledger.transfer({ key: "k", from, to, amount: 1 });
+  const reader = connect({ ...options, token: await newToken("read") });
+  const lost = { ...other, amount: 90n, status: "debited" } as const;
+  await assert.rejects(reader.settle(lost), { code: "conflict", existing: other });
+});
+
 test("when a machine dies under load, each payment is made once and each event comes once", async () => {
   const [from, to] = [await wallet(ledger, 0, 1000), await wallet(ledger, 1)];
   const victim = await leaderOf(0);

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { ServerResponse } from "node:http";
 import { type AddressInfo, createServer, type Socket } from "node:net";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { connect, serve, take } from "./cluster.js";
@@ -160,4 +161,50 @@ test("a read of many wallets fits in the URL that a proxy allows", async () => {
   });
   const ids = Array.from({ length: 1000 }, (_, n) => 2n ** 64n - BigInt(n + 1));
   assert.equal((await connect({ url }).wallets(ids)).length, 1000);
+});
+
+/** Answers wallet 1's rows with `problem`, and all others with a 404. */
+function serveBatches(problem: object): Promise<string> {
+  return serve(async (request, response) => {
+    const { transfers } = (await json(request)) as { transfers: { from: string }[] };
+    const results = transfers.map(({ from }) => ({ ...NOT_FOUND, ...(from === "1" && problem) }));
+    response.end(JSON.stringify({ results }));
+  });
+}
+
+async function assertOthersAreAnswered(url: string[], after: string[]): Promise<void> {
+  const row = { key: "k", from: 1, to: 2, amount: 1 };
+  const others = Array.from({ length: 2000 }, (_, n) => ({
+    ...row,
+    key: `k${n}`,
+    from: 2,
+    to: 4,
+    after,
+  }));
+  const [, ...results] = await connect({ url, deadlineMs: 5000 }).batch([row, ...others]);
+  assert.deepEqual(new Set(results.map((each) => each.status)), new Set([404]));
+}
+
+test("a batch sends its healthy rows although the other gateways are silent", async () => {
+  const silent = await serve(() => undefined);
+  const first = await serveBatches({ code: "unavailable", status: 503 });
+  await assertOthersAreAnswered([first, silent, `${silent}/too`], []);
+});
+
+test("a forbidden row holds up no row of a later request", async () => {
+  await assertOthersAreAnswered([await serveBatches({ code: "forbidden", status: 403 })], ["1:k"]);
+});
+
+test("a call outlasts a proxy's own problem, with a code or without", async () => {
+  const problems = [
+    { status: 503, title: "no upstream" },
+    { status: 502, code: "no_upstream", detail: "" },
+    { status: 500, code: "no_upstream", detail: "" },
+  ];
+  const url = await serve((_, response) => {
+    const problem = problems.shift() ?? NOT_FOUND;
+    response.writeHead(problem.status, { "content-type": "application/problem+json" });
+    response.end(JSON.stringify(problem));
+  });
+  await assert.rejects(connect({ url }).wallet(1), { code: "not_found" });
 });

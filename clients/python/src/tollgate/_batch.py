@@ -119,6 +119,14 @@ class Batch:
         result = self.results[row]
         return isinstance(result, TollgateError) and result.transient
 
+    def unreached_payers(self, rows: Iterable[int]) -> set[int]:
+        """The payers of those rows whose shard a gateway has said that it did not reach."""
+        return {
+            int(self._payments[row].payer)
+            for row in rows
+            if row not in self._unanswered and self.results[row].status == 503
+        }
+
     def _note_failure(self, row: int) -> None:
         result = self.results[row]
         is_pending = isinstance(result, TollgateError) and result.code == "funds_pending"
@@ -140,8 +148,8 @@ class Batch:
         if isinstance(result, Outcome):
             return True
         # This client sends none of the others again, but its caller may.
-        is_refused_for_now = result.code in ("capped", "unauthenticated", "forbidden")
+        is_refused_for_now = result.code in ("capped", "unauthenticated")
         is_dated = _DATED_KEY.fullmatch(str(self._payments[row].key)) is not None
         is_early = result.code == "invalid_key" and (is_dated or not result.may_have_happened)
-        is_undecided = row in self._unanswered or is_refused_for_now or result.status == 500
+        is_undecided = row in self._unanswered or is_refused_for_now
         return not (result.transient or is_undecided or is_early)

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from time import monotonic
 from typing import Any, Concatenate, ParamSpec
@@ -205,6 +206,8 @@ class Calls:
         deadline = Deadline(self._sender.deadline_s)
         while (last_sent_at := await self._send_rows(payments, batch, left, deadline)) is not None:
             left = [row for row in left if batch.should_retry(row)]
+            if deadline.allows_try() and (payers := batch.unreached_payers(left)):
+                await self._sender.find_better_for(payers, deadline)
             is_refused = any(is_sure_refusal(batch.results[row]) for row in left)
             try_s = time_to_repeat_s(last_sent_at) if is_refused else 0.0
             if not left or not await self._sender.pause(deadline, try_s):
@@ -243,8 +246,7 @@ class Calls:
         except TollgateError as error:
             if error.code != "forbidden":
                 raise
-            # A token that can only read may neither show a ticket nor send a payment again.
-            outcome = await self.lookup(outcome.id, wait="safe")
+            outcome = await self._follow_as_reader(outcome)
         if not outcome.terminal:
             detail = f"{outcome.id} is still {outcome.status}"
             raise TollgateError("unavailable", detail, status=503, may_have_happened=True)
@@ -317,6 +319,16 @@ class Calls:
                 outcome = await self._submit("transfers", outcome.payer, body)
         return outcome
 
+    async def _follow_as_reader(self, outcome: Outcome) -> Outcome:
+        """A reader may neither show a ticket nor pay again, so it learns only what has the ID."""
+        found = await self.lookup(outcome.id, wait="safe")
+        if _content(found) == _content(outcome):
+            return found
+        if outcome.ticket and found.status != "tentative":
+            return replace(outcome, status="reverted", reason="superseded", ticket=None)
+        detail = f"another transfer now has the ID {outcome.id}"
+        raise TollgateError("conflict", detail, status=409, may_have_happened=True)
+
     async def _wallet(self, id: int, deadline: Deadline | None = None) -> Wallet:
         request = Request("GET", wallet_path(id), matching.is_for_wallet, id, wallet=id)
         return Wallet.from_json(await self._sender.call(request, deadline))
@@ -357,6 +369,11 @@ class Calls:
             if not all(map(batch.should_retry, chunk)):
                 deadline.renew()
         return sent_at
+
+
+def _content(it: Outcome) -> tuple[object, ...]:
+    legs = [(leg.payee, leg.amount) for leg in it.legs]
+    return it.payer, it.payee, it.amount, legs, it.reference, it.hold, it.keep, it.refund_of
 
 
 def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) -> str:

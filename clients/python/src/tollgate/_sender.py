@@ -10,6 +10,7 @@ import json
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from math import inf
 from time import monotonic
 from typing import Any, NamedTuple
 from urllib.parse import quote, urlencode
@@ -151,13 +152,26 @@ class Sender:
 
     async def find_better(self, current: int, shards: set[int]) -> bool:
         """Looks for another gateway that reaches one of `shards`, and makes it the usual one."""
-        routes, end = self.network().routes, monotonic() + _SEARCH_S
+        return await self._search(current, lambda _, it: not shards <= set(it["unreachable"]), inf)
+
+    async def find_better_for(self, wallets: set[int], deadline: Deadline) -> None:
+        """Likewise leaves the usual gateway, for one that reaches the shard of one of `wallets`."""
+
+        def is_better(_: None, it: Json) -> bool:
+            return not {wallet % it["shards"] for wallet in wallets} <= set(it["unreachable"])
+
+        await self._search(self._gateways.usual, is_better, deadline.end)
+
+    async def _search(
+        self, current: int, is_better: Callable[[None, Json], bool], limit: float
+    ) -> bool:
+        routes, end = self.network().routes, min(limit, monotonic() + _SEARCH_S)
         for gateway in self._gateways.others(current):
             with suppress(TollgateError):
                 response = await routes[gateway].exchange(
-                    "GET", READY_PATH, b"", _SEARCH_S, monotonic() + _SEARCH_S
+                    "GET", READY_PATH, b"", _SEARCH_S, min(limit, monotonic() + _SEARCH_S)
                 )
-                _read(response, lambda _, it: not shards <= set(it["unreachable"]), None)
+                _read(response, is_better, None)
                 self._gateways.usual = gateway
                 return True
             if monotonic() >= end:
@@ -188,8 +202,6 @@ class Sender:
                 self._gateways.shun(gateway)
             raise
         self._gateways.learn(response.leader)
-        if any("code" in row and row["status"] >= 500 for row in answer.get("results", ())):
-            self._gateways.shun(gateway)
         if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
             raise TollgateError.from_json(UNCOMMITTED)
         return answer

@@ -382,7 +382,7 @@ class TollgateError(Exception):
         if self.code == "unreachable" and self.status:
             return self.status in (408, 429) or self.status >= 500
         is_lasting = self.code == "capped" or self.code in MISDIRECTED
-        return not is_lasting and self.status in (None, 429, 502, 503, 504)
+        return not is_lasting and (self.status is None or self.status == 429 or self.status >= 500)
 
     @classmethod
     def from_json(cls, json: Json) -> TollgateError:
