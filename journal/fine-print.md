@@ -225,7 +225,7 @@ A replica that needs more borrows from the other half. Give a server 100 bytes f
 
 - **A start replays the log since the last snapshot**, and the replica neither votes nor answers meanwhile. By default that is up to about half a second of CPU, but it can be all of `snapshot_bytes` if the shard stopped during a burst.
 
-- A shared server copies four shards at a time. Four copies that never end hold up its other replicas that are behind, except those that a majority needs.
+- A shared server copies four shards at a time. A copy that has not gained on its shard's history for 30 s goes to the back of the queue.
 
 - After a shard has lost commits, a replica that knew better normally stops as diverged. It does not if the lost event is only in its history, and neither its snapshot nor its recorded commit index covers it.
 

@@ -279,7 +279,7 @@ So the log on the disk grows meanwhile, about as fast as the history does. A rep
 
 A shared server fetches four snapshots at a time, and sends four. A copy is *needed* if its shard has no leader, or commits only with that replica's help.
 A needed copy takes the turn of one that is not, and a donor sends up to four needed copies beside the others.
-Once the replica's log is full, so that its shard has stalled, its copy goes before the other needed ones in the same way.
+Once the replica's log is full, so that its shard has stalled, its copy goes before the other needed ones in the same way. A copy that has not gained on its shard's history for 30 s gives up its turn.
 
 ## A holder that is heard only briefly
 
@@ -298,7 +298,7 @@ After such a loss the shard has two histories, and the disk may have forgotten w
 - Replicas compare their last commits when they greet each other and before an election. A candidate gets no vote from a replica whose commits it lacks.
   A replica ignores a leader that contradicts its commits, and it stops once a majority does.
 - A replica that fetches a snapshot compares its last commit with its donor's. If their histories differ, it takes nothing and asks another.
-  Before either side can tell, it may take some of the lost history, and then it too stops as diverged. A joiner with such a copy does not stop, but never gets its seat. Empty its folder, and it copies again.
+  Before either side can tell, it may take some of the lost history, and then it too stops as diverged. A joiner whose copy a donor contradicts sets it aside, and copies again. It has promised nothing, so that is safe whichever of the two is stale.
 
 Other shards, clients and feeds go by the term alone, and take the highest for the newest. So whenever a disk is trusted while a peer is silent, or by the override, or while most disks are in doubt, or after a reboot that needs a [reconciliation](#reconciliation), the next term jumps
 to the Unix time in seconds, by the latest clock among the trusted replicas that back the candidate. That is the one use that consensus makes of wall clocks.

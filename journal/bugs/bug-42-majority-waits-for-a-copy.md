@@ -110,3 +110,21 @@ Each number below could be changed. None of the limits could be removed.
 **A second reading** of these arguments ran nothing, and did not repeat the trace. The first holds: bounded disks and a copy of unbounded length leave only a stop. It does not show that the present limit is the highest possible, which is the disk.
 The second holds for a successor that must answer within 10 s whatever the size of the log. The 256 MiB before a fetched snapshot are a choice, since those entries could be passed on as they arrive. That would end the wait for a snapshot, but not in bounded time.
 The third shows only that some shard must wait. Four copies are a choice too.
+
+## A further attempt
+
+It fixed two neighbouring waits, which the journal had admitted, and **none of the four expected failures**.
+
+- **Four copies that never ended kept all of a server's turns.** Their shards made history faster than it was copied, so the server's other replicas never caught up. A copy now goes to the back of the queue once its events have arrived for 30 s
+  without leaving fewer to come. It keeps those events. Pages of the books do not count against it, since they would have to be fetched again. The test is `copies_that_never_end_do_not_hold_up_the_others`.
+- **A joiner that had copied a lost history never got its seat.** The leader told it to copy again, and every donor refused it, since its commits contradicted theirs. A donor now says so, and the joiner stops as a replica with wrong books does.
+  Its next start puts the copy in `aside/`, and begins again. A stale donor can thus cost a sound joiner its copy, which loses only time. The test is `a_joiner_sets_a_stale_copy_aside`.
+
+One change was weighed for each expected failure, by reading. Each would pass its test, and none was built.
+
+| change | why not |
+|---|---|
+| No limit on evicted entries | The stall is what lets a copy end that is slower than the load. Without it the log fills the disk, and every shard of the server stops |
+| No limit on the copies of stalled shards | They share a link and a disk, so all would end when the last does now |
+| Several chunks in flight to a successor | It already takes 1.1 Gbit/s at 30 ms. That would pass the test's 2 GiB, and fail at a few times as much |
+| No limit on the copy before a fetched snapshot | That copy is in memory, so a wait that ends would become a server that is killed |

@@ -306,6 +306,37 @@ fn a_machine_that_is_far_behind_fetches_a_few_snapshots_at_a_time() {
     assert_eq!(most, COPIES_MAX);
 }
 
+/// The first four make history faster than it is copied.
+#[test]
+fn copies_that_never_end_do_not_hold_up_the_others() {
+    let pools = [SMALL_POOLS, SMALL_POOLS, Pools::default()];
+    let mut servers = Servers::uneven(SHARDS, &pools, 0, None).fall_behind(1);
+    servers.is_cut = Box::new(|node| node.seat == 2);
+    let pay = |servers: &mut Servers| {
+        for shard in 0..COPIES_MAX as u16 {
+            let wallets = servers.new_wallets(shard).take(8);
+            servers.open_wallets(shard, 8);
+            servers.run(3);
+            wallets.for_each(|wallet| servers.ask(shard, 1, issue(wallet)));
+        }
+    };
+    (0..300).for_each(|_| pay(&mut servers));
+    servers.piece_steps = 400;
+    servers.is_cut = Box::new(|node| node.seat == 2 && usize::from(node.shard) >= COPIES_MAX);
+    (0..200).for_each(|_| pay(&mut servers));
+    assert_eq!(servers.copying(2), COPIES_MAX);
+    servers.is_cut = Box::new(|_| false);
+    let has_another_had_a_turn = (0..2_000).any(|_| {
+        pay(&mut servers);
+        let mut others =
+            servers.hosts[2].replicas().filter(|it| it.node().shard >= COPIES_MAX as u16);
+        others.any(|it| matches!(it.trouble(), Some(Trouble::CopyingHistory { .. })))
+    });
+    assert!(has_another_had_a_turn && servers.copied(2).is_empty());
+    servers.piece_steps = 0;
+    servers.run_until(|it| it.copied(2).len() == SHARDS.into());
+}
+
 #[test]
 fn a_donor_sends_a_few_snapshots_at_a_time() {
     let (mut servers, mut most) = (Servers::with_machines_behind(5, 2), 0);

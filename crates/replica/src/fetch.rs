@@ -25,6 +25,7 @@
 //! A donor that waits for its disk says so, and we answer. So its silence means that it is gone,
 //! however slow its disk is. Or else the path is slow, and our [patience](Patience) grows to fit it.
 
+mod gain;
 mod histories;
 mod inbox;
 mod messages;
@@ -38,12 +39,12 @@ use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Binder, Fact, PAGES};
 use tollgate_wire::Seat;
 
+use self::{gain::Gain, inbox::Inbox, messages::decode};
 pub(crate) use self::{
     histories::{BooksEnd, Compared, Seam, leader_of},
     messages::{Ask, CatchUp, Content, Piece},
     patience::Patience,
 };
-use self::{inbox::Inbox, messages::decode};
 use crate::{Snapshot, Urgency};
 
 /// How long a stream may be silent before it is given up, until its path has proved slow.
@@ -64,6 +65,7 @@ pub(crate) struct Fetch {
     pub compared: Compared,
     pub inbox: Inbox,
     pub patience: Patience,
+    pub gain: Gain,
     /// How many timeouts in a row have passed without a piece.
     silences: u32,
     stream: Option<Stream>,
@@ -97,6 +99,7 @@ impl Fetch {
             compared: Compared::default(),
             inbox: Inbox::default(),
             patience: Patience::default(),
+            gain: Gain::default(),
             silences: 0,
             stream: None,
             streams: stream_base,
@@ -244,8 +247,12 @@ impl Fetch {
             }
             self.compared.advance_source(piece.position);
         }
+        // Books that are given up must be begun again, so only events count against a copy.
+        let has_events = matches!(piece.content, Content::Events { .. });
         if !(is_next && self.add(piece, archive)?) {
             self.stream = None;
+        } else if let Some((events_left, _)) = self.progress().filter(|_| has_events) {
+            self.gain.note(now, events_left);
         }
         match self.binder.take_if(|(_, binder)| binder.next_page() >= PAGES) {
             Some((position, binder)) => {

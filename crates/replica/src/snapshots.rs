@@ -206,7 +206,8 @@ impl Snapshots {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
         if piece.contradicts(archive, &ours) {
             // A follower may have changed its history, and then been elected, while its piece waited.
-            let fork = fetch.inbox.is_from_leader().then_some(Fork(fetch.donor()));
+            let is_believed = fetch.inbox.is_from_leader() || self.is_joiner;
+            let fork = is_believed.then_some(Fork(fetch.donor()));
             self.fetch = None;
             return fork.map_or(Ok(()), Err);
         } else if consensus.contradicts(piece.position) {
@@ -221,6 +222,8 @@ impl Snapshots {
                 self.disk_patience *= 2;
                 self.fetch = None;
             }
+            // It goes to the back of its server's queue, and keeps the events that it has.
+            Ok(None) if self.turn == FetchTurn::Now && fetch.gain.has_ceased() => self.fetch = None,
             Ok(None) => {}
             Ok(Some(snapshot)) => {
                 let sound = snapshot.books.shard() == books.shard()

@@ -152,7 +152,8 @@ impl<A: Archive> Replica<A> {
         } else {
             let is_answer = matches!(
                 message,
-                Body::CopyAgain(_) | Body::CatchUp(CatchUp::CanLend | CatchUp::Piece(_))
+                Body::CopyAgain(_)
+                    | Body::CatchUp(CatchUp::CanLend | CatchUp::Piece(_) | CatchUp::Parted(_))
             );
             from != self.node
                 && self.cluster().placement(from).is_some()

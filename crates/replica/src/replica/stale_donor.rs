@@ -263,6 +263,42 @@ fn a_joiner_with_a_copy_of_a_lost_history_gets_no_seat() {
     assert!(is_refused(stale.applied) && !is_refused(sound));
 }
 
+/// The leader tells it to copy again, but no donor lends to one that has lost commits.
+#[test]
+fn a_joiner_sets_a_stale_copy_aside() {
+    let mut shard = Shard::with_one_log_only();
+    let old = shard.replicas[LEADER].applied;
+    let before = shard.commit_what_will_be_lost(false);
+    shard.roll_back_and_commit(&before, 3);
+    let (now, [leader, stale, _]) = (shard.now, &mut shard.replicas);
+    let (mut file, node) = (Cluster::clone(leader.cluster()), stale.node);
+    let [name, host, zone] = ["n"; 3].map(String::from);
+    file.add_machine(tollgate_wire::Machine { name, host, zone, gateway_port: 1 });
+    file.begin_joining(node, "n", 2);
+    leader.gossip.cluster = file.into();
+    let is_set_aside = [stale.applied, old].map(|snapshot| {
+        let (cluster, books) = (leader.cluster().clone(), stale.books().clone());
+        let recovered = Recovered::new(Disk::Lost, snapshot);
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [9; 32] };
+        let mut joiner = Replica::on_machine("n", boot, stale.archive().clone(), now);
+        joiner.handle_peer(now, leader.node, Body::CopyAgain(snapshot).into());
+        (0..2_000).any(|step| {
+            let (later, mut out) = (now + step * Duration::from_millis(5), Output::default());
+            joiner.poll(later, WALL_MS, &mut out);
+            for (to, message) in out.peers {
+                if to == leader.node {
+                    leader.handle_peer(now, Node::joiner(0), message);
+                }
+            }
+            for (_, message) in leader.state.out.peers.drain(..).filter(|(to, _)| to.is_joiner()) {
+                joiner.handle_peer(later, leader.node, message);
+            }
+            out.diverged
+        })
+    });
+    assert_eq!(is_set_aside, [true, false]);
+}
+
 /// Their donor may be dead, and this process may have told another shard that it has met the successor.
 #[test]
 fn it_takes_no_piece_that_was_sent_for_its_earlier_process() {
