@@ -421,7 +421,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [273](bugs/bug-273-checker-overlooked-held-up-sending.md) | Two more rules did not know of the client's own resends |
 | [274](bugs/bug-274-held-up-sending-completes.md) | A payment that its caller sent once could complete after a new term had written it off |
 | [275](bugs/bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
-| [277](bugs/bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
+| [277](bugs/bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard |
 | [278](bugs/bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
 | [279](bugs/bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again |
 | [280](bugs/bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |

@@ -198,7 +198,14 @@ It may also be a commit that a second disk has forgotten. So under `strict`, in 
 
 Such a disk counts as merely old if its log only adds entries to the longest of the others, none of which it knows to be committed, and none of which rests on another shard's word, as a credit does.
 Otherwise nobody copies its log, and it counts as away. A majority with marks goes on without it after the grace.
-After a reboot the shard waits, and shows `superseded_log`. It does so even if its other disks are sound, which is [an open bug](bugs/bug-277-restored-copy-has-the-longest-log.md).
+After a reboot the shard waits, and shows `superseded_log`. Meanwhile that disk [asks each shard](bugs/bug-277-restored-copy-has-the-longest-log.md#the-fix-for-the-rest) whether it has the latest commit that the disk records of it. A shard W confirms that in one of two ways:
+
+- Most of its logs have the commit.
+- All its replicas answer and name the same processes, the longest log has the commit, and so does each that has a floor. The others will take their floors from that longest log.
+
+Once all have, the disk counts as merely old, until its seat is claimed again. So what the stand-in left out of its answers is not lost by the processes of W that confirmed it.
+Any later process of W asks a new question. That is answered by this disk, or by a further stand-in, which voids the confirmation, or by a leader and a majority.
+If W's disks are exchanged between two histories, the confirmation can mislead, as in assumption 3. But only a shard that has rebooted asks for one, so it must still reconcile before it serves.
 
 ## Replicas that share a server
 

@@ -1,6 +1,6 @@
-# Bug 277: after a power cut, one restored copy with the longest log stops its shard (open)
+# Bug 277: after a power cut, one restored copy with the longest log stops its shard
 
-**This is open** for a log whose end rests on another shard, and [fixed](#a-fix-for-a-log-whose-end-is-its-shards-own) for the rest. It is an outage, and a cost of the first fixes of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). That entry names the cost, but it had no expected failure and was not among the known issues.
+**This is fixed**, [first](#a-fix-for-a-log-whose-end-is-its-shards-own) for a log whose end is its shard's own, and then [for the rest](#the-fix-for-the-rest). It was an outage, and a cost of the first fixes of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). That entry names the cost, but it had no expected failure and was not among the known issues.
 
 **How it showed.** Seed 961023185 failed the liveness check at `f9f14b9`, in a run of 30,000 seeds. The power failed while the leader of shard 0 had nine entries, and its followers had eight and four.
 All three came back and claimed their seats, but elected nobody. The leader's folder was then replaced by a copy that had the same nine entries, but not the new claim.
@@ -9,14 +9,14 @@ From then on all three showed `superseded_log`, although all were up and two dis
 **Cause.** A disk that hears of a later claim to its seat is superseded. If only such a disk has the longest log, the reports of all peers give no floor, and after a power cut no majority has marks.
 Here the later holder had the very same log, so the wait protects nothing. But the peers keep only a holder's claim on disk, and not where its log ended. So this looks the same as bug 182, where the later holder was an empty disk.
 
-**Why it is left.** Three fixes were weighed by reading, and none was built.
+**Why it was left.** Three fixes were weighed by reading, and none was built.
 
 - *Copy the longest log anyway.* That undoes the first fixes of bug 182. A credit whose debit is lost would commit, and its shard would then stay in `books_disagree`, which an empty disk does not mend.
 - *Drop the tail.* That loses a commit if a second disk has gone back without a trace, as in `the_override_saves_a_commit_that_only_a_superseded_disk_has`.
 - *Record with each claim where its log ended,* and spare a superseded disk whose log ends there too. That would cover this seed, but it changes the protocol and the folder format,
   and it would have to hold for every holder in between. The wait would remain whenever the later holder's log was shorter.
 
-**Test.** `and_even_if_only_that_log_has_a_credit` is expected to fail. The story passes without the restore, and also if the replica is then started on an empty disk, as the runbook says.
+**Test.** `and_even_if_only_that_log_has_a_credit` was expected to fail. The story passes without the restore, and also if the replica is then started on an empty disk, as the runbook says.
 The simulator does not excuse this wait, so a new seed may run into it.
 
 **More seeds.** Three more of that run failed P10 for the same reason: a client still waited 10 s after healing. In each, the other rebooted shards had an answer from every shard but the one with the superseded disk.
@@ -46,7 +46,7 @@ A peer's report counts only if that peer has heard of the latest holder of its o
 **Tests.** `a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy` was expected to fail. It now passes, and checks the balances too.
 Seeds 961023185 and 961025173 failed before the fix and pass with it, and seed 961028432 had taken another course. The stories of bug 182 pass unchanged.
 
-**What is left.** The wait remains if that end rests on another shard, if the two logs have forked, or if the disk knows of a commit beyond the other log.
+**What was left.** The wait remained if that end rests on another shard, if the two logs have forked, or if the disk knows of a commit beyond the other log.
 To go on with such a credit, the shard would have to compare that disk's books with the payer's before it elects a leader. That is one more round between all shards, and was not built.
 
 **Cost.** No format changes.
@@ -56,3 +56,23 @@ Each ran with and without the fix, and none lost an acknowledged payment or crea
 By reading, the old wait could save a commit by chance, if a second of three disks had gone back too. The same disks lose it if the superseded log is no longer than the others.
 Seed 977000166 still fails, and belongs to what is left. The leader of shard 0 took a report from shard 1 just before the power failed, and only its superseded disk has an entry 19.
 So does seed 1050046670 at `35f56a4a`. The leader of shard 0 took receipts from shard 1 into entry 9, and lost power. An empty disk claimed its seat before its own came back, with ten entries where the others had at most eight.
+
+## The fix for the rest
+
+**Fix.** The wait protects against one thing: a credit whose debit another shard has since lost. So the superseded disk now asks each shard of which it records a commit whether that is still there, and counts as merely old once all say so (`replica/recovery/put_back.rs`).
+That covers forked logs and known commits too, since it asks about all that the disk records. [The recovery argument](../recovery-argument.md#a-disk-that-is-put-back) has the rule.
+
+It cannot wait for the other shard's leader, nor use an inquiry's answers. After a power cut that shard is waiting for this one's claims, and may have a superseded disk of its own. So it compares the logs of replicas that have no leader and no claim.
+
+**Tests.** `and_even_if_only_that_log_has_a_credit` was an expected failure. In `a_commit_that_only_a_superseded_disk_has_is_saved_once_the_payer_confirms_it`, a confirmed payment no longer needs the override.
+The story of that override now keeps the payer out of reach, so that there is still a wait to end. The stories of bug 182, in which the debit is lost, wait as before.
+
+Generated stories ran with and without the fix, with three seats and five.
+
+| stories | without the fix | with it |
+|---|---|---|
+| 150, with at most one bad seat in each of two shards | 75 wait with `superseded_log` | none waits, and the oracle finds nothing |
+| 600, in which any of those shards' disks are exchanged, some with stopped clocks | none creates or destroys money | the same. The oracle reports a lost commit in the same 99 as without it |
+
+**Cost.** No format or message changes. In one of the 600, all of the payer's volumes went back, returned in time to confirm the credit, and were exchanged again. Both shards then showed `books_disagree`, where one had shown `superseded_log`, which an empty disk mends.
+The superseded replica must itself reach one replica of each shard that it asks.

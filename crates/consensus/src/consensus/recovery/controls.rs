@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::{Consensus, PeerSummary, Recovering, forgotten_terms};
 use crate::entry::BySeat;
 use crate::outbox::Outbox;
-use crate::{Entry, Position};
+use crate::{Entry, Holder, Position};
 
 impl Consensus {
     /// Why this replica is recovering, if it is.
@@ -108,6 +108,23 @@ impl Consensus {
             && log.read(end.index, self.last_index(), usize::MAX).all(is_own)
         {
             self.recovery.rejoin.spare(self.roster.holder_of(self.config.seat));
+        }
+    }
+
+    /// The later holder of its seat, if this disk is superseded and holds up a rebooted shard by having
+    /// the longest log. That shard will reconcile before it serves.
+    pub fn superseded_by(&self) -> Option<Holder> {
+        let (rejoin, config, roster) = (&self.recovery.rejoin, &self.config, &self.roster);
+        let is_longest = rejoin.longest_usable_log(config, roster)? < self.last_position();
+        (is_longest && rejoin.needs_every_shard(config, roster))
+            .then(|| roster.holder_of(config.seat))
+    }
+
+    /// Lets its log be used. Since it was [superseded by](Self::superseded_by) the present holder, every
+    /// other shard has shown that it has all the commits which this disk records of it.
+    pub fn handle_records_confirmed(&mut self) {
+        if let Some(holder) = self.superseded_by() {
+            self.recovery.rejoin.spare(holder);
         }
     }
 

@@ -41,7 +41,8 @@
 //!
 //! A disk that returns after another has claimed its seat may hold what the other's answer to such a
 //! shard left out. So nobody copies its log, and if that is the longest, the second way is closed.
-//! But it is spared if all that it adds to a peer's log rests on no other shard's word.
+//! But it is spared if all that it adds to a peer's log rests on no other shard's word, or if the
+//! other shards still have all that it rests on.
 //!
 //! A disk that has just been founded may stand in for one that was lost. So until it has
 //! taken part, silence proves nothing: every peer must report, and every other shard answer.
@@ -369,7 +370,7 @@ impl Rejoin {
     }
 
     /// Whether the reports of all peers are not enough without the word of every other shard.
-    fn needs_every_shard(&self, config: &Config, roster: &Roster) -> bool {
+    pub fn needs_every_shard(&self, config: &Config, roster: &Roster) -> bool {
         let may_be_old = config.strict
             && self.may_majority_be_old(config, roster)
             && !self.overridden

@@ -8,11 +8,13 @@
 //! | `inquiry`, `messages` | get one such question to every shard, and gather the answers |
 //! | `summons`, `accounts` | answer another shard's question |
 //! | `lost` | goes on without a machine that an operator has declared lost |
+//! | `put_back` | asks whether the log of a superseded disk rests on anything that is lost |
 
 mod accounts;
 mod inquiry;
 mod lost;
 pub(crate) mod messages;
+mod put_back;
 mod summons;
 mod witnesses;
 
@@ -31,6 +33,7 @@ use crate::Output;
 pub(super) struct Recovery {
     witnesses: Witnesses,
     tail: Tail,
+    put_back: Option<put_back::PutBack>,
     /// Whether it has heard that it was declared lost, and has handed out the end of its log.
     has_saved_tail: bool,
 }

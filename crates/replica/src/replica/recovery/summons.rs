@@ -17,6 +17,7 @@ impl<A: Archive> Replica<A> {
                 self.handle_summons(from, asker, inquiry, via)
             }
             (Body::Testimony(testimony), false) if testimony.asker == self.node => {
+                self.note_confirmation(from, &testimony);
                 let place = (&*self.gossip.cluster, self.node);
                 let applied = (self.applied, &self.state.books);
                 self.recovery.witnesses.note_answer(

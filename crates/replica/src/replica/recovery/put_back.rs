@@ -1,0 +1,108 @@
+//! How a superseded disk with its shard's longest log learns that this log is safe to use.
+//!
+//! The disk that stood in for it may have told another shard less than it holds, and that shard may
+//! have gone on without the debit of one of its credits. So it asks each shard of which it records a
+//! commit whether that is still there. "A disk that is put back", in `journal/recovery-argument.md`, has the argument.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use tollgate_consensus::{Holder, MAX_SEATS};
+use tollgate_ledger::{Archive, ShardId};
+use tollgate_wire::{Node, Seat};
+
+use super::{
+    Replica,
+    accounts::Record,
+    inquiry::{Inquiry, inquiry_pause, other_shards, summons},
+    messages::{Question, Testimony},
+};
+
+pub(super) struct PutBack {
+    superseded_by: Holder,
+    /// The shards that have yet to confirm what this disk records of them.
+    unconfirmed: BTreeMap<ShardId, Asked>,
+    /// The seat of each that is asked next, and when. It collects the answers of its peers.
+    next: (Seat, Instant),
+}
+
+struct Asked {
+    question: Question,
+    answers: [Option<Box<Testimony>>; MAX_SEATS],
+}
+
+impl Asked {
+    /// Whether any log that these processes go on with has the commit.
+    fn is_confirmed(&self, seats: usize) -> bool {
+        let answers = || self.answers.iter().flatten();
+        let holds = |it: &Testimony| it.account.is_some_and(|it| !it.lacks_doubted);
+        let Some(longest) = answers().max_by_key(|it| (it.last, holds(it))) else { return false };
+        // One that has no floor yet will take that of the longest log among the processes that it has met.
+        let will_hold =
+            answers().filter(|it| !longest.vacancies[usize::from(it.seat)]).filter(|it| {
+                it.incarnations == longest.incarnations && (holds(it) || it.term.is_none())
+            });
+        holds(longest)
+            && (answers().filter(|it| holds(it)).count() > seats / 2
+                || will_hold.count() + longest.vacancy_count() >= seats)
+    }
+}
+
+impl<A: Archive> Replica<A> {
+    /// There is no timer: a replica that is rejoining is polled at every heartbeat.
+    pub(crate) fn confirm_superseded_log(&mut self) {
+        let holder = self.consensus.superseded_by();
+        let earlier = self.recovery.put_back.take().filter(|it| Some(it.superseded_by) == holder);
+        let Some(holder) = holder else { return };
+        let mut put_back = earlier.unwrap_or_else(|| self.list_records(holder));
+        let (seat, at) = put_back.next;
+        if put_back.unconfirmed.is_empty() {
+            self.consensus.handle_records_confirmed();
+        } else if self.now >= at {
+            for (&shard, asked) in &put_back.unconfirmed {
+                let summons = summons(self.node, Node { shard, seat }, asked.question.clone());
+                self.state.out.peers.push(summons);
+            }
+            let cluster = self.cluster();
+            put_back.next = ((seat + 1) % cluster.seat_count(), self.now + inquiry_pause(cluster));
+        }
+        self.recovery.put_back = Some(put_back);
+    }
+
+    fn list_records(&mut self, superseded_by: Holder) -> PutBack {
+        // No answer that bears this name is older than this process, or than the stand-in's claim.
+        let process = self.consensus.incarnations()[usize::from(self.node.seat)];
+        let name =
+            !process ^ superseded_by.disk_epoch ^ u64::from(superseded_by.tiebreak).reverse_bits();
+        let (books, mut unconfirmed) = (&self.state.books, BTreeMap::new());
+        let inquiry = Inquiry::new(name, std::iter::empty());
+        for shard in other_shards(&self.gossip.cluster, self.node) {
+            let latest = self.recovery.testimony(books, &self.consensus, shard);
+            let channel = (shard, books.channel(shard).sent);
+            let account =
+                self.recovery.tail.account((self.applied, books), &self.consensus, channel);
+            let record = account.map_or_else(|| Record::of(books, shard), |it| it.recorded);
+            let record = Record { commit: (latest.term, latest.index), ..record };
+            if latest.term > 0 {
+                let question =
+                    Question { doubted: vec![record], ..inquiry.question(shard, Some(books)) };
+                unconfirmed.insert(shard, Asked { question, answers: Default::default() });
+            }
+        }
+        PutBack { superseded_by, unconfirmed, next: (0, self.now) }
+    }
+
+    /// Takes an answer, if it is to one of those questions.
+    pub(super) fn note_confirmation(&mut self, from: Node, testimony: &Testimony) {
+        let seats = self.cluster().seat_count();
+        if let Some(PutBack { unconfirmed, .. }) = &mut self.recovery.put_back
+            && let Some(asked) = unconfirmed.get_mut(&from.shard)
+            && testimony.inquiry == Some(asked.question.name)
+            && testimony.seat < seats
+        {
+            asked.answers[usize::from(testimony.seat)] = Some(Box::new(testimony.clone()));
+            if asked.is_confirmed(seats.into()) {
+                unconfirmed.remove(&from.shard);
+            }
+        }
+    }
+}
