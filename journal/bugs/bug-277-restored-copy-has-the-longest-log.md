@@ -72,7 +72,7 @@ Generated stories ran with and without the fix, with three seats and five.
 | stories | without the fix | with it |
 |---|---|---|
 | 150, with at most one bad seat in each of two shards | 75 wait with `superseded_log` | none waits, and the oracle finds nothing |
-| 600, in which any of those shards' disks are exchanged, some with stopped clocks | none creates or destroys money | the same. The oracle reports a lost commit in the same 99 as without it |
+| 600, in which any of those shards' disks are exchanged, some with stopped clocks | in none do the balances that are served show money created or destroyed | the same. The oracle reports a lost commit in the same 99 as without it |
 
 **Cost.** No format or message changes. In one of the 600, all of the payer's volumes went back, returned in time to confirm the credit, and were exchanged again. Both shards then showed `books_disagree`, where one had shown `superseded_log`, which an empty disk mends.
 The superseded replica must itself reach one replica of each shard that it asks.

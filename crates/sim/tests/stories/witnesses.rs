@@ -205,7 +205,11 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
-    the_override_saves_a_commit_that_only_a_superseded_disk_has: "
+}
+
+fn only_a_superseded_disk_has_a_commit(ending: &str) {
+    tollgate_sim::tell(&format!(
+        "
         fund alice 100
         fund bob 1
         fund carol 1
@@ -219,13 +223,26 @@ stories! {
         wipe seat 0 of bob; roll back seat 1 of bob; start seat 2 of bob
         wait 1000ms
         roll back seat 0 of bob        # the true disk returns
-        reconnect
-        wait 3000ms
-        trouble of seat 0 of bob       => superseded_log
-        trust seat 0 of bob
+        {ending}
         wait 5000ms
         balances                       => alice 20, bob 81, carol 1
-    "
+        "
+    ));
+}
+
+#[test]
+fn a_commit_that_only_a_superseded_disk_has_is_saved_once_the_payer_confirms_it() {
+    only_a_superseded_disk_has_a_commit("reconnect");
+}
+
+#[test]
+fn the_override_saves_a_commit_that_only_a_superseded_disk_has() {
+    only_a_superseded_disk_has_a_commit(
+        "wait 3000ms
+        trouble of seat 0 of bob       => superseded_log
+        trust seat 0 of bob
+        reconnect",
+    );
 }
 
 /// Nothing exposes the old disk, and the broken path keeps it from claiming its seat.
@@ -411,9 +428,7 @@ fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_
     the_longest_log_is_restored_after_a_power_cut("alice bob 10", "alice 90, bob 11");
 }
 
-/// Bug 277, which is open for such a log.
 #[test]
-#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"superseded_log\"")]
 fn and_even_if_only_that_log_has_a_credit() {
     the_longest_log_is_restored_after_a_power_cut("bob alice 1", "alice 101, bob 0");
 }
