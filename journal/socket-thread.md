@@ -81,5 +81,5 @@ It still waits about 0.1 ms longer than at `d3b4137` on average, although the ru
 A leader's thread still does about three times a follower's work. A sixth of it is the wallet overlays, and a sixth is waiting for wallets and their page tables.
 The next large step would be a table of balances for admission alone, so that another thread could apply. That doubles a leader's memory for wallets, and every rule that reads the books would have to choose between the two. It was not built.
 
-A second reader had two suspicions, which nobody has tested. The thread can consume the loop's wake-up, so that an event at the end of a burst waits for the next packet or timer, for 100 ms at most.
+A second reader had two suspicions, which proved true and are fixed, as bugs [425](bugs/bug-425-socket-thread-took-a-wake-up.md) and [426](bugs/bug-426-moved-before-saving.md). The thread can consume the loop's wake-up, so that an event at the end of a burst waits for the next packet or timer, for 100 ms at most.
 And a cluster file that is read during a loan can end the loop as `Moved` before that file is saved. The server should then learn it again after its restart.

@@ -93,9 +93,14 @@ impl Clock for SystemClock {
 impl EventLoop {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
+        self.finish().map(|()| exit)
+    }
+
+    fn finish(&mut self) -> Result<()> {
         self.network.get().finish(clock::now() + FINISH_MAX)?;
-        self.cluster_writer.file.flush()?;
-        Ok(exit)
+        // A file that was read during a loan may have ended the loop before the host announced it.
+        self.cluster_writer.save(self.host.cluster());
+        self.cluster_writer.file.flush()
     }
 
     fn serve(&mut self) -> Result<Exit> {
@@ -179,6 +184,8 @@ impl EventLoop {
         if self.network.is_lent() {
             return Ok(());
         }
+        // The thread may have taken a wake-up that was meant for the loop.
+        let wake = if self.network.take_end_of_loan() { turn_began } else { wake };
         let is_behind = wake <= turn_began || self.network.get().has_input();
         if self.is_shared && !is_behind {
             let gap = Duration::from_micros(self.host.cluster().settings.turn_gap_us);
@@ -540,6 +547,49 @@ mod tests {
             server.take_events(false).err()
         });
         assert_eq!(failure.expect("it goes on").to_string(), READ_FAILED);
+    }
+
+    fn boot_with_a_socket_thread(name: &str, dir: &Path) -> EventLoop {
+        let mut cluster = net::tests::cluster();
+        cluster.id = format!("{name}-{}", std::process::id());
+        free_ports(&mut cluster);
+        let id = ServerId::Machine("m0".into());
+        tollgate_storage::found(dir, &cluster, &id).unwrap();
+        let mut server = boot_one(&cluster, id, dir);
+        server.network.set_thread(Pool::new("sockets", 1, || {}, &server.loops[0]).unwrap());
+        server
+    }
+
+    fn remove_mark(cluster: &Cluster) {
+        let mark = tollgate_storage::mark_path(cluster, &ServerId::Machine("m0".into()));
+        fs::remove_file(mark.unwrap()).ok();
+    }
+
+    #[test]
+    fn a_wake_up_during_a_loan_is_not_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut server = boot_with_a_socket_thread("woken", dir.path());
+        remove_mark(server.host.cluster());
+        server.loops[0].wake();
+        server.network.lend(&mut Vec::new(), Duration::ZERO);
+        server.take_input().unwrap();
+        let wake = clock::now() + Duration::from_secs(30);
+        server.wait(clock::now(), wake).unwrap();
+        assert!(clock::now() < wake);
+    }
+
+    #[test]
+    fn a_file_that_ends_the_loop_is_saved_although_no_poll_has_announced_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut server = boot_with_a_socket_thread("moved", dir.path());
+        let mut moved = Cluster::clone(server.host.cluster());
+        moved.machines[0].host = "127.0.0.9".into();
+        moved.machine_versions.insert("m0".into(), 1);
+        server.host.handle_cluster(&moved);
+        assert!(server.bury_stopped().unwrap());
+        server.finish().unwrap();
+        remove_mark(&moved);
+        assert_eq!(Cluster::read_sealed(&dir.path().join("cluster.toml")).unwrap(), Some(moved));
     }
 
     /// Its sender may have been removed meanwhile.

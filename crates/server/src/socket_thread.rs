@@ -39,6 +39,7 @@ pub struct Sockets<M> {
     thread: Option<Pool>,
     /// How many the thread has been given.
     loans: Arc<AtomicU64>,
+    has_loan_ended: bool,
 }
 
 struct Work<M> {
@@ -54,7 +55,13 @@ impl<M: Message + Send + 'static> Sockets<M> {
     pub fn new(network: Network<M>) -> Self {
         let (responses, ride_along, input) = Default::default();
         let work = Work { network, responses, ride_along, result: Some(Ok(())), input };
-        Self { here: Some(work.into()), lent: Arc::default(), thread: None, loans: Arc::default() }
+        Self {
+            here: Some(work.into()),
+            lent: Arc::default(),
+            thread: None,
+            loans: Arc::default(),
+            has_loan_ended: false,
+        }
     }
 
     /// Gives it a pool of exactly one thread.
@@ -69,6 +76,11 @@ impl<M: Message + Send + 'static> Sockets<M> {
 
     pub fn is_lent(&self) -> bool {
         self.here.is_none()
+    }
+
+    /// Whether a loan has ended since this was last asked.
+    pub fn take_end_of_loan(&mut self) -> bool {
+        mem::take(&mut self.has_loan_ended)
     }
 
     pub fn get(&mut self) -> &mut Network<M> {
@@ -108,6 +120,7 @@ impl<M: Message + Send + 'static> Sockets<M> {
             let lent = self.lent.lock().expect("a panic ends the server").take();
             let mut work = lent.expect("it is here or lent");
             work.finish();
+            self.has_loan_ended = true;
             work
         })
     }
