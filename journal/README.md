@@ -540,7 +540,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [393](bugs/bug-393-paid-and-yet-expired.md) | A payment was paid, and its request got a 410 |
 | [394](bugs/bug-394-downgrade-restarted-the-depth.md) | A downgraded payment restarted the count for `caps.depth` |
 | [395](bugs/bug-395-stale-credits-were-spent.md) | Pending value older than `caps.age_ms` was spent |
-| [396](bugs/bug-396-empty-machine-at-a-new-address.md) | An empty machine that starts first at a new address is turned away (open) |
+| [396](bugs/bug-396-empty-machine-at-a-new-address.md) | An empty machine that started first at a new address was turned away |
 | [397](bugs/bug-397-refused-token-exits-3.md) | A refused token exits with 3 (open) |
 | [398](bugs/bug-398-restore-rerun.md) | An interrupted restore refused its own folder |
 | [399](bugs/bug-399-backup-and-export-rerun.md) | An interrupted backup or export refused its own folder |

@@ -34,10 +34,15 @@ def test_schemathesis_finds_no_server_error_and_no_answer_off_the_schema(dev):
     for wallet in range(1, 10):
         ledger.issue(key="seed", to=wallet, amount=10**9)
     report = dev.run(
-        "schemathesis", "run", f"{dev.url}/openapi.json",
-        f"--checks={','.join(CHECKS)}", "--max-examples=100", f"--request-timeout={PATIENCE_S}",
+        "schemathesis",
+        "run",
+        f"{dev.url}/openapi.json",
+        f"--checks={','.join(CHECKS)}",
+        "--max-examples=100",
+        f"--request-timeout={PATIENCE_S}",
         # A stream never ends, and after a fault a 503 would be right.
-        "--exclude-path=/v1/events", "--exclude-path=/v1/faults",
+        "--exclude-path=/v1/events",
+        "--exclude-path=/v1/faults",
         "--suppress-health-check=all",
     )
     print(report)

@@ -108,7 +108,9 @@ def test_a_page_of_another_origin_cannot_issue_money(dev, page):
     wallet = dev.wallet(0)
     # Another name for the same machine is another origin. This page has no policy of its own.
     page.goto(dev.url.replace("127.0.0.1", "localhost") + "/healthz")
-    attack = "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body}).then(() => 'sent')"
+    attack = (
+        "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body}).then(() => 'sent')"
+    )
     body = f'{{"key": "k", "to": {wallet}, "amount": 5}}'
     assert page.evaluate(attack, [f"{dev.url}/v1/issues", body]) == "sent"
     assert dev.client().wallet(wallet).final == 0
@@ -177,7 +179,9 @@ def test_a_wallet_its_transfers_and_the_checkpoint_show_their_asset(dev, page):
     expect(page.locator("#checkpoint")).to_contain_text("EUR: 40 + 0 = 40")
 
 
-def test_reverts_from_before_it_was_opened_are_shown_although_their_leaders_have_restarted(dev, page):
+def test_reverts_from_before_it_was_opened_are_shown_although_their_leaders_have_restarted(
+    dev, page
+):
     page.goto(dev.url)
     page.get_by_role("button", name="Stage a cascade").click()
     expect(page.locator("#dev-result")).to_contain_text("healed")
@@ -217,7 +221,9 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
         first = page.locator("#machines tr").nth(1).locator("td")
         well = [f"a {SUBNET}.1", "a", "3 of 3", "1", "ready", f"17 to {version}", "in 29 days"]
         expect(first).to_have_text(well)
-        expect(page.locator("#advice")).to_contain_text("The machine certificate on a, b, c expires")
+        expect(page.locator("#advice")).to_contain_text(
+            "The machine certificate on a, b, c expires"
+        )
         expect(page.locator("#advice article")).to_have_count(1)
 
         fleet.power_off()
@@ -229,7 +235,12 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
 
 def alter(page, path, change):
     """From now on, the page gets `change` of each answer."""
-    page.route(f"**/v1/{path}", lambda route: route.fulfill(json=change(httpx.get(route.request.url, timeout=PATIENCE_S).json())))
+    page.route(
+        f"**/v1/{path}",
+        lambda route: route.fulfill(
+            json=change(httpx.get(route.request.url, timeout=PATIENCE_S).json())
+        ),
+    )
 
 
 def test_a_double_click_pays_once(dev, page):
@@ -280,7 +291,11 @@ def test_what_a_silent_gateway_last_said_is_not_shown_as_current(dev, page):
 def test_a_checkpoint_is_not_green_while_a_shard_has_no_leader(dev, page):
     page.goto(dev.url)
     expect(page.locator("#checkpoint .good")).to_have_text("balanced")
-    alter(page, "status", lambda it: it | {"shards": [each | {"leader": None} for each in it["shards"]]})
+    alter(
+        page,
+        "status",
+        lambda it: it | {"shards": [each | {"leader": None} for each in it["shards"]]},
+    )
     expect(page.locator("#checkpoint .unsure")).to_contain_text("before a leader was lost")
 
 
@@ -310,7 +325,11 @@ def test_a_token_that_is_refused_is_told_why_and_can_be_replaced(page):
     with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
         root = (dev.dir / "secrets/root.token").read_text().strip()
         page.goto(dev.url)
-        for token, words in [("wrong", "refused"), (f"\u201c{root}\u201d", "a character"), (root, "healthy")]:
+        for token, words in [
+            ("wrong", "refused"),
+            (f"\u201c{root}\u201d", "a character"),
+            (root, "healthy"),
+        ]:
             page.get_by_label("API token").fill(token)
             page.get_by_role("button", name="Sign in").click()
             expect(page.locator("#health")).to_contain_text(words)

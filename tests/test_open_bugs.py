@@ -63,35 +63,6 @@ def test_a_machine_without_seats_can_take_a_new_address(tmp_path: Path) -> None:
         )
 
 
-@open_bug(396)
-def test_an_empty_machine_at_a_new_address_can_start_first_after_a_power_cut(
-    tmp_path: Path,
-) -> None:
-    with Fleet(BINARY, tmp_path) as fleet:
-        fleet.found()
-        fleet.power_off()
-        file_of_the_peers = (tmp_path / "cluster.toml").read_text()
-        readdress(fleet, "c")
-        (tmp_path / "c").rename(tmp_path / "lost")
-        boot(fleet, "c")
-        (tmp_path / "cluster.toml").write_text(file_of_the_peers)
-        boot(fleet, "a")
-        boot(fleet, "b")
-
-        with fleet.connect() as gateway:
-
-            def shards() -> list[dict[str, object]]:
-                try:
-                    return gateway.get("/v1/status").json().get("shards", [])
-                except httpx.TransportError:
-                    return []
-
-            wait_until("a's gateway reports", shards)
-            expect_within_10_s(
-                lambda: any(it["leader"] is not None for it in shards()), "no shard has a leader"
-            )
-
-
 @open_bug(412)
 def test_a_void_that_overtakes_its_hold_leaves_nothing_held() -> None:
     with dev_cluster("--shards=1", "--replicas=3") as dev, dev.client() as ledger:

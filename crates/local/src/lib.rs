@@ -13,6 +13,7 @@ mod fault;
 mod folder;
 mod layout;
 mod leftovers;
+mod new_address;
 mod newcomers;
 mod outage;
 mod own_copy;
