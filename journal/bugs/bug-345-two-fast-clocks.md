@@ -6,12 +6,26 @@
 
 **Cause.** The time was the median of the clocks that had been heard, so two of three outvoted the right one.
 
-**Fix.** The median is that of all seats, which unheard ones make a range. The shard takes the clock in that range which is nearest to its last commit. No fast minority can be that. A slow one can, after an outage that is long beside its error. So while the range is wider than a second, new holds wait, and so do captures of holds that expire within it. A follower that has heard no majority goes by the last commit.
+**Fix.** The median is that of all seats, which unheard ones make a range. Each decision takes the end of it that is safe.
 
-A second tester (a model) showed that this let one slow clock revive an expired token. A token whose end lies in the range now gets `overloaded`. It also showed that a follower kept the reading of a clock that had since been corrected, so a new leader now forgets old readings.
+| Decision | Goes by |
+|---|---|
+| Dates, and so `complete`; expiry; forgetting | The earliest time |
+| Refusing a key as too far ahead | The latest |
+| A new hold; a capture or a token whose end lies in the range | It waits, while the range is wider than a second |
 
-**Cost.** Those holds and captures get `funds_pending` until a majority of clocks agrees.
+So no commit is dated more than a second ahead, and a clock that is over two seconds behind one is surely wrong. It is left out of the range, and the leader keeps it out once it has passed that commit. A new leader takes the commit's date from its log, since its books may not have it yet, and forgets old readings. A follower that has heard no majority goes by the last commit.
 
-**What remains.** While such a slow minority is followed, events are dated early, open streams outlast their tokens, and with a retention new keys may be refused as too far ahead. To wait would stop all payments.
+**The first attempt** took the clock in the range that was nearest to the last commit. Testers (models) broke it five ways:
 
-**Tests.** `two_clocks_of_five_decide_nothing_whoever_has_been_heard` and `only_what_depends_on_a_doubtful_time_waits`.
+- One slow clock revived an expired token.
+- A follower kept the reading of a clock that had since been corrected.
+- After an outage of over half its error, one slow clock was the nearest. It set the books' clock back, and a complete balance in the past changed.
+- Under a retention, the same clock had right keys refused.
+- A clock that drifted ahead dated the commits, so it stayed the nearest, and expired holds for good.
+
+**Cost.** Those holds and captures get `funds_pending`, and those tokens `overloaded`, until a majority of clocks agrees. Meanwhile a fast clock lets in keys that are as far ahead as itself, which keep history for longer. A leader now follows a peer that loses time gradually, where it used to follow its own clock, right or not.
+
+**What remains has no fix.** Let the last commit be at 0, and three seats of five read 30, 60 and 60. That is one clock 30 s slow after a pause of 60 s, or two clocks 30 s fast after a pause of 30 s. Nothing tells them apart, since no monotonic clock outlasts a reboot. Nor can two seats of three tell which of their clocks is drifting. The shard takes 30. If that is wrong, events are dated early, though not before the last commit, so a balance for a time between 30 and 60 includes later payments. Open streams outlast their tokens by as much. To take 60 would expire holds and close periods for good, and to wait would stop all payments for one wrong clock.
+
+**Tests.** Those of `clocks.rs` and `wrong_clocks.rs` in `crates/replica`, and `only_what_depends_on_a_doubtful_time_waits`. What remains is the expected failure `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit`.

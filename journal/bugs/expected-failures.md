@@ -26,6 +26,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
+| [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [A machine without seats cannot change its address](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 378](bug-378-up-lost-the-cluster.md) | `test_a_machine_without_seats_can_take_a_new_address` |
 | [A void overtakes its hold](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 412](bug-412-void-overtakes-its-hold.md) | `test_a_void_that_overtakes_its_hold_leaves_nothing_held` |
 | [An ended read token can show a ticket](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` |

@@ -5,7 +5,8 @@
 //! and a replica goes by its own only while most of the others agree with it.
 //!
 //! The median is that of all seats. While some have not been heard, it is only known to lie in a range.
-//! The time is then the clock in that range which is nearest to the last commit, and so is never ahead.
+//! The time is then the earliest that it can be, and the rest of the range is [doubt](Clocks::doubt_ms).
+//! So no commit is dated ahead, and a clock that is behind a commit is known to be wrong.
 
 use std::time::{Duration, Instant};
 
@@ -39,6 +40,8 @@ impl Reading {
 pub(crate) struct Clocks {
     own: Option<Reading>,
     peers: [Option<Reading>; MAX_SEATS],
+    /// The latest clock that a commit has shown to be slow. It is no better once it has passed that commit.
+    slow: Option<Reading>,
     is_overruled: bool,
     doubt_ms: u64,
 }
@@ -62,6 +65,7 @@ impl Clocks {
     /// one may have been corrected long ago.
     pub fn forget_stale(&mut self, now: Instant) {
         self.peers.iter_mut().for_each(|peer| _ = peer.take_if(|it| now - it.at > READING_LIFE));
+        self.slow = None;
     }
 
     /// This machine's clock at the last call of [`Self::read`], which is what peers are told.
@@ -89,16 +93,38 @@ impl Clocks {
             self.doubt_ms = u64::MAX;
             return committed_ms;
         };
-        let possible = all[spare..majority].iter().copied();
-        let median_ms = possible.min_by_key(|ms| ms.abs_diff(committed_ms)).expect("there is one");
         let latest_ms = all[majority - 1];
-        self.doubt_ms = if agree(median_ms, latest_ms) { 0 } else { latest_ms - median_ms };
+        let median_ms = self.earliest(now, &all[spare..majority], committed_ms);
         let is_overruled = !agree(own_ms, median_ms);
         if is_overruled && !self.is_overruled {
             tracing::warn!(own_ms, median_ms, "this machine's clock differs from its peers'");
         }
         self.is_overruled = is_overruled;
-        if is_overruled { median_ms } else { own_ms }
+        let wall_ms = if is_overruled { median_ms } else { own_ms };
+        self.doubt_ms = if agree(median_ms, latest_ms) { 0 } else { latest_ms - wall_ms };
+        wall_ms
+    }
+
+    /// The first of the `possible` medians that is not known to be slow.
+    ///
+    /// A held-up message makes a right clock look slow. But a majority has answered since the commit was
+    /// dated, so one right clock is always left. If none is, the commit itself was dated wrongly.
+    fn earliest(&mut self, now: Instant, possible: &[u64], committed_ms: u64) -> u64 {
+        // The commit may be ahead of a right clock by the tolerance, and so may that be of another.
+        let behind =
+            possible.partition_point(|&ms| ms < committed_ms.saturating_sub(2 * TOLERANCE_MS));
+        let known = self.slow.map_or(0, |slow| {
+            possible.partition_point(|&ms| ms.saturating_sub(slow.wall_ms(now)) <= TOLERANCE_MS)
+        });
+        let slow = behind.max(known);
+        if slow == 0 || slow == possible.len() {
+            self.slow = None;
+            return possible[0];
+        }
+        if behind > known {
+            self.slow = Some(Reading { at: now, wall_ms: possible[behind - 1], setback_at: None });
+        }
+        possible[slow]
     }
 }
 
@@ -136,6 +162,48 @@ mod tests {
             (clocks.read(now, fast, NOW - 9, 5), clocks.doubt_ms())
         });
         assert_eq!(readings, [(NOW - 9, u64::MAX), (NOW, YEAR), (NOW, YEAR), (NOW, 0)]);
+    }
+
+    /// The time and its doubt, for a leader of five seats that has heard only two peers.
+    fn read_three(
+        clocks: &mut Clocks,
+        now: Instant,
+        all_ms: [u64; 3],
+        committed_ms: u64,
+    ) -> (u64, u64) {
+        (1..).zip(&all_ms[1..]).for_each(|(seat, &wall_ms)| clocks.hear(now, seat, wall_ms));
+        (clocks.read(now, all_ms[0], committed_ms, 5), clocks.doubt_ms())
+    }
+
+    #[test]
+    fn a_clock_that_was_behind_the_last_commit_is_not_followed() {
+        for errors_ms in [[30_000, 0, 0], [0, 0, 30_000], [30_000, 25_000, 0]] {
+            let (mut clocks, start) = (Clocks::default(), Instant::now());
+            for after_ms in [20_000, 31_000, 900_000] {
+                let now = start + Duration::from_millis(after_ms);
+                let all_ms = errors_ms.map(|it| NOW + after_ms - it);
+                assert_eq!(read_three(&mut clocks, now, all_ms, NOW), (NOW + after_ms, 0));
+            }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_drifts_ahead_does_not_take_the_commits_with_it() {
+        let (mut clocks, now, mut committed_ms) = (Clocks::default(), Instant::now(), NOW);
+        clocks.hear(now, 1, NOW);
+        for step in 1..=300 {
+            committed_ms = committed_ms.max(clocks.read(now, NOW + 200 * step, committed_ms, 3));
+        }
+        assert_eq!((committed_ms, clocks.doubt_ms()), (NOW + TOLERANCE_MS, 60_000));
+    }
+
+    /// What is left of bug 345, and has no fix: one right clock and two fast ones give the same readings.
+    #[test]
+    #[should_panic(expected = "events are dated early")]
+    fn the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit() {
+        let all_ms = [NOW, NOW, NOW - 30_000];
+        let (wall_ms, _) = read_three(&mut Clocks::default(), Instant::now(), all_ms, NOW - 60_000);
+        assert_eq!(wall_ms, NOW, "events are dated early");
     }
 
     #[test]

@@ -228,6 +228,7 @@ impl Leader {
     /// It may be so much later than the time that it is polled with.
     pub fn set_clock_doubt(&mut self, doubt_ms: u64) {
         self.commons.speculation.set_clock_doubt(doubt_ms);
+        self.transfers.set_clock_doubt(doubt_ms);
     }
 
     pub fn is_leaving(&self) -> bool {

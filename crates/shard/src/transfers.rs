@@ -40,6 +40,8 @@ pub(crate) struct Transfers {
     retention: Retention,
     /// As of the last poll.
     wall_ms: u64,
+    /// How much later it may really be.
+    doubt_ms: u64,
 }
 
 impl Transfers {
@@ -59,6 +61,7 @@ impl Transfers {
             refunds: Refunds::new(cx.now, term),
             retention,
             wall_ms,
+            doubt_ms: 0,
         }
     }
 
@@ -68,6 +71,10 @@ impl Transfers {
 
     pub fn set_clock(&mut self, wall_ms: u64) {
         self.wall_ms = wall_ms;
+    }
+
+    pub fn set_clock_doubt(&mut self, doubt_ms: u64) {
+        self.doubt_ms = doubt_ms;
     }
 
     pub fn inflight(&mut self) -> &mut InFlightTable {
@@ -83,7 +90,8 @@ impl Transfers {
     }
 
     pub fn key_rules(&self) -> KeyRules {
-        self.retention.key_rules(self.wall_ms)
+        // A key is too far ahead only if it is so at the latest time that it may be.
+        self.retention.key_rules(self.wall_ms.saturating_add(self.doubt_ms))
     }
 
     /// How many are under way.

@@ -15,10 +15,14 @@ pub struct Shard {
     pub replicas: [Replica<MemoryArchive>; 3],
     start: Instant,
     pub elapsed_ms: u64,
+    /// How much more has passed on the wall clocks.
+    pub skipped_ms: u64,
     /// How far the clock of the replica that leads is off.
     pub error_ms: i64,
     /// Whether the cluster files that replicas send each other are lost.
     pub loses_files: bool,
+    /// The seat that is not heard.
+    pub unheard: Option<usize>,
     /// Which replicas have asked to be stopped.
     pub diverged: [bool; 3],
     /// The last that a client was given.
@@ -44,8 +48,10 @@ impl Shard {
             replicas,
             start,
             elapsed_ms: 0,
+            skipped_ms: 0,
             error_ms,
             loses_files: false,
+            unheard: None,
             diverged: [false; 3],
             answer: None,
         };
@@ -64,14 +70,17 @@ impl Shard {
             let now = self.now();
             for (seat, error_ms) in [self.error_ms, 0, 0].into_iter().enumerate() {
                 let (replica, mut out) = (&mut self.replicas[seat], Output::default());
-                let wall_ms = (START_MS + self.elapsed_ms).saturating_add_signed(error_ms);
+                let wall_ms =
+                    (START_MS + self.elapsed_ms + self.skipped_ms).saturating_add_signed(error_ms);
                 replica.poll(now, wall_ms, &mut out);
                 out.writes.iter().for_each(|write| replica.handle_synced(write.number));
                 self.diverged[seat] |= out.diverged;
                 self.answer = out.clients.pop().map(|it| it.1.result).or(self.answer.take());
                 let from = replica.node;
                 for (to, message) in out.peers {
-                    if self.loses_files && message.cluster_file().is_some() {
+                    if self.loses_files && message.cluster_file().is_some()
+                        || self.unheard == Some(seat)
+                    {
                         continue;
                     }
                     self.replicas[usize::from(to.seat)].handle_peer(now, from, message);
@@ -89,7 +98,7 @@ impl Shard {
 
     /// An ID whose key is dated so far ahead.
     pub fn id(&self, lead_ms: i64) -> TransferId {
-        let ms = (START_MS + self.elapsed_ms).saturating_add_signed(lead_ms);
+        let ms = (START_MS + self.elapsed_ms + self.skipped_ms).saturating_add_signed(lead_ms);
         format!("1:{:08x}-{:04x}-7000-8000-000000000000", ms >> 16, ms & 0xffff).parse().unwrap()
     }
 

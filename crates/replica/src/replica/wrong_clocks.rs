@@ -1,8 +1,28 @@
 //! A shard with a retention, whose leader's clock is wrong while its followers' are right.
 
+use tollgate_ledger::{Grant, Scope, TokenLimits};
+use tollgate_wire::{Call, Refusal, Reply, Request, Token};
+
 use super::{trio::*, *};
 
 impl Shard {
+    /// One whose leader has heard only one follower in its term.
+    fn with_a_seat_unheard() -> Self {
+        let mut shard = Self::new(0);
+        shard.unheard = Some(2);
+        shard.pass(3_000);
+        let now = shard.now();
+        shard.replicas[0].clocks.forget_stale(now);
+        shard
+    }
+
+    /// Lets so much time pass without a commit, on every clock but the leader's.
+    fn leave_leader_behind(&mut self, time_ms: u64) {
+        self.skipped_ms += time_ms;
+        self.error_ms -= time_ms as i64;
+        self.pass(200);
+    }
+
     /// For ten retentions every payment is taken and dated right, and about one retention is kept.
     fn assert_keeps_time(&mut self) {
         for _ in 0..10 * RETENTION_MS / 200 {
@@ -36,4 +56,46 @@ fn so_does_one_whose_clock_is_wrong_when_the_retention_begins() {
     for error_ms in [YEAR_MS, -YEAR_MS] {
         Shard::new(error_ms).assert_keeps_time();
     }
+}
+
+#[test]
+fn so_does_one_whose_clock_goes_wrong_while_a_seat_is_unheard() {
+    for error_ms in [YEAR_MS, -YEAR_MS, -10_000] {
+        let mut shard = Shard::with_a_seat_unheard();
+        shard.error_ms = error_ms;
+        shard.assert_keeps_time();
+    }
+}
+
+#[test]
+fn a_clock_that_may_be_slow_refuses_no_right_key() {
+    let mut shard = Shard::with_a_seat_unheard();
+    shard.leave_leader_behind(60_000);
+    assert!(shard.issue(0), "{:?}", shard.answer);
+    assert!(!shard.issue(60_000));
+}
+
+#[test]
+fn nor_does_it_revive_a_token() {
+    let (mut shard, [root, brief]) =
+        (Shard::with_a_seat_unheard(), ["root", "brief"].map(Token::from));
+    shard.replicas[0].access = Access::new(Some(root.hash()));
+    let ask = |shard: &mut Shard, token: &Token, request| {
+        let now = shard.now();
+        shard.replicas[0].handle_call(now, 1, Call::Token(Some(token.clone())));
+        shard.send(request);
+        shard.answer.take().unwrap()
+    };
+    let grant = Grant { token: brief.hash(), name: "brief".into(), scopes: vec![Scope::Read] };
+    let expires_at_ms = Some(START_MS + shard.elapsed_ms + 30_000);
+    let rights = Box::new((grant, TokenLimits { expires_at_ms, ..TokenLimits::default() }));
+    assert_eq!(ask(&mut shard, &root, Request::GrantWithin(rights)), Ok(Reply::Done));
+    let read = |shard: &mut Shard| ask(shard, &brief, Request::Authorize(Scope::Read));
+    assert_eq!(read(&mut shard), Ok(Reply::Done));
+    shard.leave_leader_behind(60_000);
+    assert_eq!(read(&mut shard), Err(Refusal::Overloaded));
+    // A clock that is behind the last commit is surely the wrong one.
+    shard.error_ms = -YEAR_MS;
+    shard.pass(STEP_MS);
+    assert_eq!(read(&mut shard), Err(Refusal::Unauthenticated));
 }
