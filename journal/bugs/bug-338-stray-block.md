@@ -21,4 +21,6 @@ The ID and the watermark lie where `288e0d4b` does not look, so they need not wa
 
 **The swap.** At first the new index took its place in four renames and a new head. An independent tester (a model) stopped a first start between those, and `288e0d4b` took the folder for damaged. Now the new index is built beside the archive, gets hard links to the events, and changes places with the archive in one `renameat2`. A file system without links or that call, such as NFS, gets the old steps. `the_earlier_release_can_take_over_whenever_the_new_indexing_is_cut_short` stops it at every sync.
 
+The same tester showed that a draft which did not fit filled the disk, and so stopped `288e0d4b` too. A start now first checks for as much room as the old index takes, and removes a draft that fails. That was checked by hand, on a small file system.
+
 **Tests.** `stray_writes` in `storage` puts each block of another archive in the same place of ours, cuts the new indexing short at every sync, and swaps a sector between two logs. The second failed at first, because the crash model knew folders by their paths and did not follow a rename. By hand, a real cluster went from `288e0d4b` to this build, back, and on to version 18, and resent all keys at each step. None paid twice, and nothing was taken for damage.

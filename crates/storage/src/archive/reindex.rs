@@ -15,7 +15,7 @@ use std::{
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{
-    disk::{self, DATED_FOLDER, Disk, EVENT_TABLES, UNDATED_FOLDER},
+    disk::{self, DATED_FOLDER, Disk, EVENT_TABLES, RUN_TABLES, SETTLED_TABLES, UNDATED_FOLDER},
     events::{Events, Head},
     markers,
     store::{Store, Writer},
@@ -50,12 +50,13 @@ pub(super) fn remove_draft(disk: &Disk) -> Result<()> {
 /// Replaces the index, durably. Nobody else may be using the archive, and there must be no draft.
 pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> Result<Events> {
     let draft = Disk { dir: draft_folder(disk), ..disk.clone() };
+    check_room(disk)?;
     for part in [DATED_FOLDER, UNDATED_FOLDER] {
         fs::create_dir_all(draft.dir.join(part))?;
     }
     // The new tables take the names of old ones.
     disk.clear_cache();
-    let (events, head) = build(&draft, events, pacing)?;
+    let (events, head) = build(&draft, events, pacing).inspect_err(|_| _ = remove_draft(disk))?;
 
     let exchanged = link_history(&disk.dir, &draft.dir).and_then(|()| {
         Events::open(draft.clone(), pacing())?.replace_head(&head)?;
@@ -68,6 +69,19 @@ pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> 
     }
     remove_draft(disk)?;
     Events::open(disk.clone(), pacing())
+}
+
+/// A draft that filled the disk would stop the other replicas, and the earlier release too.
+fn check_room(disk: &Disk) -> io::Result<()> {
+    let folders = [RUN_TABLES, SETTLED_TABLES, UNDATED_FOLDER].map(|it| disk.dir.join(it));
+    let files = folders.iter().flat_map(fs::read_dir).flatten().flatten();
+    let needed: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
+    let system = rustix::fs::statvfs(&disk.dir)?;
+    if system.f_bavail.saturating_mul(system.f_frsize) < needed {
+        let why = format!("indexing the history again needs {} MiB", needed.div_ceil(1 << 20));
+        return Err(io::Error::new(io::ErrorKind::StorageFull, why + " of free space"));
+    }
+    Ok(())
 }
 
 /// Gives `draft` all of the archive but its index, durably. That takes no room.
