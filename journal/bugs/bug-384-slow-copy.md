@@ -11,14 +11,14 @@
 - Slices, and so pieces, are bounded in bytes. That replaces the window's own limit in bytes.
 - A piece that arrives after its stream was given up doubles the wait, up to 256 s. Silence alone does not, so a dead donor is still left after a second.
 - While it waits, the asker answers every second, so the donor keeps its books frozen.
-- The donor's window begins with one piece of 32 KiB. It grows, in pieces and then in their size, only while they do not queue.
+- The donor's window begins with 16 KiB, in pieces of 4 KiB. It grows only while they do not queue.
 
 A first attempt began each stream with one full piece. That passed at 40 Mbit/s, but at 3 Mbit/s the abandoned first pieces filled the link faster than the waits grew, and nothing was copied in 300 s.
 
 The messages are unchanged. The same case now takes 8 s and 37 MB.
 
-**Still open.** At 10 Mbit/s the case takes 34 s and 42 MB. At 3 Mbit/s pieces are now taken, but no replica had caught up after 900 s. Only a third of the link's bytes were pieces, and fetches were dropped while their pieces came in time. A guess, not shown: heartbeats queue, so replicas' urgency changes and they take each other's turns.
+A second attempt began with one piece of 32 KiB, which long references double. At 3 Mbit/s no replica had caught up after 900 s. A trace showed why. With four streams, one piece held up its connection's heartbeats for 0.7 s. Waiting replicas then thought their shards leaderless, called themselves needed, and took the turns of others, 25 times in 40 s. Two thirds of the pieces' bytes were for streams that had been dropped. With small pieces, that case takes 216 s and 81 MB, over half of which is not pieces.
 
-**Cost.** A large copy takes about six more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends.
+**Cost.** A large copy takes about six more round trips. Once a path has proved slow, a dead donor is left later, until the copy ends. The link must still carry the shards' ordinary traffic, which here was about 1.5 Mbit/s. A joiner's pieces are still 32 KiB, since it is never needed.
 
-**Tests.** `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout`, `little_waits_on_a_slow_path_and_a_long_one_is_filled` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.
+**Tests.** `no_piece_holds_up_the_heartbeats_of_a_slow_path_for_long`, `the_copy_ends_although_each_piece_takes_longer_than_the_first_timeout`, `little_waits_on_a_slow_path_and_a_long_one_is_filled` and `events_with_long_references_do_not_overfill_a_connection`, in `replica`.

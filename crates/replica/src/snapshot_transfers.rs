@@ -72,6 +72,8 @@ struct Draft {
     next: u64,
     slices: usize,
     slices_max: usize,
+    /// Its slices are this many times smaller than usual.
+    thinning: usize,
     /// The events from `next` on, while they are being read from the disk and once they have been.
     reading: Option<PendingRead>,
     read_ahead: VecDeque<Event>,
@@ -273,10 +275,15 @@ impl SnapshotTransfer {
             }
             let bytes_max =
                 self.slice_time.map_or(self.window.piece_bytes(), |_| SMALL_PIECE_BYTES);
-            let slices_max = SLICES_PER_PIECE.min(bytes_max / slice_bytes);
-            Draft { slices_max, ..Draft::new(&self.lent, archive, rest, self.window.sent()) }
+            Draft {
+                slices_max: (bytes_max / slice_bytes).clamp(1, SLICES_PER_PIECE),
+                thinning: slice_bytes.div_ceil(bytes_max),
+                ..Draft::new(&self.lent, archive, rest, self.window.sent())
+            }
         });
-        if draft.grow(&self.lent.books, archive, slice_bytes, self.slice_events) {
+        let [bytes, events] =
+            [slice_bytes, self.slice_events].map(|it| it.div_ceil(draft.thinning));
+        if draft.grow(&self.lent.books, archive, bytes, events) {
             return None;
         }
         let Draft { piece, next, .. } = self.draft.take()?;
@@ -319,7 +326,15 @@ impl Draft {
         let (stream, position) = (rest.stream, lent.position);
         let piece = Piece { stream, number, seam, position, last_event, content };
         let (reading, read_ahead) = Default::default();
-        Self { piece, next, slices: 0, slices_max: SLICES_PER_PIECE, reading, read_ahead }
+        Self {
+            piece,
+            next,
+            slices: 0,
+            slices_max: SLICES_PER_PIECE,
+            thinning: 1,
+            reading,
+            read_ahead,
+        }
     }
 
     fn take_read(&mut self) {
@@ -583,6 +598,41 @@ mod tests {
                 window.note_taken(now, taken);
             }
             assert!((least_bytes..most_bytes).contains(&peak), "{peak}");
+        }
+    }
+
+    /// Bug 384. Four streams share 3 Mbit/s, and a heartbeat waits behind one whole piece.
+    #[test]
+    fn no_piece_holds_up_the_heartbeats_of_a_slow_path_for_long() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
+        for key in 0..5_000 {
+            let issue = Transfer::new(format!("1:{key}").parse().unwrap(), Kind::Issue, Amount(1));
+            let issue = issue.with_reference("x".repeat(128).parse().ok());
+            books.apply(&Op::Post(issue, Acceptance::Durable), 0, &mut archive).unwrap();
+        }
+        let lent = Some((Position { term: 1, index: 1, nonce: 0 }, &books));
+        let ask = Ask {
+            copied: None,
+            stream: 1,
+            least_index: 1,
+            committed: Position::default(),
+            books_end: Default::default(),
+            last_event: 0,
+            bound: None,
+            urgency: Urgency::Routine,
+        };
+        let (mut donor, mut now) = (SnapshotTransfers::new(PIECE_BYTES), Instant::now());
+        let (mut path, mut taken) = (VecDeque::new(), 0);
+        donor.lend(now, (1, ask), lent);
+        while donor.count(Urgency::Routine) > 0 {
+            while donor.next_wake().is_some() {
+                donor.poll(now, lent, &archive, |_, piece| path.push_back(encoded_bytes(&piece)));
+            }
+            let time = Duration::from_secs_f64(path.pop_front().unwrap() as f64 / 94e3);
+            assert!(time < Duration::from_millis(250), "a piece takes {time:?}");
+            (now, taken) = (now + time, taken + 1);
+            donor.handle_taken(now, 1, (1, taken), Urgency::Routine);
         }
     }
 

@@ -1,15 +1,17 @@
 //! How much of a stream may be on its way, and in what pieces.
 //!
-//! It begins with one small piece. It doubles with each round trip for as long as its pieces do not queue, first
-//! in their number and then in their size. So a slow path has little waiting, and brings a piece often.
+//! It begins with a few tiny pieces, and grows with each round trip for as long as they do not queue. So a slow
+//! path has little waiting, and no piece holds up the heartbeats on its connection for long. Replicas that miss
+//! those think themselves needed, and take each other's turns at fetching.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use super::{PIECE_BYTES, SMALL_PIECE_BYTES};
+use super::PIECE_BYTES;
 
+const TINY_PIECE_BYTES: usize = 4 << 10;
 /// The most pieces that are sent and not yet taken. A connection's queue holds that.
 pub(super) const WINDOW_PIECES: usize = 8;
 /// It grows while pieces take less than this beyond the quickest, and shrinks at twice as much.
@@ -29,7 +31,7 @@ impl Window {
         Self {
             taken: 0,
             untaken: VecDeque::new(),
-            bytes: SMALL_PIECE_BYTES,
+            bytes: 4 * TINY_PIECE_BYTES,
             quickest: Duration::MAX,
         }
     }
@@ -45,7 +47,7 @@ impl Window {
     }
 
     pub fn piece_bytes(&self) -> usize {
-        (self.bytes / WINDOW_PIECES).clamp(SMALL_PIECE_BYTES, PIECE_BYTES)
+        (self.bytes / WINDOW_PIECES).clamp(TINY_PIECE_BYTES, PIECE_BYTES)
     }
 
     pub fn note_sent(&mut self, now: Instant, bytes: usize) {
@@ -61,9 +63,10 @@ impl Window {
             self.quickest = self.quickest.min(now - sent_at);
             let queued = now - sent_at - self.quickest;
             if queued < QUEUE_TIME {
-                self.bytes = (self.bytes + bytes).min(2 * WINDOW_PIECES * PIECE_BYTES);
+                let growth = if queued < QUEUE_TIME / 25 { 3 * bytes } else { bytes };
+                self.bytes = (self.bytes + growth).min(2 * WINDOW_PIECES * PIECE_BYTES);
             } else if queued > 2 * QUEUE_TIME {
-                self.bytes = self.bytes.saturating_sub(bytes).max(SMALL_PIECE_BYTES);
+                self.bytes = self.bytes.saturating_sub(bytes).max(TINY_PIECE_BYTES);
             }
         }
     }
