@@ -311,6 +311,16 @@ def test_a_payment_on_screen_shows_a_new_refund_and_fits_the_page(dev, page):
     expect(page.locator("#found .bad")).to_contain_text("&x")
 
 
+def test_a_history_that_cannot_be_read_is_not_taken_for_an_empty_one(dev, page):
+    alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
+    hold = ledger.authorize(key="cart", payer=alice, amount=60)
+    order = ledger.transfer(key="order", payer=alice, payee=bob, amount=25, hold=hold.id)
+    page.route("**/history?*", lambda route: route.abort())
+    for id, missing in [(order.id, "Steps and refunds"), (hold.id, "Captures")]:
+        page.goto(f"{dev.url}/#{id}")
+        expect(page.locator("#found .unsure")).to_contain_text(f"{missing} may be missing")
+
+
 def test_a_capture_that_came_back_says_so(dev, page):
     alice, ledger = dev.wallet(0, 100), dev.client()
     hold = ledger.authorize(key="cart", payer=alice, amount=60)

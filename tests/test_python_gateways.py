@@ -162,3 +162,15 @@ def test_a_reader_does_not_settle_a_lost_payment_by_another_under_its_key(connec
         ledger = connect(gateway.url)
         end = ledger.settle(ledger.transfer(**ORDER, tier="instant"))
     assert (end.status, end.reason, end.payee, end.amount) == ("reverted", "superseded", 2, 5)
+
+
+@both_clients
+def test_a_dead_shards_503_sends_no_call_to_a_silent_gateway(connect):
+    def without_reads(request):
+        return reply(outcome(request.json) if request.json else UNAVAILABLE)
+
+    with stub_gateway(without_reads) as first, socket.create_server(("127.0.0.1", 0)) as silent:
+        ledger = connect([first.url, f"http://127.0.0.1:{silent.getsockname()[1]}"], deadline_s=0)
+        with pytest.raises(TollgateError, match="unavailable"):
+            ledger.wallet(2)
+        assert ledger.transfer(**ORDER).status == "completed"

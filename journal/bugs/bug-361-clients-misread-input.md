@@ -9,3 +9,5 @@
 **Fix.** Each TypeScript call has a strict schema for its options. It is checked where the deadline is made, so no call can skip it. Python raises `TypeError` for a string or bytes in place of IDs or of a leg. A TypeScript program that passes extra fields as options must drop them.
 
 **Tests.** `clients/typescript/test/options.test.ts` and `tests/test_python_input.py`.
+
+Another such tester found that Python's `batch` resent a `Payment` without its `legs` or `after` if those were iterators, and suspected that it raised midway on a `Decimal`, which it did. A `Payment` now copies iterators, and `batch` encodes every row before it sends any. Both are in `tests/test_python_input.py`.

@@ -9,3 +9,5 @@
 **Fix.** A button rests for a second after a click. A timer marks the page as stale 3 s after the last status, and a lookup that takes 2 s gives way to a note. An exception is shown, and the loop goes on. A new cluster ID reloads the page, which spares each part its own reset. What has ended is read again every 5 s, at the cost of up to 1,000 events of each of its wallets. A refused token is given the reason. The smaller faults are fixed where they are drawn, and keys no longer need `crypto.randomUUID`, which plain HTTP lacks.
 
 **Tests.** The eight tests from `test_a_double_click_pays_once` on, in `tests/test_dashboard.py`, which run in Chromium.
+
+Another such tester found that a lookup took a history that it could not read for an empty one, and so hid a refund while a shard was down. It now says what may be missing, and why: `test_a_history_that_cannot_be_read_is_not_taken_for_an_empty_one`.

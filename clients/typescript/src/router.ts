@@ -8,7 +8,11 @@ import { caught, type TollgateError, uncommitted, withEffect } from "./error.js"
 import { type Gateway, type Request, SILENCE_MAX_MS } from "./gateway.js";
 
 const HINT = /^(?<address>\S+); shard=(?<shard>\d{1,4}); shards=(?<shards>[1-9]\d{0,3})$/;
-const REACH = readiness.pick({ shards: true, unreachable: true });
+const REACH = {
+  method: "GET",
+  path: "/readyz",
+  answer: readiness.pick({ shards: true, unreachable: true }),
+} as const;
 /** How long a gateway has to say which shards it reaches, and how often a stalled stream asks. */
 export const SEARCH_MS = 3000;
 const AVOID_MS = 10_000;
@@ -63,6 +67,7 @@ export class Router {
         // One try's refusal says nothing of an earlier try whose answer was lost.
         inDoubt ||= error.effect === "unknown";
         const mayPass = this.noteFailure(gateway, error, misconfigured);
+        if (error.code === "unavailable") await this.#leaveForOneThatAnswers(gateway, deadline);
         const hasOther = error.status === null && !this.#isAvoided(this.#usual);
         if (!mayPass || !(hasOther ? deadline.leftMs > 1 : await deadline.pause())) {
           throw inDoubt ? withEffect(error, "unknown") : error;
@@ -92,7 +97,8 @@ export class Router {
     if (isGatewaysFault(error)) {
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
-      if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
+      if (gateway === this.#usual && error.code !== "unavailable")
+        this.#usual = this.#gateways[next] ?? gateway;
     }
     if (error.code !== "bad_gateway") return error.transient;
     return misconfigured.add(gateway).size < this.#gateways.length;
@@ -104,9 +110,8 @@ export class Router {
     wanted: (shards: number) => number[],
     deadline: Deadline,
   ): Promise<void> {
-    const request = { method: "GET", path: "/readyz", answer: REACH } as const;
     const ask = async (gateway: Gateway): Promise<Gateway> => {
-      const { answer } = await gateway.send(request, deadline, deadline.totalMs);
+      const { answer } = await gateway.send(REACH, deadline, deadline.totalMs);
       if (wanted(answer.shards).some((shard) => !answer.unreachable.includes(shard)))
         return gateway;
       throw new Error(`${gateway.address} does no better`);
@@ -124,6 +129,21 @@ export class Router {
 
   async close(): Promise<void> {
     await Promise.all(this.#gateways.map((gateway) => gateway.close()));
+  }
+
+  /** A shard is usually down because machines are, and this gateway still serves the others. */
+  async #leaveForOneThatAnswers(current: Gateway, deadline: Deadline): Promise<void> {
+    const at = this.#gateways.indexOf(current);
+    for (const other of [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, at)]) {
+      if (this.#usual !== current) return;
+      const hasAnswered = await other
+        .send(REACH, deadline, Math.min(SEARCH_MS, deadline.leftMs / 2))
+        .then(
+          () => true,
+          (error: unknown) => caught(error).status !== null,
+        );
+      if (hasAnswered && this.#usual === current) this.#usual = other;
+    }
   }
 
   #hinted(wallet: string | undefined): Gateway | undefined {

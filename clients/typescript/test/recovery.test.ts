@@ -208,3 +208,20 @@ test("a call outlasts a proxy's own problem, with a code or without", async () =
   });
   await assert.rejects(connect({ url }).wallet(1), { code: "not_found" });
 });
+
+test("a dead shard's 503 sends no call to a silent gateway", async () => {
+  const asked = new Set<string | undefined>();
+  const silent = await serve(({ url }) => asked.add(url));
+  const first = await serve(({ url }, response) => {
+    const problem = {
+      ...NOT_FOUND,
+      ...(url?.endsWith("1") && { code: "unavailable", status: 503 }),
+    };
+    response.writeHead(problem.status, { "content-type": "application/problem+json" });
+    response.end(JSON.stringify(problem));
+  });
+  const client = connect({ url: [first, silent] });
+  await assert.rejects(client.wallet(1, { deadlineMs: 4000 }));
+  await assert.rejects(client.wallet(2), { code: "not_found" });
+  assert.deepEqual([...asked], ["/readyz"]);
+});

@@ -89,7 +89,7 @@ async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
   if (found.kind === "hold") return hold(id);
-  const events = await recentEvents(found);
+  const { events, failure } = await recentEvents([found.from, ...partsOf(found).map((part) => part.to)]);
   const steps = timeline(found, events);
   const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
   // A refund that has come back is counted twice.
@@ -123,9 +123,10 @@ async function transfer(id) {
     ],
     dependencies(found.depends_on),
     h("h3", "Timeline"),
+    failure && h("p.unsure", `Steps and refunds may be missing: ${failure.message}`),
     steps.length > 0
       ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`, found.legs && `leg ${step.leg}`]))
-      : h("p.quiet", found.status === "tentative"
+      : !failure && h("p.quiet", found.status === "tentative"
         ? "Acknowledged, and not committed yet."
         : `Its steps are not among its wallets' last ${whole(HISTORY_SEARCHED)} events.`),
   ];
@@ -133,7 +134,7 @@ async function transfer(id) {
 
 async function hold(id) {
   const found = await get(`holds/${encodeURIComponent(id)}`);
-  const events = await history(found.from, HISTORY_SEARCHED).catch(() => []);
+  const { events, failure } = await recentEvents([found.from]);
   const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
   if (found.status !== "active") noteSettled(id);
   return [
@@ -149,6 +150,7 @@ async function hold(id) {
       ["Released", whole(found.released)],
       found.status === "active" && ["Expires", new Date(found.expires_at_ms).toLocaleString()],
     ].filter(Boolean)),
+    failure && h("p.unsure", `Captures may be missing: ${failure.message}`),
     captures.length > 0 && [
       h("h3", "Latest captures"),
       table(null, captures.slice(-HISTORY_SHOWN).map((each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"])),
@@ -161,12 +163,11 @@ const cameBack = ({ id }, events) => events.some((each) => each.type === "refund
 /** What events are about: each leg of a payment that has legs, or else the transfer itself. */
 const partsOf = (transfer) => transfer.legs ?? [transfer];
 
-/** The latest events of a transfer's wallets, each once. */
-async function recentEvents(transfer) {
-  const parts = partsOf(transfer);
-  const wallets = [...new Set([transfer.from, ...parts.map((part) => part.to)])].filter(Boolean);
-  const pages = await Promise.all(wallets.map((each) => history(each, HISTORY_SEARCHED).catch(() => [])));
-  return [...new Map(pages.reverse().flat().map((each) => [`${each.shard}.${each.number}`, each])).values()];
+/** The latest events of these wallets, each once, and why some could not be read. */
+async function recentEvents(wallets) {
+  const pages = await Promise.allSettled([...new Set(wallets)].filter(Boolean).map((each) => history(each, HISTORY_SEARCHED)));
+  const byNumber = new Map(pages.reverse().flatMap((page) => page.value ?? []).map((each) => [`${each.shard}.${each.number}`, each]));
+  return { events: [...byNumber.values()], failure: pages.find((page) => page.reason)?.reason };
 }
 
 /** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */

@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
+from itertools import islice
 from time import monotonic
 from typing import Any, Concatenate, ParamSpec
 from urllib.parse import quote
@@ -13,7 +14,7 @@ from urllib.parse import quote
 from . import _matching as matching
 from ._batch import UNCOMMITTED, Batch
 from ._deadline import Deadline, is_sure_refusal, time_to_repeat_s
-from ._sender import Request, Sender, wallet_path, with_query
+from ._sender import Request, Sender, encode, wallet_path, with_query
 from ._types import (
     MISDIRECTED,
     Hold,
@@ -202,6 +203,9 @@ class Calls:
         Every row is tried once before any is tried again, so rows for a dead shard do not hold up
         the others. It gives up once `deadline_s` has passed in which no row was decided.
         """
+        # It must not raise once it has paid some of its rows.
+        for payment in islice(payments, _BATCH_SIZE, None):
+            encode(payment.to_json())
         batch, left = Batch(payments), list(range(len(payments)))
         deadline = Deadline(self._sender.deadline_s)
         while (last_sent_at := await self._send_rows(payments, batch, left, deadline)) is not None:

@@ -54,9 +54,12 @@ class Gateways:
 
     def shun(self, gateway: int) -> None:
         """Notes that one has failed."""
-        self._shunned_until[gateway] = time.monotonic() + _SHUN_S
+        self.ignore_hints_of(gateway)
         if gateway == self.usual:
             self.usual = (gateway + 1) % self.count
+
+    def ignore_hints_of(self, gateway: int) -> None:
+        self._shunned_until[gateway] = time.monotonic() + _SHUN_S
 
 
 def _address(url: httpx.URL) -> str:

@@ -10,6 +10,7 @@ import json
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from math import inf
 from time import monotonic
 from typing import Any, NamedTuple
@@ -35,7 +36,7 @@ _HINTED_PATIENCE_S = 0.5
 # How long a gateway has to say which shards it reaches. After that long no other is asked.
 _SEARCH_S = 2.0
 # Unlike orjson, this passes a number that is too large on to the gateway, which refuses that row.
-_encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
+encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode
 
 
 @dataclass(slots=True)
@@ -110,7 +111,7 @@ class Sender:
     async def send(self, request: Request, deadline: Deadline) -> Json:
         """One try. It passes over a hinted gateway that fails, and any URL that cannot work."""
         gateways, (waiter, routes) = self._gateways, self.network()
-        body = _encode(request.subject).encode() if request.method in ("POST", "PATCH") else b""
+        body = encode(request.subject).encode() if request.method in ("POST", "PATCH") else b""
         try:
             await waiter.enter(deadline.end)
         except TimeoutError:
@@ -152,18 +153,21 @@ class Sender:
 
     async def find_better(self, current: int, shards: set[int]) -> bool:
         """Looks for another gateway that reaches one of `shards`, and makes it the usual one."""
-        return await self._search(current, lambda _, it: not shards <= set(it["unreachable"]), inf)
+        return await self._search(current, partial(_reaches, lambda _: shards), inf)
 
     async def find_better_for(self, wallets: set[int], deadline: Deadline) -> None:
         """Likewise leaves the usual gateway, for one that reaches the shard of one of `wallets`."""
-
-        def is_better(_: None, it: Json) -> bool:
-            return not {wallet % it["shards"] for wallet in wallets} <= set(it["unreachable"])
-
+        is_better = partial(_reaches, lambda it: {wallet % it["shards"] for wallet in wallets})
         await self._search(self._gateways.usual, is_better, deadline.end)
 
+    async def _leave_for_one_that_answers(self, gateway: int, deadline: Deadline) -> None:
+        """A shard is usually down because machines are, and this gateway serves the others."""
+        self._gateways.ignore_hints_of(gateway)
+        if gateway == self._gateways.usual:
+            await self._search(gateway, lambda _: True, deadline.end)
+
     async def _search(
-        self, current: int, is_better: Callable[[None, Json], bool], limit: float
+        self, current: int, is_better: Callable[[Response], bool], limit: float
     ) -> bool:
         routes, end = self.network().routes, min(limit, monotonic() + _SEARCH_S)
         for gateway in self._gateways.others(current):
@@ -171,9 +175,9 @@ class Sender:
                 response = await routes[gateway].exchange(
                     "GET", READY_PATH, b"", _SEARCH_S, min(limit, monotonic() + _SEARCH_S)
                 )
-                _read(response, is_better, None)
-                self._gateways.usual = gateway
-                return True
+                if is_better(response):
+                    self._gateways.usual = gateway
+                    return True
             if monotonic() >= end:
                 break
         return False
@@ -198,7 +202,9 @@ class Sender:
             request.is_in_doubt = error.may_have_happened = (
                 request.is_in_doubt or error.may_have_happened
             )
-            if error.code == "unreachable" or not 400 <= (error.status or 0) < 500:
+            if error.code == "unavailable":
+                await self._leave_for_one_that_answers(gateway, deadline)
+            elif error.code == "unreachable" or not 400 <= (error.status or 0) < 500:
                 self._gateways.shun(gateway)
             raise
         self._gateways.learn(response.leader)
@@ -274,6 +280,11 @@ def _read(response: Response, is_answer: Callable[[Any, Json], bool], subject: A
     if refusal:
         raise refusal
     return answer
+
+
+def _reaches(wanted: Callable[[Json], set[int]], readiness: Response) -> bool:
+    answer = _read(readiness, lambda _, it: "unreachable" in it and bool(wanted(it)), None)
+    return not wanted(answer) <= set(answer["unreachable"])
 
 
 def _refusal(response: Response) -> TollgateError:

@@ -5,7 +5,7 @@ from __future__ import annotations
 import secrets
 import time
 import uuid
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Literal, NamedTuple, TypeVar
@@ -80,7 +80,10 @@ class Payment:
     """Up to 8 IDs of transfers whose money it may need."""
 
     def __post_init__(self) -> None:
-        # A batch must not raise once it has paid some of its rows.
+        # An iterator would be empty by the time of a resend.
+        for name in ("legs", "after"):
+            if isinstance(given := getattr(self, name), Iterator):
+                object.__setattr__(self, name, tuple(given))
         if isinstance(self.legs, Collection):
             _legs_json(self.legs)
 

@@ -1,0 +1,11 @@
+# Bug 428: calls for a dead shard stalled a client's other calls
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** Two of five machines were paused, and some shards with them. A client with all five URLs read a dead shard's wallet once a second. In 40 s it made 2 payments on a healthy shard in Python and 7 in TypeScript, against 370 without those reads.
+
+**Cause.** Each 503 moved the whole client to the next URL. It passed the working gateways in milliseconds, and rested 15 s on each silent one.
+
+**Fix.** After `unavailable`, the client moves only to a gateway that has just answered `/readyz`. Only the call that failed waits for those answers, for up to 3 s at each silent URL.
+
+**Tests.** `test_a_dead_shards_503_sends_no_call_to_a_silent_gateway`, and its like in `recovery.test.ts`.
