@@ -14,9 +14,8 @@ use tracing_subscriber::{
     EnvFilter, Layer, fmt::writer::BoxMakeWriter, layer::SubscriberExt, util::SubscriberInitExt,
 };
 
-/// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more. Those of `h2`
-/// are left out, because any caller can cause one with every frame that it sends.
-const DEFAULT_FILTER: &str = "warn,h2=off,tollgate=info";
+/// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more.
+const DEFAULT_FILTER: &str = "warn,tollgate=info";
 /// How many lines wait for a reader that has stalled. Later ones are dropped.
 const WAITING_LINES_MAX: usize = 16_384;
 
@@ -42,8 +41,7 @@ impl Logging {
     fn start_with(&self, stream: impl AsFd) {
         let Ok(output) = stream.as_fd().try_clone_to_owned().map(File::from) else { return };
         let (is_terminal, writer) = (output.is_terminal(), writer(output));
-        let filter =
-            EnvFilter::try_from_env("TOLLGATE_LOG").unwrap_or_else(|_| DEFAULT_FILTER.into());
+        let filter = filter(EnvFilter::try_from_env("TOLLGATE_LOG").ok());
         // Complaining that a log is on a full disk would panic, since that goes to the same log.
         let lines = tracing_subscriber::fmt::layer().with_writer(writer).log_internal_errors(false);
         let lines = if self.json_logs {
@@ -53,6 +51,12 @@ impl Logging {
         };
         tracing_subscriber::registry().with(lines).with(filter).init();
     }
+}
+
+/// The lines of `h2` are always left out, because any caller can cause one with every frame that it sends.
+fn filter(chosen: Option<EnvFilter>) -> EnvFilter {
+    let without_h2 = "h2=off".parse().expect("that is a directive");
+    chosen.unwrap_or_else(|| DEFAULT_FILTER.into()).add_directive(without_h2)
 }
 
 /// A file is written at once, so that it has the last lines before a crash. All else has a reader,
@@ -76,4 +80,19 @@ pub fn finish() {
     let (done, wait) = mpsc::channel::<()>();
     thread::spawn(move || drop((guard, done)));
     wait.recv_timeout(Duration::from_secs(1)).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::{Level, enabled};
+
+    use super::*;
+
+    #[test]
+    fn more_detail_lets_no_caller_fill_the_log() {
+        let _guard =
+            tracing_subscriber::registry().with(filter(Some("debug".into()))).set_default();
+        assert!(enabled!(target: "tollgate_gateway", Level::DEBUG));
+        assert!(!enabled!(target: "h2::proto", Level::WARN));
+    }
 }
