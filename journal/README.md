@@ -534,7 +534,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [386](bugs/bug-386-unread-log-stopped-payments.md) | Output that nobody read stopped payments |
 | [387](bugs/bug-387-zone-got-a-majority.md) | `expand` gave one zone a majority on the way |
 | [388](bugs/bug-388-future-keys-stopped-forgetting.md) | Keys from a wrong clock stopped a shard from forgetting |
-| [389](bugs/bug-389-elections-on-two-cores.md) | Elections feed themselves on too few cores (open) |
+| [389](bugs/bug-389-elections-on-two-cores.md) | Elections feed themselves on too few cores |
 | [390](bugs/bug-390-resend-rejected-for-good.md) | A resend after a restore was rejected for good |
 | [392](bugs/bug-392-history-cursor-after-restore.md) | A history's cursor outlived a restore |
 | [393](bugs/bug-393-paid-and-yet-expired.md) | A payment was paid, and its request got a 410 |

@@ -354,10 +354,14 @@ impl EventLoop {
             let notes = output.notes.extract_if(.., |(id, _)| *id == to).map(|(_, note)| note);
             self.loops[to.index()].send(Event::Notes(notes.collect()));
         }
-        if !self.is_shared && self.overload.sheds_floods(now) {
+        let is_overloaded = !self.is_shared && self.overload.sheds_floods(now);
+        if is_overloaded {
             output.peers.retain(|envelope| !envelope.message.is_flood());
         }
         for Envelope { from, to, message } in output.peers.drain(..) {
+            if is_overloaded && !self.network.get().admit_despite_overload(now, from, to) {
+                continue;
+            }
             if self.gossip.allows(now, &message, || self.network.get().server_of(to)) {
                 self.network.get().post(now, from, to, message);
             }

@@ -4,6 +4,7 @@
 //! a process for each replica, one flood is up to 81 packets and 25 TLS handshakes, and that keeps the
 //! host overloaded. So a process that has been kept waiting for a core passes no flood on for a while.
 //! Floods may be lost anyway, and are repeated for as long as a link is down.
+//! For as long, it also limits its dials to other shards (see `net::dial_limit`).
 
 use std::time::{Duration, Instant};
 

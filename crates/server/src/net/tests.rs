@@ -18,6 +18,7 @@ use tollgate_wire::{
 use super::{limits::*, *};
 
 mod busy;
+mod dial_limit;
 mod echoes;
 mod loops;
 mod overload;
