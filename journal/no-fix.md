@@ -28,6 +28,10 @@ Nor may A and B begin on a mere word from C, before its disk holds something tha
 Or C may have committed with B while A was cut off, and then have been lost and founded again. A and C see the same in both cases, so they either wait ([bug 94](bugs/bug-94-never-took-part.md)) or lose that commit ([bug 63](bugs/bug-63-founded-witnesses.md)).
 So every design needs one sync of each replica, and then a message from it. `or_although_the_third_has_never_started` is expected to fail. Tollgate needs more than that least, and the excess is [bug 131](bugs/bug-131-first-start-waits-for-all.md).
 
+**A majority returns with stale marks.** Let B and C stop, and let copies of their folders serve with A on other machines. Then those three die, and B and C start on their first machines, whose marks still fit.
+Their disks, marks and messages are the same as if the copies had never run, and then they must serve. Only another shard can know better, and to wait for all of them would end the promise that a shard restarts while another is away.
+`nor_do_the_stale_marks_of_a_majority` is expected to fail. Without the marks, the two wait.
+
 **A clone of a whole volume at its original's address.** The argument was that each side sees an ordinary restart. Since the mark exists, that is no longer so: a clone has none.
 A start without a mark now claims its seat, which fences the original out ([bug 60](bugs/bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
 Then C', D and E serve without having heard from A and B, who cannot tell this from D and E being dead, and serve with the original C. Vouching is the operator's statement that this is not the case.

@@ -33,3 +33,5 @@ To go further, a first process would have to count as marked and make no claim. 
 The liveness test still heals the other replicas if a majority waits for a first start. No design could do without that exception, as the argument above shows. But it also excuses the part of the wait that is this bug, which only the test below shows.
 
 **Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.
+
+**A fourth attempt** gave up the second wait for a founder that had been heard, and had then been silent for three graces. The test still failed. So that staging is not held up by the second wait alone, and no timeout on it can be the fix. It was taken out.

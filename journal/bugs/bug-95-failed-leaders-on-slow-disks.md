@@ -27,6 +27,8 @@ A disk could promise a range of terms in advance, and skip that range when it is
 The expected failure took 9.2 s. But a faulty replica that kept restarting was trusted again and again, and each skip ended the good majority's term. Of about 3,600 liveness runs, from seeds 1,000 to 2,999, eight then missed the 10 s, where none had.
 The skip cannot be left out, since such a replica may have voted against that very leader. So the attempt made the bug more frequent, and was taken out.
 
+**A sixth attempt** halved the delay before a slow sync, since leaving it out had been worse. The expected failure took 10.09 s. That is a gain of about 0.1 s, where the worst seed missed by 3.3 s. It was taken out.
+
 Of the liveness seeds 1,000 to 12,999, only 12716 showed this bug after the fourth attempt. A leader whose disk hung lasted 3.5 s, a faulty replica won the next term, and the third term was wasted too. That seed has since taken another course.
 So have 8116 and 9540, which pass at `9e4e05c` although nothing was fixed for them.
 

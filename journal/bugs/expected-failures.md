@@ -22,7 +22,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 303](bug-303-lineage-through-a-third-shard.md) | `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` |
 | [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
-| [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals` |
+| [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
