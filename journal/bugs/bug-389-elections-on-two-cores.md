@@ -11,13 +11,14 @@ Handshakes that took over 5 s were thrown away and repeated. One run made 75,000
 **Fix.** A process that has been kept waiting for a core has at most eight dials to other shards under way (`server/src/net/dial_limit.rs`). It drops the messages that would need more, and they are repeated.
 A dial counts for a second at most, so peers that hang cannot block the others. Dials within a shard are not limited, and nor are those of a shared server, which has few peers.
 
-These are dev builds on a busy host. Each run began with new folders, and 64 elections are the least possible.
+These are dev builds on a busy host. The least possible is 64 elections.
 
 | on two cores | ready after | elections | handshakes thrown away |
 |---|--:|--:|--:|
 | before, two runs | 73 and 93 s | 261 and 321 | 7,663 and 11,220 |
 | before, beside six busy loops | 76 s | 230 | 8,198 |
-| after, two runs | 26 and 46 s | 64 and 66 | 0 and 1 |
+| after, three runs | 26 to 47 s | 64 to 69 | 0 to 140 |
+| after, on the folders of a run that was killed | 42 s | 67 | 135 |
 | after, beside six busy loops | 54 s | 64 | 0 |
 
 Limits of two, four or eight dials at all times, or of one for each shard, each gave 64 elections too. They were not kept, since they would also slow a failover on a host that has CPU to spare.
