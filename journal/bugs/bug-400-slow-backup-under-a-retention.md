@@ -8,7 +8,7 @@
 
 **Fix.** The backup has all horizons stand still before it cuts. It then tells each shard every 2 s which events it still needs, with the new `Request::Keep`, and the horizon waits for that without a limit. A shard that has already gone too far says so at once, before anything is fetched.
 
-An unlimited wait for any request for pages would have needed no new request. But backups that follow each other within two minutes would then have held the horizon for good.
+An unlimited wait for any request for pages would have needed no new request. But backups that follow each other within two minutes would then have held the horizon for good. A tester (a model) showed the same for backups that kept failing, so those now let go too.
 
 **Cost.** Disks grow, and IDs expire later, for as long as a backup needs the oldest events, and for two minutes after one is killed. So a backup now fails if one write to its own disk takes five minutes. `288e0d4b` does not know the request, so the quarter still applies until version 18.
 

@@ -61,9 +61,7 @@ impl Reminder {
     async fn ask(&self) -> bool {
         let request = self.request.borrow().clone();
         let reply = self.client.insist(self.shard, request).await;
-        !reply.is_err_and(|it| {
-            matches!(it.refusal(), Some(Refusal::CheckpointGone(_) | Refusal::Forgotten(..)))
-        })
+        !reply.is_err_and(|it| matches!(it.refusal(), Some(Refusal::CheckpointGone(_))))
     }
 }
 
@@ -71,14 +69,13 @@ impl Reminder {
 pub(crate) struct Bookmark(Reminder);
 
 impl Bookmark {
-    /// Gives none if the shard has already forgotten the event after this one.
-    pub async fn place(client: &Client, shard: ShardId, cut: &Cut, event: u64) -> Option<Self> {
+    /// Keeps the events after this one.
+    pub fn new(client: &Client, shard: ShardId, cut: &Cut, event: u64) -> Self {
         if cut.version < VERSION_18 {
-            return Some(Self(Reminder::of_events(client, shard, after(event))));
+            return Self(Reminder::of_events(client, shard, after(event)));
         }
         let request = Request::Keep { backup: RandomState::new().hash_one(()), after: event };
-        let reminder = Reminder::start(client, shard, request);
-        reminder.ask().await.then_some(Self(reminder))
+        Self(Reminder::start(client, shard, request))
     }
 
     /// The events through this one have been fetched.
@@ -90,12 +87,18 @@ impl Bookmark {
         });
     }
 
-    /// Tells the shard so, or backups that follow each other closely would hold its horizon for good.
-    pub async fn remove(self) {
-        self.advance(u64::MAX);
-        if matches!(*self.0.request.borrow(), Request::Keep { .. }) {
-            self.0.ask().await;
-        }
+    /// Tells the shards at once. Gives false if any says that it is too late.
+    pub async fn tell_all(all: &[Self]) -> bool {
+        let is_keep = |it: &&Self| matches!(*it.0.request.borrow(), Request::Keep { .. });
+        let answers = Vec::from_iter(all.iter().filter(is_keep).map(|it| it.0.ask()));
+        !join_all(answers).await.contains(&false)
+    }
+
+    /// Without this, backups that follow each other closely would hold the horizons for good, even if they fail.
+    pub async fn remove_all(all: &mut Vec<Self>) {
+        all.iter().for_each(|it| it.advance(u64::MAX));
+        Self::tell_all(all).await;
+        all.clear();
     }
 }
 

@@ -56,8 +56,10 @@ impl Backup {
         });
         let starts = starts.await??;
         folder::create_for_backup(dir)?;
-        let mut lock = None;
-        let (checkpoint, shards, ends) = fetch(client, dir, &mut lock, &starts).await?;
+        let (mut lock, mut bookmarks) = (None, Vec::new());
+        let fetched = fetch(client, dir, (&mut lock, &mut bookmarks), &starts).await;
+        Bookmark::remove_all(&mut bookmarks).await;
+        let (checkpoint, shards, ends) = fetched?;
         let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
         let describe = |base: &Self| {
             anyhow::Ok(Base {
@@ -91,23 +93,26 @@ impl Backup {
 async fn fetch(
     client: &Client,
     dir: &Path,
-    lock: &mut Option<File>,
+    (lock, bookmarks): (&mut Option<File>, &mut Vec<Bookmark>),
     starts: &[Cursor],
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
     for tried in 0..TRIES_MAX {
+        Bookmark::remove_all(bookmarks).await;
         if tried > 0 || client.cluster().settings.retention().is_some() {
             announce_backup(client).await;
         }
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
         let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
-        let bookmarks = each_shard(&checkpoint, |shard, cut| {
-            let event = starts[usize::from(shard)].event.max(cut.forgotten);
-            Bookmark::place(&apart, shard, cut, event).map(Ok)
-        });
-        let Some(mut bookmarks) = bookmarks.await?.map(Vec::into_iter) else { continue };
+        let place = |(shard, cut): (ShardId, &Cut)| {
+            Bookmark::new(&apart, shard, cut, starts[usize::from(shard)].event.max(cut.forgotten))
+        };
+        bookmarks.extend((0..).zip(&checkpoint.cuts).map(place));
+        if !Bookmark::tell_all(bookmarks).await {
+            continue;
+        }
         let ends = each_shard(&checkpoint, |shard, cut| {
             fetch_page(patient, shard, cut.last_event, after(cut.last_event.saturating_sub(1)))
         });
@@ -130,7 +135,7 @@ async fn fetch(
         let Some(books) = books.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
-            let bookmark = bookmarks.next().expect("each shard has one");
+            let bookmark = &bookmarks[usize::from(shard)];
             fetch_events(patient, dir, shard, cut, (start, end), bookmark)
         });
         let Some(events) = events.await? else { continue };
@@ -218,7 +223,7 @@ async fn fetch_events(
     shard: ShardId,
     cut: &Cut,
     (mut cursor, end): (Cursor, Cursor),
-    bookmark: Bookmark,
+    bookmark: &Bookmark,
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
     while cursor.event < cut.last_event {
@@ -229,7 +234,7 @@ async fn fetch_events(
         file.append(&events).await?;
         bookmark.advance(cursor.event);
     }
-    bookmark.remove().await;
+    bookmark.advance(u64::MAX);
     let is_same_history = (cursor.term, cursor.nonce) == (end.term, end.nonce);
     file.finish().await.map(|hash| is_same_history.then_some(hash))
 }

@@ -13,9 +13,9 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::{Tier, WalletId};
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Refusal};
 
-use crate::harness::{Dev, files_in, payment};
+use crate::harness::{Dev, files_in, payment, until};
 
 const STEP_BYTES: usize = 1 << 10;
 /// So much of the first piece of books takes 13 s, for which a leader would not keep them by itself.
@@ -85,4 +85,23 @@ async fn a_backup_may_take_longer_than_the_retention() {
     let (_, checkpoint) = backup.await.unwrap();
     assert!(checkpoint.cuts[0].last_event <= last_event, "it had to begin again");
     assert!(checkpoint.is_balanced());
+}
+
+#[tokio::test]
+async fn a_backup_that_fails_lets_the_horizon_go() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(0.001)).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let dir = dev.folder().path().join("backup");
+    let mut backup = Box::pin(Backup::take(&dev.client, &dir));
+    while !dir.join("shard-0.books").exists() {
+        assert!(futures::FutureExt::now_or_never(&mut backup).is_none());
+        sleep(Duration::from_millis(5)).await;
+    }
+    std::fs::create_dir(dir.join("shard-0.events")).unwrap();
+    backup.await.unwrap_err();
+    let read_from_zero = async || {
+        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
+        dev.client.history(alice, Some(2), 1).await.err()?.refusal().cloned()
+    };
+    until(read_from_zero, |it| matches!(it, Some(Refusal::Forgotten(..)))).await;
 }
