@@ -13,7 +13,7 @@
 use std::{fs::File, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{Checkpoint, Client};
 use tollgate_ledger::{Cut, Event, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};

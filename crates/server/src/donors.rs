@@ -4,8 +4,8 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
-use tollgate_client::{Client, Options};
-use tollgate_wire::{Cluster, Node, Request, tls::SecretsDir};
+use tollgate_client::{Client, Error, Options};
+use tollgate_wire::{Cluster, Node, Refusal, Request, tls::SecretsDir};
 
 /// A start whose peers are away is held up for this long.
 const DEADLINE: Duration = Duration::from_secs(2);
@@ -17,7 +17,7 @@ pub struct Donors {
 }
 
 impl Donors {
-    /// Whether each of these replicas' shards has a majority without it, all sound and serving. This blocks.
+    /// Whether each of these replicas' shards has a majority without it, all running on intact disks. This blocks.
     pub fn can_rebuild(&self, cluster: &Cluster, nodes: &[Node]) -> bool {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let answer =
@@ -41,5 +41,8 @@ async fn has_majority_without(client: &Client, own: Node) -> bool {
     let seats = client.cluster().seat_count();
     let peers = (0..seats).filter(|&seat| seat != own.seat).map(|seat| Node { seat, ..own });
     let replies = join_all(peers.map(|peer| client.ask_node(peer, Request::Ready))).await;
-    replies.iter().flatten().count() > usize::from(seats / 2)
+    // After a power cut, sound peers serve only once they have heard from us.
+    let only_waits = |error: &Error| error.refusal() == Some(&Refusal::not_ready(true));
+    replies.iter().filter(|it| it.as_ref().err().is_none_or(only_waits)).count()
+        > usize::from(seats / 2)
 }

@@ -108,7 +108,9 @@ pub(crate) fn give_up(files: &Arc<dyn Files>, can_be_rebuilt: impl FnOnce() -> b
         let why = format!("the disk cannot read {}", note.file);
         thread::sleep(PAUSE);
         if !can_be_rebuilt() {
-            tracing::error!("{why}; it is kept until a majority of other replicas serves");
+            tracing::error!(
+                "{why}; it is kept until a majority of other replicas runs on intact disks"
+            );
             return Ok(());
         } else if note.is_still_true(&**files) {
             tracing::error!("{why}, so it counts as damaged, and will be rebuilt from peers");

@@ -342,3 +342,24 @@ async fn but_nothing_is_discarded_while_most_disks_cannot_read() {
         assert!(victims.iter().all(|&node| !dev.dir_of(node).join("aside").exists()));
     }
 }
+
+#[tokio::test]
+async fn an_unreadable_file_holds_up_no_shard_after_a_power_cut() {
+    let dev = Dev::start(1, 3).await;
+    let (alice, nodes) = (dev.wallet(0, 777).await, [0, 1, 2].map(|seat| Node { shard: 0, seat }));
+    for node in nodes {
+        dev.caught_up(node).await;
+        until(async || dev.client.ask_node(node, Request::Ready).await.is_ok(), |&it| it).await;
+    }
+    for node in nodes {
+        dev.terminate(node).await;
+        dev.forget_mark(node);
+    }
+    let file = dev.dir_of(VICTIM).join("snapshot");
+    fs::remove_file(&file).and_then(|()| symlink("/proc/self/mem", &file)).unwrap();
+    for node in nodes {
+        dev.resume(node).await;
+    }
+    dev.caught_up(VICTIM).await;
+    assert_eq!(dev.finals([alice]).await, [777]);
+}

@@ -69,6 +69,13 @@ impl Consensus {
         self.recovery.is_reconciled && !self.is_doubted_on_disk()
     }
 
+    /// Whether it has a log and its history, and nothing speaks against them. It may still be waiting for peers.
+    pub fn has_intact_disk(&self) -> bool {
+        matches!(self.recovering(), None | Some(Recovering::Greeting))
+            && !(self.is_doubted_on_disk() || self.is_log_only())
+            && self.node.log().last().index > 0
+    }
+
     /// A replica that has caught up is sound at once, but its disk says so only after one more sync.
     pub(crate) fn is_doubted_on_disk(&self) -> bool {
         self.node.writer.holds_doubt() && !planted::bug("sound-before-its-disk-says-so")
