@@ -69,7 +69,7 @@ pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit>
     common
         .reshape(async |reshaper| {
             common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect()).await?;
-            reshaper.rebalance(&[]).await?;
+            reshaper.spread().await?;
             reshaper.check_filled().await
         })
         .await
@@ -83,7 +83,7 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
             let named = machines.clone();
             machines.retain(|name| !is_gone(reshaper.cluster(), name));
             machines.iter().try_for_each(|name| reshaper.machine(name).map(drop))?;
-            reshaper.rebalance(&machines).await?;
+            reshaper.vacate(&machines).await?;
             for name in &machines {
                 reshaper.remove_machine(name).await?;
             }

@@ -5,6 +5,7 @@
 
 mod boots;
 mod company;
+mod crowding;
 mod damaged_files;
 mod gateways;
 mod growth;

@@ -20,7 +20,8 @@ pub struct Step {
 }
 
 /// The steps that spread the seats and leaders of `cluster` over `machines`. Each shard's must be
-/// taken in order. A move that a joiner has begun toward one of those machines is finished first.
+/// taken in order, or be [rerouted](super::reroute). A move that a joiner has begun toward one of
+/// those machines is finished first.
 ///
 /// # Panics
 /// If there are no machines.
@@ -137,7 +138,7 @@ impl<'a> Route<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::placement::{nodes_on, place, plan_move, single_points_of_failure};
+    use crate::placement::{nodes_on, place, plan_move, reroute, single_points_of_failure};
 
     fn machines(count: usize, zones: usize) -> Vec<Machine> {
         let machine = |number| Machine {
@@ -185,6 +186,33 @@ mod tests {
                     single_points_of_failure(&cluster).1.is_empty(),
                     "{count} shards, {step:?}"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn no_machine_or_zone_is_crowded_whichever_seat_must_move_first() {
+        let sizes = [(6, 5), (7, 6), (9, 6), (10, 9), (5, 7), (6, 9), (10, 13)];
+        for ((from, to), zones) in sizes.into_iter().flat_map(|it| [(it, 3), (it, 5)]) {
+            let (before, after) = (machines(from, zones), machines(to, zones));
+            let start = cluster(&before, &after);
+            for planned in rebalance(&start, &after).chunk_by(|a, b| a.node.shard == b.node.shard) {
+                let end_of = |steps: &[Step]| {
+                    let mut cluster = start.clone();
+                    for step in steps {
+                        let to = start.machine(&step.to).unwrap();
+                        let risk = crate::placement::risk(&cluster, step.node, to);
+                        assert_eq!(risk, (0, false), "{from} machines, {zones} zones: {steps:?}");
+                        take(&mut cluster, step);
+                    }
+                    let seats = cluster.shards.swap_remove(planned[0].node.shard.into()).seats;
+                    std::collections::BTreeSet::from_iter(seats.into_iter().map(|it| it.machine))
+                };
+                for first in 0..planned.len() {
+                    let mut steps = planned.to_vec();
+                    steps[..=first].rotate_right(1);
+                    assert_eq!(end_of(&reroute(&start, steps)), end_of(planned));
+                }
             }
         }
     }

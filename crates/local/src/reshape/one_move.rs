@@ -8,7 +8,10 @@ use tollgate_client::Client;
 use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role, Trouble};
 
 use super::{POLL, wait_until_up};
-use crate::survey;
+use crate::{
+    placement::{self, Risk},
+    survey,
+};
 
 const HANDOVER_MAX: Duration = Duration::from_secs(10);
 /// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
@@ -40,8 +43,8 @@ pub(super) struct OneMove {
 
 impl OneMove {
     /// The new replica copies the shard first, unless `at_once` is set, or its present
-    /// holder is of no use to the shard anyway.
-    pub async fn carry_out(&self, order: Move, at_once: bool) -> Result<()> {
+    /// holder is of no use to the shard anyway. It fails if the `risk` has grown since it was planned.
+    pub async fn carry_out(&self, order: Move, risk: Risk, at_once: bool) -> Result<()> {
         let cluster = self.client.cluster();
         let machine =
             cluster.machine(&order.machine).context("a machine has been taken out meanwhile")?;
@@ -52,9 +55,20 @@ impl OneMove {
             && (self.is_sound().await || self.is_sound().await);
         if copies_first {
             self.give_way().await;
-            self.copy_and_move(&order).await?;
         } else {
             self.relieve().await;
+        }
+        // A move to that machine which this misses has chosen the same port, so the leader refuses one.
+        self.learn_cluster().await;
+        ensure!(
+            placement::risk(&self.client.cluster(), self.node, machine) <= risk,
+            "somebody else has moved a seat of shard {} to {} or its zone; run this again",
+            self.node.shard,
+            machine.name
+        );
+        if copies_first {
+            self.copy_and_move(&order).await?;
+        } else {
             self.insist(Request::Move(order.clone())).await?;
             // A leader may have stopped just after it answered, and its successor not yet know.
             while !self.has_moved(&order).await? {

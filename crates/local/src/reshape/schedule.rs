@@ -1,8 +1,9 @@
 //! Which moves may be under way at the same time.
 
+use tollgate_ledger::ShardId;
 use tollgate_wire::Cluster;
 
-use crate::placement::Step;
+use crate::placement::{self, Step};
 
 /// A move, and whether it is exempt from the limit. A shard that is short already should not wait.
 pub(super) struct Pending {
@@ -38,6 +39,19 @@ pub(super) fn next(
         let was_busy = std::mem::replace(&mut is_busy[usize::from(step.node.shard)], true);
         !was_busy && (*is_urgent || fits(step))
     })
+}
+
+/// Gives the moves of `shard` the destinations that suit their new order.
+pub(super) fn reroute(cluster: &Cluster, waiting: &mut Vec<Pending>, shard: ShardId) {
+    let steps = waiting.iter().map(|it| &it.step).filter(|it| it.node.shard == shard);
+    let mut steps = placement::reroute(cluster, steps.cloned().collect()).into_iter().peekable();
+    waiting.retain_mut(|Pending { step, .. }| match steps.next_if(|it| it.node == step.node) {
+        Some(new) => {
+            *step = new;
+            true
+        }
+        None => step.node.shard != shard,
+    });
 }
 
 #[cfg(test)]

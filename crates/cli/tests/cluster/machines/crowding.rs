@@ -1,0 +1,74 @@
+//! Where seats go while machines are dead, or while somebody else moves seats too.
+
+use std::{collections::BTreeSet, net::TcpStream};
+
+use rustix::process::Signal;
+use tollgate_local::placement::nodes_on;
+use tollgate_wire::Node;
+
+use super::{SETTINGS, Shared, Site};
+use crate::harness::{Daemon, until};
+
+const ALL: Shared = &["a", "b", "c", "d", "e"];
+
+impl Site {
+    /// Adds a machine without seats, and does not start it.
+    pub(super) async fn list_spare(&self, name: &str) {
+        let add = format!("move 99.0 --to {}", self.spec(name));
+        self.run(&add).await.says(1, "there is no replica 99.0");
+    }
+
+    pub(super) async fn start_spare(&mut self, name: &'static str) {
+        self.up(name, "");
+        let gateway = self.cluster().machine(name).unwrap().gateway();
+        until(async || TcpStream::connect(&gateway).is_ok(), |&is_up| is_up).await;
+    }
+}
+
+#[tokio::test]
+async fn no_machine_gets_two_seats_of_a_shard_while_a_dead_one_is_taken_out() {
+    let mut site = Site::new(ALL).await;
+    let machines = ["a", "b", "c", "d"].map(|name| format!("{}@{name}", site.spec(name))).join(" ");
+    let init = format!("init {machines} --shards 16 --replicas 3 --base-port 12401 {SETTINGS}");
+    site.run(&init).await.says(0, "--found");
+    ["a", "b", "c", "d"].into_iter().for_each(|name| site.up(name, "--found"));
+    site.healthy().await;
+    site.stop("a", Signal::TERM).await;
+    let mut shards = site.cluster().shards;
+    let shrunk = site.run("shrink a").await;
+    shrunk.says(0, "Done");
+    for news in shrunk.stdout.lines().filter_map(|line| line.split_once("] Replica ")) {
+        let (node, to) = news.1.split_once(" serves on ").unwrap();
+        let node: Node = node.parse().unwrap();
+        let seats = &mut shards[usize::from(node.shard)].seats;
+        seats[usize::from(node.seat)].machine = to[..1].into();
+        assert_eq!(BTreeSet::from_iter(seats.iter().map(|it| &it.machine)).len(), 3, "{news:?}");
+    }
+    assert!(shards.iter().flat_map(|it| &it.seats).all(|seat| seat.machine != "a"));
+}
+
+#[tokio::test]
+async fn shrink_sends_no_seat_to_a_dead_machine_if_a_living_one_will_do() {
+    let (mut site, load) = Site::found(ALL).await;
+    site.list_spare("d").await;
+    site.list_spare("e").await;
+    site.start_spare("e").await;
+    site.run("shrink c --timeout 80s").await.says(0, "Done");
+    assert_eq!(nodes_on(&site.cluster(), "e").len(), 3);
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_move_says_so_if_somebody_else_has_given_its_destination_a_seat_of_that_shard() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    let mut first = Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+    first.prints("Waiting for d").await;
+    first.signal(Signal::STOP);
+    site.up("d", "");
+    site.run("replace b --with d").await.says(0, "Done");
+    first.signal(Signal::CONT);
+    first.prints("somebody else has moved a seat of shard 0 to d").await;
+    assert_eq!(first.ended().await, Some(1));
+    assert_eq!(nodes_on(&site.cluster(), "d").len(), 1);
+    load.finish().await;
+}
