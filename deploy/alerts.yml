@@ -33,12 +33,12 @@ groups:
             Bring its replicas back. `tollgate status` says what they wait for, and names the safest remedy first.
             `tollgate vouch` is the last resort, since money can be spent twice if a volume was rolled back.
 
-      # Every other page needs some replica's metrics.
+      # Every other page about a shard needs the metrics of one of its own machines.
       - alert: TollgateSilent
-        expr: absent(tollgate_replica_up)
+        expr: absent(tollgate_replica_up) or count(count by (shard) (tollgate_replica_up)) < max(tollgate_shards)
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "No machine reports any metrics, so the whole cluster may be down"}
+        annotations: {summary: "No machine reports the metrics of some or all shards, so they may be down"}
 
       - alert: TollgateEscrowStuck
         expr: max by (shard) (tollgate_escrow_age_seconds) > 10

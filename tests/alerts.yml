@@ -10,6 +10,19 @@ tests:
       - {expr: &pages 'count by (alertname) (ALERTS{severity="page",alertstate="firing"})', eval_time: 10m, exp_samples: []}
       - {expr: *pages, eval_time: 12m, exp_samples: [{value: 1, labels: '{alertname="TollgateSilent"}'}]}
       - {expr: *pages, eval_time: 23m, exp_samples: []}
+  # So are all the machines of one shard.
+  - interval: 1m
+    input_series:
+      - {series: tollgate_shards, values: 2x25}
+      - {series: 'tollgate_replica_up{shard="0",seat="0"}', values: 1x25}
+      - {series: 'tollgate_replica_up{shard="0",seat="1"}', values: 1x25}
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 1x25}
+      - {series: 'tollgate_replica_up{shard="1",seat="0"}', values: 1x10 stale _x9 1x5}
+      - {series: 'tollgate_leader{shard="1",seat="0"}', values: 1x10 stale _x9 1x5}
+    promql_expr_test:
+      - {expr: *pages, eval_time: 10m, exp_samples: []}
+      - {expr: *pages, eval_time: 12m, exp_samples: [{value: 1, labels: '{alertname="TollgateSilent"}'}]}
+      - {expr: *pages, eval_time: 23m, exp_samples: []}
   # A new release is installed after an hour. Finalizing it stops halfway after 30, and ends after 32.
   - interval: 5m
     input_series:

@@ -9,3 +9,5 @@
 **Cost.** A revoked scraping token now pages, since it blinds every other page.
 
 **Test.** The first case of `tests/alerts.yml`, under `promtool`. It fails without the rule.
+
+**Half an outage.** An independent tester of this fix (a model) killed one of two groups of five machines, and nothing paged. Each gateway reports only its own machine, so those shards had no series while the others had. The rule now also compares the shards that report with `tollgate_shards`. The second case of `tests/alerts.yml` fails without that.
