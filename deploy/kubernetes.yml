@@ -64,8 +64,8 @@ spec:
         # The pod sees this machine's keys, and no other's.
         - name: unpack
           image: &image tollgate:0.1.0
-          command: [tar, --extract]
-          args: [--file=/machine.tar, --directory=/etc/tollgate]
+          command: [sh, -ec]
+          args: ["tar --extract --gzip --file=/machine.tgz --directory=/etc/tollgate; cp /cluster.toml /etc/tollgate"]
           env:
             - &machine
               name: TOLLGATE_MACHINE
@@ -77,12 +77,13 @@ spec:
             capabilities:
               drop: [ALL]
           volumeMounts:
-            - {name: bundle, subPathExpr: $(TOLLGATE_MACHINE).tar, mountPath: /machine.tar, readOnly: true}
+            - {name: bundle, subPathExpr: $(TOLLGATE_MACHINE).tgz, mountPath: /machine.tgz, readOnly: true}
+            - {name: bundle, subPath: cluster.toml, mountPath: /cluster.toml, readOnly: true}
             - {name: config, mountPath: /etc/tollgate}
-        # A new cluster's pods wait here for `tollgate found`.
+        # A new cluster's pods wait here for `tollgate found`. An older image that you go back to cannot.
         - name: await-founding
           image: *image
-          command: [tollgate, await-founding]
+          command: [sh, -c, 'tollgate help "$0" >/dev/null 2>&1 || exit 0; exec tollgate "$0" "$@"', await-founding]
           args: [--cluster=/etc/tollgate/cluster.toml, --dir=/var/lib/tollgate]
           env: [*machine]
           securityContext: *unprivileged

@@ -90,7 +90,7 @@ class Pod:
         self.node_memory = Path(site.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
         self.node_memory.chmod(0o1777)
         self.volumes = {"data": self.empty_volume()}
-        self.process = None
+        self.process, self.binary = None, BINARY
         site.callback(self.delete, signal.SIGKILL)
 
     def empty_volume(self):
@@ -99,7 +99,7 @@ class Pod:
         volume.chmod(0o2775)
         return volume
 
-    def create(self):
+    def create(self, *flags: str) -> None:
         self.network = self.site.attach(self.host)
         for volume in SPEC["volumes"]:
             if "hostPath" in volume:
@@ -110,7 +110,7 @@ class Pod:
         unpack, wait = (self._in_container(it, it["command"] + it["args"]) for it in INITS)
         subprocess.run(unpack, check=True)
         command = json.loads(IMAGE["ENTRYPOINT"]) + CONTAINER.get("args", json.loads(IMAGE["CMD"]))
-        main = self._in_container(CONTAINER, command)
+        main = self._in_container(CONTAINER, [*command, *flags])
         script = f'{shlex.join(wait)} > "$0" && exec {shlex.join(main)}'
         self.init_log.write_text("")
         with self.stdout.open("a") as stdout, self.stderr.open("a") as stderr:
@@ -163,7 +163,7 @@ class Pod:
         words += ["--proc", "/proc", "--dev", "/dev", "--dir", "/etc", "--dir", IMAGE["WORKDIR"]]
         for base in ("/usr", "/lib", "/lib64"):
             words += ["--ro-bind-try", base, base]
-        words += ["--tmpfs", "/usr/local/bin", "--ro-bind", BINARY, IMAGE["COPY"].split()[-1]]
+        words += ["--tmpfs", "/usr/local/bin", "--ro-bind", self.binary, IMAGE["COPY"].split()[-1]]
         for file in ("hosts", "nsswitch.conf"):
             words += ["--ro-bind", self.site.hosts.with_name(file), f"/etc/{file}"]
         for mount in container["volumeMounts"]:

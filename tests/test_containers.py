@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, SETTINGS
 from pods import IMAGE, MANIFEST, SPEC, STATEFUL_SET, Pod, Site
+from released.cluster import build
 
 GUIDE = (ROOT / "docs/containers.md").read_text()
 
@@ -38,13 +39,14 @@ def test_the_linters_find_no_fault():
 
 
 @pytest.fixture
-def site(tmp_path):
+def site(tmp_path, request):
     """The pods of a cluster that was made by the guide's commands. None runs yet."""
     if subprocess.run(["unshare", "--net", "--mount", "true"]).returncode:
         pytest.skip("namespaces need root")
     init, pack = re.search(r"^(tollgate init .*)\n(mkdir .*)", GUIDE, re.M).groups()
     settings = " ".join(f"--set={setting}" for setting in SETTINGS)
-    script = f"{BINARY.parent}/{init} --shards=4 {settings}; {pack}"
+    binary = build(request.param) if hasattr(request, "param") else BINARY
+    script = f"{binary} {init.removeprefix('tollgate')} --shards=4 {settings}; {pack}"
     script += "; install -D -m 644 -t secret secrets/pods/*"
     subprocess.run(["bash", "-ec", script], cwd=tmp_path, check=True)
     with Site(tmp_path, tmp_path / "secret") as site:
@@ -85,7 +87,7 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     pay()
     assert pods[1].exec("ls", "/etc/tollgate/secrets/machines").stdout.split() == [pods[1].name]
 
-    archive = pods[1].exec("tar", "--list", "--file=/machine.tar", container="unpack").stdout
+    archive = pods[1].exec("tar", "--list", "--file=/machine.tgz", container="unpack").stdout
     assert set(re.findall(r"tollgate-\d", archive)) == {pods[1].name}
 
     for pod in reversed(pods):
@@ -127,6 +129,29 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     until(lambda: all(pod.awaits_founding() for pod in pods))
     time.sleep(4)
     assert all(pod.awaits_founding() and not any(pod.volumes["data"].iterdir()) for pod in pods)
+
+
+@pytest.mark.parametrize("site", ["288e0d4b"], indirect=True)
+def test_pods_go_back_to_the_last_release_under_the_same_manifest(site: Site) -> None:
+    old = build("288e0d4b")
+    for pod in site.pods:
+        pod.binary = old
+        # That image's command has this flag.
+        pod.create("--found-if-new")
+    until(lambda: all(pod.is_ready() for pod in site.pods))
+    pod = site.pods[0]
+    for pod.binary in (BINARY, old):
+        assert pod.delete() == 0
+        pod.create()
+        until(pod.is_ready)
+
+
+def test_the_secret_of_a_hundred_pods_is_within_the_limit_of_kubernetes(tmp_path: Path) -> None:
+    machines = " ".join(f"tollgate-{n}=tollgate-{n}.tollgate.ledger.svc" for n in range(100))
+    (pack,) = re.findall(r"^mkdir .*", GUIDE, re.M)
+    script = f"{BINARY} init {machines} --shards=1024; {pack}"
+    subprocess.run(["bash", "-ec", script], cwd=tmp_path, check=True)
+    assert sum(it.stat().st_size for it in (tmp_path / "secrets/pods").iterdir()) < 1 << 20
 
 
 # It passes each request about a pod on to the test, and exits as that says.

@@ -11,3 +11,11 @@
 **Cost.** An update takes one more command. Each pod's first restart under the new manifest counts as a reboot, since its mark has moved. The kubelet still receives the whole secret; only a StatefulSet for each pod would avoid that.
 
 **Tests.** `tests/test_containers.py` runs the script against a stand-in for `kubectl`, with two pods down and through a rotation, and runs the new mounts. The restart policy and the authorities are checked only as text, since no Docker or Kubernetes has run.
+
+## The way back
+
+**Found by** an independent tester of this fix (a model). With the image set back to `288e0d4b`, a pod never started, because that program has no `await-founding`. The tester also suspected that the secret outgrows Kubernetes' 1 MiB, and it did, since each pod's archive had the whole cluster file.
+
+**Fix.** That container does nothing in an image without the command. Testing for a used folder would not do, since a pod may lose its volume after going back. The secret has the cluster file once, and the archives are compressed.
+
+**Tests.** `test_pods_go_back_to_the_last_release_under_the_same_manifest` runs the real old program in the pods, and `test_the_secret_of_a_hundred_pods_is_within_the_limit_of_kubernetes` runs the guide's command.
