@@ -10,4 +10,5 @@
 
 **Tests.** `the_authority_is_replaced_on_running_machines_whose_certificates_have_expired` and `a_rotation_follows_a_seat_that_moves_meanwhile`.
 
-An independent tester of this fix (a model) ran `expand` during a rotation, which then succeeded and locked the new machines out. It now fails if it learns of other members. The project has no test of that yet.
+An independent tester of this fix (a model) ran `expand` during a rotation, which then succeeded and locked the new machines out. It now fails if it learns of other members.
+Another (a model) found that it still waited for a machine that had been removed, because it compared only those that the new file lists. It now compares those of both files. `a_rotation_gives_up_once_a_machine_has_been_removed_or_added` shows both cases.

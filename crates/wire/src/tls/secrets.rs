@@ -162,14 +162,16 @@ impl SecretsDir {
         Ok(host.is_ok_and(|host| bears_name(&certified.cert[0], &host)))
     }
 
-    /// Gives a machine its certificates if it lacks any, or a new one for its gateway if its host has
-    /// changed. Returns whether it made any, for which it needs `ca.key`.
+    /// Gives a machine its certificates if it lacks any or has yet to join, or a new one for its
+    /// gateway if its host has changed. Returns whether it made any, for which it needs `ca.key`.
     pub fn certify(&self, cluster: &Cluster, machine: &Machine) -> Result<bool, TlsError> {
         let folder = machine_folder(&machine.name)?;
         let mut secrets = Secrets::default();
         let is_written =
             |name| fs::metadata(self.0.join(&folder).join(name)).is_ok_and(|it| it.len() > 0);
-        if ![REPLICA_IDENTITY, GATEWAY_IDENTITY].into_iter().all(is_written) {
+        // A failed attempt to add it may have left some, and rotations pass over all but members.
+        let is_left_over = !cluster.has_member(&machine.name);
+        if is_left_over || ![REPLICA_IDENTITY, GATEWAY_IDENTITY].into_iter().all(is_written) {
             let series = self.latest_series(cluster)?;
             secrets
                 .add(&machine.name, self.authority()?.issue(machine, series, MACHINE_LIFETIME)?)?;

@@ -173,7 +173,7 @@ impl Rollout<'_> {
                 let is_as_before =
                     |it: &Machine| now.has_member(&it.name) == before.has_member(&it.name);
                 ensure!(
-                    now.machines.iter().all(is_as_before),
+                    now.machines.iter().chain(&before.machines).all(is_as_before),
                     "a machine has been added or removed; {AGAIN}"
                 );
             }

@@ -296,6 +296,30 @@ async fn a_rotation_follows_a_seat_that_moves_meanwhile() {
 }
 
 #[tokio::test]
+async fn a_rotation_gives_up_once_a_machine_has_been_removed_or_added() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    site.list_spare("d").await;
+    site.stop("c", Signal::TERM).await;
+    let binary = env!("CARGO_BIN_EXE_tollgate");
+    for change in ["replace d".into(), format!("move 9.0 --to {} || true", site.spec("e"))] {
+        let copy = format!("{binary} {change}");
+        site.rotate("--timeout 60s", &copy).await.says(1, "has been added or removed");
+    }
+}
+
+#[tokio::test]
+async fn a_machine_that_could_not_be_added_before_a_rotation_can_be_added_after_it() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    let reader = site.run("token create reader --scopes read").await.stdout;
+    let expand = format!("expand {} --token {}", site.spec("d"), reader.trim());
+    until(async || site.run(&expand).await, |it| it.stderr.contains("no leader took")).await;
+    site.run("cert rotate").await.says(0, "Done");
+    site.add_spare("d").await;
+}
+
+#[tokio::test]
 async fn the_steps_that_a_removal_names_shut_the_machine_out_of_any_http_client() {
     let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
     load.finish().await;
