@@ -10,7 +10,7 @@ use std::{
 use rustix::process::Signal;
 
 use super::{ALL, NONE, Shared, Site};
-use crate::harness::{in_both_layouts, until};
+use crate::harness::{Ran, in_both_layouts, until};
 
 fn names_under(dir: &Path) -> BTreeSet<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
@@ -34,6 +34,26 @@ impl Site {
         assert!(matches!(code, None | Some(0)), "{line} failed");
         code.is_none()
     }
+}
+
+in_both_layouts!(a_founding_that_is_killed_at_any_step_can_be_run_again, NONE, ALL);
+async fn a_founding_that_is_killed_at_any_step_can_be_run_again(shared: Shared) {
+    let mut site = Site::init(shared).await;
+    let layout = if shared == NONE { "--process-per-replica" } else { "" };
+    let found = &format!("found --machine a --dir a {layout}");
+    let dir = site.scratch.path().join("a");
+    for changes in 1.. {
+        let was_killed = site.kill_after(changes, found, &dir).await;
+        let is_free = |ran: &Ran| !ran.stderr.contains("in use by another tollgate");
+        until(async || site.run(found).await, is_free).await.says(0, "is founded");
+        if !was_killed {
+            break;
+        }
+        fs::remove_dir_all(&dir).unwrap();
+    }
+    // Each shard needs a's replica to be founded.
+    [("a", ""), ("b", "--found"), ("c", "")].into_iter().for_each(|(it, flag)| site.up(it, flag));
+    site.healthy().await;
 }
 
 in_both_layouts!(a_late_founding_that_is_killed_at_any_step_can_be_run_again, NONE, ALL);
