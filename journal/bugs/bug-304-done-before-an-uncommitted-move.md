@@ -29,8 +29,8 @@ The first fix asked for a linearizable read, and then sent the cluster file once
 
 - **A false "Done" remained.** A read waits for what the leader has inherited, but not for a move that it has proposed itself. Followers with slow disks confirm reads without syncing, so the read passed that move by.
   `nor_while_a_leader_waits_for_its_followers_disks_to_commit_that_move` shows it.
-- **One handover between the two requests failed the command on a healthy cluster**, and so did one refusal for overload. The check now begins again, for 10 s. This was found by reading, and has no test.
-- **The leader's own copy of the file could be missed**, if that leader went away before the survey that followed. The check now needs that copy. This has no test either.
+- **One handover between the two requests failed the command on a healthy cluster**, and so did one refusal for overload. The check now begins again, for 10 s. `one_failed_request_does_not_fail_a_removal` shows it.
+- **The leader's own copy of the file could be missed**, if that leader went away before the survey that followed. The check now needs that copy. `a_removal_is_not_done_without_the_leaders_own_file` shows it.
 
 These held. An `admin` token that is not root may make every one of these requests. A leader on the removed machine has no seat left by then, or the command names that seat.
 Both kinds of move go through `seat_to_move`, which refuses a machine that is no member, and so does a joiner's move when its copy is judged.

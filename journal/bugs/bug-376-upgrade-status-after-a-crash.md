@@ -10,4 +10,4 @@
 
 **Tests.** `a_restarted_replica_without_a_leader_is_no_proof_that_machines_can_go_back` and `a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not_speak`.
 
-The first of those also passes without the fix, so only the tester's own case, which now passes, shows that half.
+The first of those also passes without the fix, so `nor_if_all_that_it_has_applied_is_of_the_old_version` was added, which does not.

@@ -8,4 +8,4 @@
 
 **Fix.** Finalizing needs each spare's gateway to be connected to the replicas, which then report it if it is old. `--cut-off-clients` waives that. `up` checks the version on a spare too, though that of `288e0d4b` does not. A spare that is cut off delays the command by 3 s.
 
-**Tests.** `finalizing_waits_for_a_machine_without_seats`. The check in `up` has a test only for a new folder.
+**Tests.** `finalizing_waits_for_a_machine_without_seats` and `a_machine_without_seats_does_not_start_on_its_folder_if_its_version_is_refused`.

@@ -60,6 +60,49 @@ async fn a_restarted_replica_without_a_leader_is_no_proof_that_machines_can_go_b
     assert!(status["state"] == "unknown" || status["state"] == "finalized", "{status}");
 }
 
+/// It cannot tell what the end of its log holds, so here too it must promise nothing.
+#[tokio::test]
+async fn nor_if_all_that_it_has_applied_is_of_the_old_version() {
+    let mut site = Site::before_an_upgrade(ALL).await;
+    for name in ALL {
+        site.stop(name, Signal::KILL).await;
+    }
+    site.up("a", "");
+    let status = until(async || site.run("upgrade status").await, |it| it.code == Some(0)).await;
+    status.says(0, "may have begun");
+}
+
+#[tokio::test]
+async fn a_machine_without_seats_does_not_start_on_its_folder_if_its_version_is_refused() {
+    let mut site = Site::new(ALL).await;
+    let shape = "--shards 1 --replicas 1 --base-port 12401 --insecure";
+    site.run(&format!("init {} {} {shape}", site.spec("a"), site.spec("d"))).await.says(0, "Wrote");
+    site.up("d", "--insecure");
+    site.machines.get_mut("d").unwrap().prints("running 0 replicas").await;
+    site.stop("d", Signal::TERM).await;
+    let cluster = site.cluster();
+    let address = cluster.address(Node { shard: 0, seat: 0 }).unwrap();
+    let listener = TcpListener::bind(address).await.unwrap();
+    // It asks for only a second, which a busy machine may miss.
+    let start = async || {
+        let up = site.run("up --machine d --dir d --insecure");
+        tokio::time::timeout(std::time::Duration::from_secs(10), up).await.ok()
+    };
+    tokio::select! {
+        ran = until(start, Option::is_some) => {
+            ran.unwrap().says(1, "cannot join the cluster");
+        }
+        () = refuse_every_version(listener) => panic!("cannot accept"),
+    }
+}
+
+async fn refuse_every_version(listener: TcpListener) {
+    while let Ok((mut caller, _)) = listener.accept().await {
+        _ = caller.write_all(&Raw::frame(&Welcome::Err(GREETING_ADVICE.into()))).await;
+        _ = caller.read_to_end(&mut Vec::new()).await;
+    }
+}
+
 #[tokio::test]
 async fn a_machine_finds_the_cluster_although_only_its_server_has_heard_of_a_shrink() {
     let names = &["a", "b", "c", "d", "e", "f"];
@@ -93,14 +136,8 @@ async fn a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not
     site.stop("a", Signal::TERM).await;
 
     let listener = TcpListener::bind((host, port)).await.unwrap();
-    let refuse = async {
-        while let Ok((mut caller, _)) = listener.accept().await {
-            _ = caller.write_all(&Raw::frame(&Welcome::Err(GREETING_ADVICE.into()))).await;
-            _ = caller.read_to_end(&mut Vec::new()).await;
-        }
-    };
     tokio::select! {
         code = webhook.ended() => assert_eq!(code, Some(1)),
-        () = refuse => panic!("cannot accept"),
+        () = refuse_every_version(listener) => panic!("cannot accept"),
     }
 }
