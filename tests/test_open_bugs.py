@@ -46,7 +46,6 @@ def boot(fleet: Fleet, name: str) -> None:
     wait_until(f"{log} says that it runs", lambda: "logs are in" in log.read_text())
 
 
-@open_bug(378)
 def test_a_machine_without_seats_can_take_a_new_address(tmp_path: Path) -> None:
     with Fleet(BINARY, tmp_path) as fleet:
         fleet.init(f"d={SUBNET}.4:18400", "--shards=1")

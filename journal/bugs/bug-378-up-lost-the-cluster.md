@@ -6,7 +6,9 @@
 
 **Cause.** `up` asked only the seats in its own old file. It took files of markers, which are named by three numbers, for a stranger's. Only a replica's greeting spreads an address.
 
-**Fix.** `up` merges its servers' saved copies when it starts, and once a second while none of its seats answers. It knows the markers' names. **The new address is still open**: a machine without seats has no way to prove itself to the others, and no fix has been tried.
+**Fix.** `up` merges its servers' saved copies when it starts, and once a second while none of its seats answers. It knows the markers' names.
+
+While another machine's gateway shows an earlier address for a machine without seats, that machine's `up` greets a replica under its own replica certificate. The server turns it away as before, but takes that one entry, as it would from a machine with seats. A removal outranks any such entry. No format has changed, and a server of `288e0d4b` just ignores it. Letting `expand` publish the address was weighed too, but the documented steps would then still have failed in silence.
 
 **Tests.** `a_machine_finds_the_cluster_although_only_its_server_has_heard_of_a_shrink` and `saved_markers_do_not_keep_a_folder`.
-`test_a_machine_without_seats_can_take_a_new_address` is expected to fail.
+`test_a_machine_without_seats_can_take_a_new_address` shows the new address. `test_even_if_it_starts_empty_while_all_the_others_are_down` shows that such a machine then compares its address with the first peer that answers, as in [bug 396](bug-396-empty-machine-at-a-new-address.md).

@@ -22,6 +22,7 @@ mod ports;
 mod process;
 mod remote;
 mod reshape;
+mod spare;
 mod spawner;
 mod supervisor;
 mod survey;

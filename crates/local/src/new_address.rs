@@ -17,8 +17,14 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// `ours` with a higher version for `machine`, if another machine knows that at another address.
 ///
 /// It gives none once a replica here knows of a term. Such a machine may be an old copy, or may be about
-/// to move to the address that a peer has been given early.
-pub(crate) async fn announcement(ours: &Cluster, machine: &str, client: &Client) -> Cluster {
+/// to move to the address that a peer has been given early. One without replicas compares only once,
+/// if its file `is_uncompared` so far.
+pub(crate) async fn announcement(
+    ours: &Cluster,
+    machine: &str,
+    client: &Client,
+    is_uncompared: &mut bool,
+) -> Cluster {
     let (here, elsewhere): (Vec<_>, Vec<_>) = ours.nodes().partition(|&it| ours.is_on(it, machine));
     let peers = survey::by_machine(ours, elsewhere);
     let term = async |&node: &Node| match client.ask_node(node, Request::Ping).await {
@@ -32,24 +38,25 @@ pub(crate) async fn announcement(ours: &Cluster, machine: &str, client: &Client)
             let is_raised = theirs.machine_version(machine) == version
                 && next.machine_version(machine) > version;
             // Nothing else is taken from this one peer, which may have been removed.
-            is_raised.then(|| {
+            Some(is_raised.then(|| {
                 let mut announced = ours.clone();
                 announced.machine_versions.insert(machine.into(), next.machine_versions[machine]);
                 announced
-            })
+            }))
         }
         _ => None,
     };
     for turn in 0.. {
         sleep(PAUSE).await;
         let terms = join_all(here.iter().map(term)).await;
-        if here.is_empty() || terms.iter().any(|&it| it > Some(0)) {
+        if (here.is_empty() && !*is_uncompared) || terms.iter().any(|&it| it > Some(0)) {
             break;
         } else if terms.contains(&None) {
             continue;
         }
         let answers = join_all(peers.iter().map(|nodes| compare(nodes[turn % nodes.len()]))).await;
-        if let Some(announced) = answers.into_iter().flatten().next() {
+        *is_uncompared &= answers.iter().all(Option::is_none);
+        if let Some(announced) = answers.into_iter().flatten().flatten().next() {
             return announced;
         }
     }

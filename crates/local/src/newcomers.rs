@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use tollgate_client::{Client, Options, ask_gateway};
 use tollgate_wire::{Cluster, Introduction, Machine, Node, Recognition, Reply, Request};
 
-use crate::Launch;
+use crate::{Launch, spare};
 
 const ASKING_PAUSE: Duration = Duration::from_secs(1);
 /// How many replicas are dialled on the word of one gateway.
@@ -37,6 +37,7 @@ pub(crate) async fn look_out(launch: &Launch, options: &Options, client: &Client
         let machine = stranger.take().filter(|_| rand::random()).or_else(|| unasked.pop());
         let Some(machine) = machine.filter(|it| !ours.has_removed(&it.name)) else { continue };
         let Some(hearsay) = file_of_gateway(&machine, &ours, options).await else { continue };
+        spare::announce_address(launch, &ours, &hearsay).await;
         let is_unknown = |it: &&Machine| ours.machine_version(&it.name).is_none();
         stranger = hearsay.machines.iter().filter(is_unknown).choose(&mut rand::rng()).cloned();
         if let Some(newcomer) = find(hearsay, &client.cluster(), options).await

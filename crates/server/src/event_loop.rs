@@ -445,6 +445,7 @@ fn deliver(host: &mut Host<DiskArchive>, input: impl Iterator<Item = Incoming<Pe
             Incoming::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
             Incoming::Cluster(node, cluster) => host.handle_refusal(node, *cluster),
             Incoming::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
+            Incoming::Seatless(it) => host.handle_seatless(it.machine, it.machine_version),
             Incoming::Calls(to, session, calls) => host.handle_calls(to, session, calls),
             Incoming::ClientGone(to, session) => host.handle_session_closed(to, session),
         }

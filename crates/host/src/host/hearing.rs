@@ -4,7 +4,7 @@ use std::{mem, sync::Arc, time::Instant};
 
 use tollgate_ledger::Archive;
 use tollgate_replica::PeerMessage;
-use tollgate_wire::{Cluster, Introduction, Node};
+use tollgate_wire::{Cluster, Introduction, Machine, Node};
 
 use super::Host;
 use crate::{
@@ -125,6 +125,15 @@ impl<A: Archive> Host<A> {
         match self.file_check.as_mut().filter(|_| must_wait) {
             Some(check) => _ = check.newcomers.insert(newcomer.node, newcomer.clone()),
             None => self.introduce(newcomer),
+        }
+    }
+
+    /// A machine without seats says where it is now. It repeats that until it has been heard.
+    pub fn handle_seatless(&mut self, machine: Machine, version: u32) {
+        if self.believes(&machine.name)
+            && let Some(next) = self.cluster.with_seatless(machine, version)
+        {
+            self.handle_cluster(&next);
         }
     }
 

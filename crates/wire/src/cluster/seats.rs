@@ -135,6 +135,18 @@ impl Cluster {
         next.check().is_ok().then_some(next)
     }
 
+    /// This file with a later entry of a member that has no seats, if that is what this is.
+    pub fn with_seatless(&self, machine: Machine, version: u32) -> Option<Self> {
+        let name = machine.name.clone();
+        if self.machine_version(&name)? >= version || self.nodes().any(|it| self.is_on(it, &name)) {
+            return None;
+        }
+        let mut next = self.clone();
+        *next.machines.iter_mut().find(|it| it.name == name)? = machine;
+        next.machine_versions.insert(name, version);
+        Some(next)
+    }
+
     /// Whether a seat has never moved, or is as its shard left it.
     pub(super) fn is_sealed(&self, node: Node, placement: &Placement) -> bool {
         match &placement.seal {
