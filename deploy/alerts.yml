@@ -95,7 +95,7 @@ groups:
         expr: >-
           tollgate_certificate_expiry_timestamp_seconds{kind="authority"} - time() < 180 * 86400
           or tollgate_certificate_expiry_timestamp_seconds{kind="machine"} - time() < 60 * 86400
-          or tollgate_certificate_expiry_timestamp_seconds{kind="company"} - time() < 14 * 86400
+          or tollgate_certificate_expiry_timestamp_seconds{kind=~"company|intermediate"} - time() < 14 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The {{ $labels.kind }} certificate of {{ $labels.instance }} has {{ $value | humanizeDuration }} left"}
 

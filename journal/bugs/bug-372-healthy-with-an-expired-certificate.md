@@ -6,8 +6,14 @@
 
 **Cause.** The check is shown the cluster's certificate, and made only a warning of the company's date, which was the leaf's alone. `/v1/status` asks only replicas. A restarted replica reports no earlier failure.
 
-**Fix.** An expired company certificate makes its gateway unready in the status. **The dead gateways in `/v1/status` and the full disk are still open**, and no fix has been tried.
+**Fix.**
 
-**Intermediates are open too.** We let a certificate expire with the first intermediate on its path, and undid that. An independent tester (a model) showed that an expired cross-signed root, which callers ignore, then failed the check and blocked valid renewals.
+- A gateway is unready once its company certificate has expired, or the intermediate that signed it. The rest of the chain gets a warning and an alert. Renewals go by the leaf's dates alone.
+- `/v1/status` asks the other gateways before it says "healthy".
+- A server looks at its volume's room once a second, and its replicas report `disk_full`.
 
-**Tests.** `a_companys_certificate_is_served_and_renewed_with_no_restart`. `the_check_fails_once_a_companys_intermediate_certificate_has_expired` is expected to fail.
+**A failed attempt.** We first let a certificate expire with any intermediate on its path. An independent tester (a model) showed that an expired cross-signed root, which callers ignore, then failed the check and blocked valid renewals. Only the callers' lists of roots tell such a copy from an upper intermediate, so no check at the gateway can fail for exactly the one. A leaf that a cross-signed root has signed directly still fails the check once that copy expires, until it is taken out of the file.
+
+**Cost.** `/v1/status` can wait a second for a hung gateway. A cluster with machines that run no gateway must name them. `disk_full` needs version 18, and shows as `archive_behind` until then.
+
+**Tests.** `machines::company`, `machines::gateways`, and `tests/test_full_disk.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Output that has a reader is written by a thread of `tracing-appender`. Up to 16,384 lines wait, and later ones are dropped. A regular file is still written at once, so that it has the last lines before a crash.
 
-**Tests.** `tests/test_logs.py`.
+An independent tester of this fix (a model) found that a server which failed while the reader was stalled was not restarted, because it blocked on its last error. A command that keeps running now gives that line, or a panic's message, one second.
 
-**Still open.** An independent tester of this fix (a model) found that a server which fails while the reader is stalled is not restarted. By the code, it blocks as it prints its last error. No fix has been tried.
+**Tests.** `tests/test_logs.py`.

@@ -1,6 +1,7 @@
 //! Logs, for the commands that keep running.
 
 use std::{
+    backtrace::{Backtrace, BacktraceStatus},
     fs::File,
     io::{self, IsTerminal},
     os::fd::AsFd,
@@ -13,6 +14,8 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::{
     EnvFilter, Layer, fmt::writer::BoxMakeWriter, layer::SubscriberExt, util::SubscriberInitExt,
 };
+
+use crate::output::note;
 
 /// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more.
 const DEFAULT_FILTER: &str = "warn,tollgate=info";
@@ -50,6 +53,13 @@ impl Logging {
             lines.with_ansi(is_terminal).with_target(false).boxed()
         };
         tracing_subscriber::registry().with(lines).with(filter).init();
+        std::panic::set_hook(Box::new(|panic| {
+            let (thread, trace) = (thread::current(), Backtrace::capture());
+            note(format_args!("thread '{}' {panic}", thread.name().unwrap_or_default()));
+            if trace.status() == BacktraceStatus::Captured {
+                note(trace);
+            }
+        }));
     }
 }
 
@@ -77,8 +87,21 @@ pub fn finish() {
         return;
     };
     // With a full queue the guard complains on standard output, which may be what has stalled.
+    wait_briefly_for(move || drop(guard));
+}
+
+/// Whether this command keeps running, so that it must never wait long for its output.
+pub fn has_started() -> bool {
+    tracing::dispatcher::has_been_set()
+}
+
+/// Gives a write that may stall about a second.
+pub fn wait_briefly_for(write: impl FnOnce() + Send + 'static) {
     let (done, wait) = mpsc::channel::<()>();
-    thread::spawn(move || drop((guard, done)));
+    let _thread = thread::Builder::new().spawn(move || {
+        write();
+        drop(done);
+    });
     wait.recv_timeout(Duration::from_secs(1)).ok();
 }
 

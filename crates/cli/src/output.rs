@@ -260,5 +260,8 @@ pub fn warn(text: impl Display) {
 
 /// Prints a line on standard error. Unlike `eprintln!` it does not panic if that is full.
 pub fn note(text: impl Display) {
-    let _ = writeln!(anstream::stderr(), "{text}");
+    let text = text.to_string();
+    let write = move || _ = writeln!(anstream::stderr(), "{text}");
+    // A server that cannot say why it fails must still end, or nobody would restart it.
+    if crate::logging::has_started() { crate::logging::wait_briefly_for(write) } else { write() }
 }

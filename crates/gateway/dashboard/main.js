@@ -47,7 +47,8 @@ function showTrouble(status) {
   const both = (name) => [...status[name], ...(outside?.[name] ?? [])];
   // The status warns of this machine's certificate, in the sentence that /v1/machines has for all.
   const warnings = new Map(both("warnings").map((text) => [text.replace(/ on .* (?=expire)/, ""), text]));
-  showAdvice(both("advice"), [...warnings.values()]);
+  const isNew = ({ code }) => !status.advice.some((it) => it.code === code);
+  showAdvice([...status.advice, ...(outside?.advice.filter(isNew) ?? [])], [...warnings.values()]);
   showMachines(status, outside);
 }
 

@@ -104,6 +104,8 @@ pub struct Options {
     pub secrets: Option<PathBuf>,
     /// A certificate from outside the cluster, for the callers that ask for one of its names.
     pub company_certificate: Option<CompanyCertificate>,
+    /// The machines whose gateways its status does not ask for.
+    pub no_gateways: machines::NoGateways,
     /// Serve a cluster that has neither TLS nor tokens, though it is not a dev cluster.
     pub insecure: bool,
     /// Where a dev cluster's supervisor takes faults.
@@ -180,7 +182,7 @@ pub async fn run_on_threads(
         certificates,
         everywhere: Surveyor::new(for_surveys.clone(), None),
         nearby: Surveyor::new(for_surveys, machine),
-        machines: Default::default(),
+        machines: machines::RecentLooks::new(options.no_gateways),
         meters: Meters::new(),
         budgets: Budgets::new(),
         known_tokens: KnownTokens::default(),

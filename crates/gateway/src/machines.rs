@@ -1,6 +1,6 @@
 //! What only a look from outside can tell of the machines: their gateways and their certificates.
 //!
-//! `tollgate status` looks for itself. For the dashboard, a gateway does.
+//! `tollgate status` looks for itself. For the HTTP API, a gateway does.
 
 mod certificates;
 mod gateways;
@@ -13,10 +13,13 @@ use tollgate_client::{CaFile, Options};
 use tollgate_wire::{Cluster, Machine, clock};
 
 use self::certificates::Certificates;
-pub use self::gateways::{gateway_url, has_gateway, survey as survey_gateways};
-use crate::api::{GatewayStatus, Machines};
+pub use self::gateways::{NoGateways, gateway_url, survey as survey_gateways};
+use crate::{
+    api::{Advice, GatewayStatus, Machines},
+    survey::REPLICA_WAIT,
+};
 
-const GATEWAYS_FRESH: Duration = Duration::from_secs(3);
+const GATEWAYS_FRESH: Duration = Duration::from_millis(400);
 /// That look takes a handshake with every replica.
 const CERTIFICATES_FRESH: Duration = Duration::from_secs(60);
 
@@ -54,16 +57,32 @@ impl Machines {
 /// A gateway's last looks, which all its callers share.
 #[derive(Default)]
 pub(crate) struct RecentLooks {
+    exempt: NoGateways,
     gateways: Mutex<Option<(Instant, Vec<GatewayStatus>)>>,
     certificates: Mutex<Option<(Instant, Certificates)>>,
 }
 
 impl RecentLooks {
+    pub fn new(exempt: NoGateways) -> Self {
+        Self { exempt, ..Self::default() }
+    }
+
+    /// What is wrong with the gateways, if anything is.
+    pub async fn gateway_advice(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Option<Advice> {
+        gateways::advice(&self.gateways(cluster, ca).await)
+    }
+
+    async fn gateways(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Vec<GatewayStatus> {
+        let options =
+            Options { ca_file: ca.cloned(), deadline: REPLICA_WAIT, ..Options::default() };
+        let look =
+            gateways::survey(cluster, options, |it| self.exempt.expects_gateway(cluster, it));
+        recent(&self.gateways, GATEWAYS_FRESH, look).await
+    }
+
     pub async fn survey(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Machines {
-        let options = Options { ca_file: ca.cloned(), ..Options::default() };
-        let gateways = gateways::survey(cluster, options, |it| has_gateway(cluster, it));
         describe(tokio::join!(
-            recent(&self.gateways, GATEWAYS_FRESH, gateways),
+            self.gateways(cluster, ca),
             recent(&self.certificates, CERTIFICATES_FRESH, certificates::survey(cluster, ca)),
         ))
     }

@@ -62,6 +62,7 @@ pub struct EventLoop {
     pub is_shared: bool,
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
+    pub is_disk_full: bool,
     /// Empty between turns.
     pub output: Output,
     pub network: Sockets<PeerMessage>,
@@ -242,8 +243,16 @@ impl EventLoop {
                 Some(Event::WhoIsLoading(answer)) => {
                     _ = answer.send(self.lifecycle.loading().collect())
                 }
+                Some(Event::DiskFull(is_full)) => self.set_disk_full(is_full),
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
+        }
+    }
+
+    fn set_disk_full(&mut self, is_full: bool) {
+        self.is_disk_full = is_full;
+        for node in Vec::from_iter(self.host.replicas().map(|it| it.node())) {
+            self.host.replica_mut(node).expect("it runs").set_disk_full(is_full);
         }
     }
 
@@ -255,6 +264,7 @@ impl EventLoop {
         if !self.store.keeps_mark() {
             loaded.replica.note_no_mark();
         }
+        loaded.replica.set_disk_full(self.is_disk_full);
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));
         Ok(())

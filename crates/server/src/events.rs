@@ -40,6 +40,8 @@ pub enum Event {
     Order(Order, Sender<Answer>),
     /// Before that, it is asked which replicas are not running yet.
     WhoIsLoading(Sender<Vec<Node>>),
+    /// Whether the server's volume is full has changed.
+    DiskFull(bool),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

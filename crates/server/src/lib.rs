@@ -21,6 +21,7 @@ mod cgroup;
 mod donors;
 mod event_loop;
 mod events;
+mod full_disk;
 mod lifecycle;
 mod log_writer;
 mod loops;

@@ -75,6 +75,8 @@ pub enum Trouble {
     WrongVersion { speaks: Versions, stage: Stage },
     /// It answers, but has refused its status to the caller. Only a survey can tell this.
     Refused,
+    /// Its volume has no room left, so it stops whenever it must extend a file. Since version 18.
+    DiskFull,
 }
 
 /// Why a disk is doubted.
@@ -94,6 +96,7 @@ impl Trouble {
         match self {
             Self::Unreachable => "unreachable",
             Self::Refused => "refused",
+            Self::DiskFull => "disk_full",
             Self::NoMajority { .. } => "no_majority",
             Self::Grace { .. } => "grace",
             Self::Strict { .. } => "strict",
@@ -131,6 +134,9 @@ impl Trouble {
         match self {
             Self::Unreachable => {
                 "Check that its machine is up and runs `tollgate up`, and read its log there."
+            }
+            Self::DiskFull => {
+                "Make room, but never by deleting the log or the files of a replica that is in use."
             }
             Self::Refused => "Ask with the root token, which even an empty replica knows.",
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
@@ -306,6 +312,7 @@ impl fmt::Display for Trouble {
                 );
             }
             Self::SlowDisk { ms } => return write!(f, "Its disk has taken {ms} ms over one sync."),
+            Self::DiskFull => ("Its disk is full.", &[]),
             Self::ArchiveBehind => ("Its archive does not keep up with its events.", &[]),
             Self::SlowSnapshot { ms } => {
                 return write!(f, "It has been saving one snapshot for {ms} ms.");

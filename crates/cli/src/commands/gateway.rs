@@ -37,6 +37,8 @@ pub struct Args {
     secrets: Option<PathBuf>,
     #[command(flatten)]
     company: CompanyFiles,
+    #[command(flatten)]
+    exempt: super::status::Exemptions,
     /// Agree to run without TLS and tokens
     #[arg(long)]
     insecure: bool,
@@ -96,6 +98,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     let machine = (!cluster.dev).then_some(name);
     let options = tollgate_gateway::Options {
         company_certificate: args.company.watch(&cluster)?,
+        no_gateways: args.exempt.machines(),
         cluster,
         watch: Some(args.cluster),
         machine,

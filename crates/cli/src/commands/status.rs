@@ -45,17 +45,18 @@ pub struct Args {
 pub struct Exemptions {
     /// Ask no gateway, or with =A,B none on those machines. For machines that run none on purpose
     #[arg(long, value_name = "MACHINES", num_args = 0..=1, require_equals = true)]
-    #[arg(value_delimiter = ',')]
+    #[arg(value_delimiter = ',', env = "TOLLGATE_NO_GATEWAYS")]
     no_gateways: Option<Vec<String>>,
 }
 
 impl Exemptions {
     /// Whether a machine should have a gateway.
     pub fn expects_gateway(&self, cluster: &Cluster, machine: &Machine) -> bool {
-        let names = self.no_gateways.as_ref();
-        let is_exempt =
-            names.is_some_and(|names| names.is_empty() || names.contains(&machine.name));
-        !is_exempt && machines::has_gateway(cluster, machine)
+        self.machines().expects_gateway(cluster, machine)
+    }
+
+    pub fn machines(&self) -> machines::NoGateways {
+        machines::NoGateways(self.no_gateways.clone())
     }
 }
 

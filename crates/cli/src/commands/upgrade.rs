@@ -7,7 +7,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::sleep;
 use tollgate_client::{Client, Options};
-use tollgate_gateway::machines::{has_gateway, survey_gateways};
+use tollgate_gateway::machines::{NoGateways, survey_gateways};
 use tollgate_ledger::{Stage, Version, Versions};
 use tollgate_local::latest_cluster;
 use tollgate_wire::{
@@ -181,7 +181,8 @@ async fn look(client: &Client, options: &Options, cut_off_clients: bool) -> Resu
 /// that connection shows them which release it runs.
 async fn absent_spares(cluster: &Cluster, options: &Options) -> Vec<String> {
     let gateways = survey_gateways(cluster, options.clone(), |machine| {
-        has_gateway(cluster, machine) && !cluster.nodes().any(|it| cluster.is_on(it, &machine.name))
+        NoGateways::default().expects_gateway(cluster, machine)
+            && !cluster.nodes().any(|it| cluster.is_on(it, &machine.name))
     });
     Vec::from_iter(gateways.await.into_iter().filter_map(|it| {
         Some(format!(

@@ -83,6 +83,8 @@ pub struct GatewayStatus {
     pub trouble: Option<String>,
     #[serde(skip)]
     pub company_certificate_expires_ms: Option<u64>,
+    #[serde(skip)]
+    pub intermediate_expires_ms: Option<u64>,
 }
 
 impl GatewayStatus {
@@ -96,7 +98,7 @@ impl GatewayStatus {
 pub struct Expiry {
     /// The machine's name.
     pub machine: String,
-    /// `machine`, `authority` or `company`.
+    /// `machine`, `authority`, `company` or `intermediate`.
     #[serde(serialize_with = "by_name")]
     #[schema(value_type = String)]
     pub kind: Kind,

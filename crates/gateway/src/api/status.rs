@@ -20,7 +20,7 @@ pub struct ClusterStatus {
     /// When the replicas were asked, in Unix time.
     pub at_ms: u64,
     /// Whether every shard has a leader, every replica serves without a `trouble`, every link is up,
-    /// and no channel has halted.
+    /// no channel has halted, and every gateway can take payments.
     pub healthy: bool,
     /// What is wrong and what to do about it, with the most serious first.
     pub advice: Vec<super::Advice>,

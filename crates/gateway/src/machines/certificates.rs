@@ -47,6 +47,7 @@ impl Certificates {
     pub fn add_companies(&mut self, gateways: &[GatewayStatus]) {
         for gateway in gateways {
             self.add(&gateway.machine, Kind::Company, gateway.company_certificate_expires_ms);
+            self.add(&gateway.machine, Kind::Intermediate, gateway.intermediate_expires_ms);
         }
     }
 

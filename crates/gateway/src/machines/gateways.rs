@@ -13,9 +13,17 @@ use crate::api::{Advice, Finding, GatewayStatus, Readiness, Severity};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 
-/// Whether a machine should have a gateway. A dev cluster has one, which is its first machine's.
-pub fn has_gateway(cluster: &Cluster, machine: &Machine) -> bool {
-    !cluster.dev || *machine == cluster.machines[0]
+/// The machines that run no gateway on purpose. An empty list stands for all.
+#[derive(Clone, Debug, Default)]
+pub struct NoGateways(pub Option<Vec<String>>);
+
+impl NoGateways {
+    /// Whether a machine should have a gateway. A dev cluster has one, which is its first machine's.
+    pub fn expects_gateway(&self, cluster: &Cluster, machine: &Machine) -> bool {
+        let is_exempt =
+            self.0.as_ref().is_some_and(|it| it.is_empty() || it.contains(&machine.name));
+        !is_exempt && (!cluster.dev || *machine == cluster.machines[0])
+    }
 }
 
 /// Asks all gateways at once.
@@ -24,7 +32,7 @@ pub async fn survey(
     options: Options,
     is_expected: impl Fn(&Machine) -> bool,
 ) -> Vec<GatewayStatus> {
-    let options = Options { token: None, deadline: ANSWER_WAIT, ..options };
+    let options = Options { token: None, deadline: options.deadline.min(ANSWER_WAIT), ..options };
     let ask = async |machine: &Machine| {
         let url = gateway_url(cluster, machine);
         let checked = check(&url, cluster, &options).await;
@@ -35,6 +43,10 @@ pub async fn survey(
         GatewayStatus {
             machine: machine.name.clone(),
             url,
+            intermediate_expires_ms: checked
+                .as_ref()
+                .ok()
+                .and_then(|it| it.intermediate_expires_ms),
             trouble: checked.err().map(|error| error.to_string()).or(expired),
             company_certificate_expires_ms: expires_ms,
         }

@@ -21,7 +21,7 @@ const REVERTS_MAX: usize = 1_000;
 
 /// See every machine's gateway and certificates
 ///
-/// This gateway looks at the other gateways every few seconds, and at the certificates once a minute,
+/// This gateway looks at the other gateways about twice a second, and at the certificates once a minute,
 /// for as long as anybody asks. Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/machines", tag = "cluster",
     responses((status = 200, description = "Well or not", body = Machines)))]

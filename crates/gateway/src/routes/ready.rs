@@ -29,5 +29,8 @@ pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readines
         shards,
         unreachable,
         company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.expires())),
+        intermediate_expires_ms: company
+            .and_then(|it| it.rest_of_chain_expires())
+            .map(crate::to_unix_ms),
     }))
 }

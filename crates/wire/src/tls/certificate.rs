@@ -80,6 +80,8 @@ pub enum Kind {
     Machine,
     /// The operator's own, which a gateway serves.
     Company,
+    /// One in its chain, above its own issuer.
+    Intermediate,
 }
 
 impl Kind {
@@ -89,6 +91,7 @@ impl Kind {
             Self::Authority => "authority",
             Self::Machine => "machine",
             Self::Company => "company",
+            Self::Intermediate => "intermediate",
         }
     }
 
@@ -97,6 +100,9 @@ impl Kind {
             Self::Authority => "replace it, beginning with `tollgate cert add-authority`",
             Self::Machine => "run `tollgate cert rotate`",
             Self::Company => "renew the file that --gateway-cert names",
+            Self::Intermediate => {
+                "renew it in the file that --gateway-cert names, or take it out if no caller needs it"
+            }
         }
     }
 
@@ -107,7 +113,7 @@ impl Kind {
             Self::Authority => 180 * DAY,
             Self::Machine => 60 * DAY,
             // Tools that renew such certificates leave them until 15 to 30 days before.
-            Self::Company => 14 * DAY,
+            Self::Company | Self::Intermediate => 14 * DAY,
         };
         let verb = match expires.duration_since(SystemTime::now()) {
             Ok(left) if left > notice => return None,

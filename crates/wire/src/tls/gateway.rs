@@ -46,8 +46,16 @@ impl CompanyCertificate {
         watched.map(Self)
     }
 
+    /// When it expires, or the intermediate that has signed it.
     pub fn expires(&self) -> SystemTime {
-        self.0.get().own.expires
+        let Identity { own, issuers_expire, .. } = &*self.0.get();
+        issuers_expire.first().map_or(own.expires, |&at| at.min(own.expires))
+    }
+
+    /// When the first of the chain's further certificates expires. That only earns a warning, since
+    /// it may be a cross-signed copy of a root which callers trust by itself.
+    pub fn rest_of_chain_expires(&self) -> Option<SystemTime> {
+        self.0.get().issuers_expire.iter().skip(1).min().copied()
     }
 }
 

@@ -13,6 +13,8 @@ use super::{Certificate, TlsError, provider};
 pub(super) struct Identity {
     pub certified: std::sync::Arc<CertifiedKey>,
     pub own: Certificate,
+    /// When each certificate above it expires, from its issuer upward. A root is left out.
+    pub issuers_expire: Vec<std::time::SystemTime>,
 }
 
 impl Identity {
@@ -32,7 +34,15 @@ impl Identity {
         let is_own = |it: &Certificate| key.public_key().as_deref() == Some(&it.public_key[..]);
         let index = parsed.iter().position(is_own).ok_or(TlsError::WrongKey)?;
         chain[..=index].rotate_right(1);
-        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own: parsed.swap_remove(index) })
+        let own = parsed.swap_remove(index);
+        let issuer = |of: &Certificate| {
+            let issuers = parsed.iter().filter(|it| it.subject == of.issuer);
+            // Callers go by their own copy of a root.
+            issuers.max_by_key(|it| it.expires).filter(|it| it.subject != it.issuer)
+        };
+        let path = std::iter::successors(issuer(&own), |it| issuer(it)).take(parsed.len());
+        let issuers_expire = path.map(|it| it.expires).collect();
+        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own, issuers_expire })
     }
 }
 

@@ -13,6 +13,8 @@ struct Company {
     root: String,
     chain: String,
     key: String,
+    /// A copy of the root that an older one has signed, and that expired in 2021.
+    cross_signed: String,
 }
 
 impl Company {
@@ -28,6 +30,10 @@ impl Company {
             params
         };
         let [root, middle, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+        let older = CertifiedIssuer::self_signed(authority("older"), KeyPair::generate().unwrap());
+        let mut params = authority("root");
+        params.not_after = date_time_ymd(2021, 1, 1);
+        let cross_signed = params.signed_by(&root, &older.unwrap()).unwrap().pem();
         let root = CertifiedIssuer::self_signed(authority("root"), root).unwrap();
         let mut params = authority("middle");
         params.not_after = date_time_ymd(intermediates_last_year, 1, 1);
@@ -36,7 +42,7 @@ impl Company {
         let mut own = CertificateParams::new(names).unwrap();
         own.not_after = date_time_ymd(last_year, 1, 1);
         let chain = own.signed_by(&key, &middle).unwrap().pem() + &middle.pem();
-        Self { root: root.pem(), chain, key: key.serialize_pem() }
+        Self { root: root.pem(), chain, key: key.serialize_pem(), cross_signed }
     }
 }
 
@@ -50,9 +56,7 @@ impl Site {
     }
 }
 
-/// A known issue (bug 372).
 #[tokio::test]
-#[should_panic(expected = "the check passes")]
 async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() {
     let mut site = Site::new(ALL).await;
     let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
@@ -64,6 +68,24 @@ async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() 
     let checked = until(async || site.run("status --check").await, is_settled).await;
     assert!(checked.code != Some(0), "the check passes");
     checked.says(3, "company certificate on a expired at 2021-01-01");
+}
+
+#[tokio::test]
+async fn an_expired_cross_signed_root_earns_a_warning_and_blocks_no_renewal() {
+    let mut site = Site::new(ALL).await;
+    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
+    site.run(&init).await.says(0, "Wrote");
+    let path = site.scratch.path().join("both.pem");
+    let renew_until = |year| {
+        let Company { chain, key, cross_signed, .. } = Company::new(&[NAME], year);
+        fs::write(&path, chain + &cross_signed + &key).unwrap();
+    };
+    renew_until(2020);
+    site.up("a", "--found --gateway-cert both.pem");
+    site.until_only_the_company_certificate_is_wrong().await;
+    renew_until(3000);
+    let checked = until(async || site.run("status --check").await, |it| it.code == Some(0)).await;
+    checked.says(0, "intermediate certificate on a expired at 2021-01-01");
 }
 
 #[tokio::test]

@@ -37,6 +37,14 @@ async fn a_rolling_restart_stops_at_a_machine_whose_gateway_cannot_take_payments
     let others = async || site.run("status --check --no-gateways=a").await;
     until(others, |status| status.code == Some(0)).await.says(0, "2 of 2 gateways ready");
 
+    let url = format!("https://{}", site.cluster().machines[1].gateway());
+    let over_http = async || {
+        let answer = ask_gateway(&url, "/v1/status", None, &site.options()).await.unwrap();
+        serde_json::from_slice::<serde_json::Value>(&answer.body).unwrap()
+    };
+    let status = until(over_http, |it| it["advice"][0]["code"] == "gateway_not_ready").await;
+    assert_eq!(status["healthy"], false);
+
     // This gateway runs, but every client refuses it.
     fs::copy(&foreign, &own).unwrap();
     let check = async || site.run("status --check").await;

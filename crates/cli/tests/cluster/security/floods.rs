@@ -364,6 +364,7 @@ async fn answers_that_are_left_unread_do_not_keep_a_large_cluster_file_from_othe
         machine: None,
         secrets: Some(dev.folder().secrets()),
         company_certificate: None,
+        no_gateways: Default::default(),
         insecure: false,
         dev_control: None,
     };

@@ -1,0 +1,30 @@
+//! Notices a full volume. Its replicas stop only now and then, and would look well in between.
+
+use std::{io, path::Path, thread, time::Duration};
+
+use crate::events::{Event, Notifier};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A write that fails gives some room back, so a full volume need not be at zero.
+const ROOM_BYTES_MIN: u64 = 16 << 20;
+
+/// Tells every loop when the volume of `dir` fills up or gets room, from a thread of its own.
+pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
+    let (dir, mut was_full) = (dir.to_owned(), false);
+    let watch = move || {
+        loop {
+            if is_full(&dir) != was_full {
+                was_full = !was_full;
+                loops.iter().for_each(|it| _ = it.send(Event::DiskFull(was_full)));
+            }
+            thread::sleep(INTERVAL);
+        }
+    };
+    thread::Builder::new().name("disk room".into()).spawn(watch).map(drop)
+}
+
+fn is_full(dir: &Path) -> bool {
+    rustix::fs::statvfs(dir).is_ok_and(|it| {
+        it.f_bavail < it.f_blocks / 100 && it.f_bavail.saturating_mul(it.f_frsize) < ROOM_BYTES_MIN
+    })
+}

@@ -1,0 +1,34 @@
+"""The status tells of a full disk, even while the replicas on it serve."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from conftest import BINARY
+from released.cluster import wait_until
+from released.fleet import Fleet
+
+
+def test_the_check_fails_while_a_disk_is_full(tmp_path: Path) -> None:
+    if subprocess.run(["unshare", "--mount", "true"]).returncode:
+        pytest.skip("a small disk needs a mount namespace")
+    with Fleet(BINARY, tmp_path) as fleet:
+        fleet.init("--shards=1")
+        script = 'mount --mkdir -t tmpfs -o size=300M tmpfs $1 && exec "$0" up $2 $3 --found'
+        for name in fleet.machines:
+            words = [BINARY, name, f"--machine={name}", f"--dir={name}/data"]
+            fleet._running[name] = subprocess.Popen(
+                ["unshare", "--mount", "sh", "-c", script, *words], cwd=tmp_path
+            )
+        fleet.wait_until_healthy()
+
+        ballast = Path(f"/proc/{fleet._running['b'].pid}/cwd/b/ballast")
+        subprocess.run(["dd", "if=/dev/zero", f"of={ballast}", "bs=1M"], capture_output=True)
+        # With a little room the replica goes on serving.
+        os.truncate(ballast, ballast.stat().st_size - 2**21)
+        wait_until("the status tells", lambda: "Its disk is full" in fleet.run("status"))
+        fleet.refusal(3, "status", "--check")
+
+        ballast.unlink()
+        fleet.wait_until_healthy()
