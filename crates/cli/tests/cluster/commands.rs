@@ -47,7 +47,7 @@ async fn a_wallets_life_with_tls_and_a_token() {
     let fields = ["issued", "final", "escrow", "pending", "balanced"].map(|name| &audit[name]);
     assert_eq!(json!(fields), json!([70, 70, 0, 0, true]));
     dev.run("status --token wrong").await.says(1, "token");
-    dev.run("wallet show 1 --token wrong").await.says(3, "set TOLLGATE_TOKEN");
+    dev.run("wallet show 1 --token wrong").await.says(1, "set TOLLGATE_TOKEN");
 }
 
 #[tokio::test]
@@ -257,9 +257,7 @@ async fn a_shard_without_a_majority_fails_the_audit_and_shows_in_the_status() {
     dev.run("audit").await.says(0, "balanced");
 }
 
-/// A known issue (bug 397).
 #[tokio::test]
-#[should_panic(expected = "left: Some(3)")]
 async fn a_refused_token_exits_as_the_guide_says() {
     let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
     let ran = dev.command("wallet show 1 --token wrong").output().await.unwrap();

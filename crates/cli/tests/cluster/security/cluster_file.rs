@@ -55,7 +55,7 @@ async fn nothing_that_a_gateway_says_of_the_cluster_is_kept() {
     let url = lying_gateway(&dev, &other_root).await;
     let revoke = format!("token revoke root --url {url} --token {}", operator.expose());
     dev.run(&revoke).await.says(0, "revoked");
-    dev.run("token list").await.says(3, "a valid token is needed");
+    dev.run("token list").await.says(1, "a valid token is needed");
 }
 
 #[tokio::test]
