@@ -27,6 +27,20 @@ The remaining settings only pace work.
 
 **Tests.** `replica/src/replica/changed_settings.rs`, `moves_that_crossed_an_edit_do_not_undo_it` in `wire`, and the two tests of unequal timeouts in `consensus/tests/shard/elections.rs`.
 
-**Still open.** An independent tester of this fix (a model) showed that two files of `288e0d4b` with one revision and different settings survive the upgrade. Each shard then logs the settings of its own leader. A new revision should end that. No fix has been tried, and it has no test yet.
+## Tied revisions
 
-**Unreadable settings.** Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on books with garbled settings, and panicked. Checking each finished copy from a peer did not end that, and we have not traced how they came. Such a replica now logs an error, goes by its file, and forgets nothing.
+An independent tester of this fix (a model) showed that two files of `288e0d4b` with one revision and different settings survived the upgrade. Each shard then logged the settings of its own leader. Two operators who edit at once can cause the same.
+
+A replica that meets such a file now makes the next revision. Nothing tells which edit was the later, so the longer retention wins, and then `strict`. The digest does not cover the settings, so a replica sends each revision after the first once to each machine that it gossips with. If all those messages are lost, the tie lasts until a restart.
+
+Putting the settings into the digest would have made every digest differ from that of `288e0d4b`. Breaking the tie without a new revision would have left the books' settings as they were, and made `up` refuse the losing file as an edit.
+
+**Cost.** The operator's edit can lose, and must then be made again. The log says that there was a tie.
+
+**Test.** `two_files_with_one_revision_end_as_the_one_that_keeps_more`.
+
+## Unreadable settings
+
+Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on books with garbled settings, and panicked. A running replica stops before such an entry, but the replay at its next start applied it unread. The replay now stops there too, and a copy from a peer is checked. For a while the replica fell back on its file instead, which could have made it lead by other rules than its shard's.
+
+**Test.** `it_stops_before_settings_that_cannot_be_read`.

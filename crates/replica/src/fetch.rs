@@ -256,7 +256,11 @@ impl Fetch {
         }
         match self.binder.take_if(|(_, binder)| binder.next_page() >= PAGES) {
             Some((position, binder)) => {
-                Ok(Some(Snapshot { position, books: binder.finish().map_err(|_| GiveUp)? }))
+                let books = binder.finish().map_err(|_| GiveUp)?;
+                if let Some(logged) = books.file_settings() {
+                    tollgate_wire::Settings::from_stored(&logged.text).map_err(|_| GiveUp)?;
+                }
+                Ok(Some(Snapshot { position, books }))
             }
             None => Ok(None),
         }

@@ -4,7 +4,7 @@
 //! Two followers say little else to each other, so this also shows whether they still can.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -34,6 +34,8 @@ pub(crate) struct Gossip {
     /// When each seat of this shard was last heard, whatever it said.
     heard_at: [Option<Instant>; MAX_SEATS],
     reminded_at: Option<Instant>,
+    /// A revision, and the machines that have been sent our copy to compare its settings.
+    compared: (u64, BTreeSet<String>),
 }
 
 impl Gossip {
@@ -48,6 +50,7 @@ impl Gossip {
             asked: None,
             heard_at: Default::default(),
             reminded_at: None,
+            compared: Default::default(),
         }
     }
 
@@ -105,11 +108,24 @@ impl Gossip {
     }
 
     /// Answers a peer's digest. A file is large, so only the one with the later epoch sends its own.
-    pub fn compare(&self, with: Node, (digest, epoch): (u64, u64), out: &mut Output) {
+    pub fn compare(&mut self, with: Node, (digest, epoch): (u64, u64), out: &mut Output) {
         if epoch > self.epoch {
             self.tell(with, out);
-        } else {
+        } else if digest != self.digest {
             self.offer(with, digest, out);
+        } else if self.cluster.may_be_tied() {
+            self.compare_settings(with, out);
+        }
+    }
+
+    /// The digest does not cover the settings, so each machine is sent each revision once.
+    fn compare_settings(&mut self, with: Node, out: &mut Output) {
+        let (revision, machines) = &mut self.compared;
+        if std::mem::replace(revision, self.cluster.revision) != self.cluster.revision {
+            machines.clear();
+        }
+        if self.cluster.placement(with).is_some_and(|it| machines.insert(it.machine.clone())) {
+            out.peers.push((with, Body::Cluster(self.cluster.clone()).into()));
         }
     }
 

@@ -22,11 +22,7 @@ impl OwnSettings {
     pub fn in_force(&self, cluster: &Cluster, books: &Books) -> Settings {
         let rules = match books.file_settings() {
             Some(logged) if logged.revision >= cluster.revision => {
-                Settings::from_stored(&logged.text).unwrap_or_else(|why| {
-                    // The file may be older, so nothing is forgotten by it.
-                    tracing::error!(%why, "cannot read the books' settings; raise the file's revision");
-                    Settings { retention_hours: None, ..cluster.settings.clone() }
-                })
+                Settings::from_stored(&logged.text).expect("it was read with its entry")
             }
             Some(_) | None => cluster.settings.clone(),
         };

@@ -79,3 +79,22 @@ fn weights_that_do_not_fit_are_refused_even_while_others_are_uncommitted() {
     assert_eq!(leader.books().overrides().len(), Settings::WEIGHTS_MAX);
     assert_eq!(leader.settings().cap_weights.0.len(), Settings::WEIGHTS_MAX);
 }
+
+#[test]
+fn two_files_with_one_revision_end_as_the_one_that_keeps_more() {
+    for hours in [[24.0, 24.0, 720.0], [720.0, 24.0, 48.0]] {
+        let mut shard = Shard::new(0);
+        let (mut file, now) = (Cluster::clone(shard.replicas[0].cluster()), shard.now());
+        file.revision += 1;
+        for (replica, hours) in shard.replicas.iter_mut().zip(hours) {
+            file.settings.retention_hours = Some(hours);
+            assert!(replica.handle_cluster(now, &file));
+        }
+        shard.pass(10_000);
+        for replica in &shard.replicas {
+            assert_eq!(replica.cluster(), shard.replicas[0].cluster());
+            assert_eq!(replica.settings().retention_hours, Some(720.0));
+            assert!(replica.cluster().revision <= 4);
+        }
+    }
+}

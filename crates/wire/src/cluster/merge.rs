@@ -10,7 +10,7 @@
 //! | which of a shard's replicas the other shards can find | the shard's `heard_of` | that shard, with a move |
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
-//! | the settings | the `revision` | the operator who edits them |
+//! | the settings | the `revision` | the operator who edits them, or a replica that [breaks a tie](Cluster::with_tie_broken) |
 //!
 //! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
 //! It may even be given a seat, by a lie or by a move that crossed the removal. It then stays listed at
@@ -40,7 +40,7 @@ impl Cluster {
         self.revision == 1 && self.moves() == 0 && self.machine_versions.keys().all(has_seat)
     }
 
-    /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
+    /// A hash of all the counters. Copies with the same digest differ at most by a tie in their settings.
     pub fn digest(&self) -> u64 {
         let generations = self.shards.iter().flat_map(|shard| &shard.seats).map(|it| it.generation);
         let versions = self
@@ -166,6 +166,28 @@ impl Cluster {
         // Two copies that are each within bounds may not be so together.
         let merged = Some(self.merged(other)).filter(|merged| merged != self);
         merged.map(|merged| merged.check_bounds().map(|()| merged)).transpose()
+    }
+
+    /// If a peer's copy has other settings under the same revision, the next revision, which ends that.
+    ///
+    /// Nothing tells which settings are the later. Those win that keep more history, or else are
+    /// `strict`, and every replica picks the same.
+    pub fn with_tie_broken(&self, other: &Self) -> Option<Self> {
+        if self.revision != other.revision || !self.may_be_tied() || self.settings == other.settings
+        {
+            return None;
+        }
+        let rank = |it: &&Self| {
+            let hours = it.settings.retention_hours.unwrap_or(f64::INFINITY);
+            (hours.to_bits(), it.settings.strict, it.settings.to_stored())
+        };
+        let settings = std::cmp::max_by_key(self, other, rank).settings.clone();
+        Some(Self { revision: self.revision.checked_add(1)?, settings, ..self.clone() })
+    }
+
+    /// Whether another copy may have reached this revision by another edit, or by a move of version 17.
+    pub fn may_be_tied(&self) -> bool {
+        self.revision > 1
     }
 
     /// What `machine` goes by when it is started with the file `given`, and already knows this one.
