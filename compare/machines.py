@@ -18,7 +18,7 @@ import sys
 import tempfile
 import time
 from pathlib import Path
-from typing import Any
+from typing import Any, TextIO
 
 from climb import REST_S_PER_MILLION_WALLETS, scored_classes
 from harness import Result, words
@@ -36,14 +36,23 @@ class Meeting:
         if self.is_first:
             with socket.create_server(("", MEETING_PORT)) as listener:
                 listener.settimeout(PATIENCE_S)
-                self.lines = [listener.accept()[0].makefile("rw") for _ in hosts[1:]]
+                self.lines = [self.line(listener.accept()[0]) for _ in hosts[1:]]
             return
         for _ in range(PATIENCE_S * 10):
             with contextlib.suppress(OSError):
-                self.lines = [socket.create_connection((hosts[0], MEETING_PORT)).makefile("rw")]
+                self.lines = [self.line(socket.create_connection((hosts[0], MEETING_PORT)))]
                 return
             time.sleep(0.1)
         sys.exit(f"{hosts[0]} does not answer")
+
+    @staticmethod
+    def line(connection: socket.socket) -> TextIO:
+        """A step may take any time, so only probes can tell that a machine has died."""
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, PATIENCE_S * 1000)
+        return connection.makefile("rw")
 
     def tell(self, value: Any) -> Any:
         """Gives every machine the first one's value."""

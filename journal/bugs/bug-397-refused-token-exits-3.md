@@ -1,11 +1,13 @@
-# Bug 397: a refused token exits with 3 (open)
+# Bug 397: a refused token exited with 3
 
 **Found by** an independent tester of the operator's tools (a model).
 
-**How it showed.** `wallet show` and other commands exit with 3 for a refused token, where the guide says 1.
+**How it showed.** `wallet show` and other commands exited with 3 for a refused token, where the guide says 1.
 
-**Cause.** `exit::report` takes every lasting refusal for a "no", unless it concerns a transfer.
+**Cause.** `exit::report` took every lasting refusal for a "no", unless it concerned a transfer.
 
-**No fix has been tried.** It is one line, but five tests expect the 3, and the change needs an upgrade step.
+**Fix.** A token that is unknown, lacks the scope or is tied to other wallets gives 1.
 
-**Test.** `a_refused_token_exits_as_the_guide_says` is expected to fail.
+**Cost.** A script that relied on the 3 must change.
+
+**Test.** `a_refused_token_exits_as_the_guide_says`.

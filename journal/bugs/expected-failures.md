@@ -4,7 +4,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 
 | known issue | kind | tests |
 |---|---|---|
-| [A refused token exits with 3](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 397](bug-397-refused-token-exits-3.md) | `a_refused_token_exits_as_the_guide_says` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` |

@@ -11,7 +11,7 @@ use crate::output::{RED, note};
 pub const HELP: &str = "\
 Exit codes:
   0  done
-  1  it could not be done
+  1  it could not be done, as when the token is refused
   2  the command line is wrong
   3  the answer is no: rejected, refunded, reverted, refused for a lasting reason, or a failed check
   4  the outcome is unknown: send it again under the same key, or look it up
@@ -77,8 +77,13 @@ pub fn report(error: &anyhow::Error) -> Exit {
         return Exit::No;
     }
     let Some(cause) = cause else { return Exit::Failed };
+    let is_about_token = matches!(
+        cause.refusal(),
+        Some(Refusal::Unauthenticated | Refusal::Forbidden(_) | Refusal::OutOfRange(_))
+    );
     match (&cause.kind, cause.effect) {
         (_, Effect::Unknown) => Exit::Unknown,
+        (_, Effect::None) if is_about_token => Exit::Failed,
         (ErrorKind::Refused(_), Effect::None) if cause.retry_after().is_some() => Exit::NotNow,
         (ErrorKind::Refused(_), Effect::None) if !error.is::<NoVerdict>() => Exit::No,
         (_, Effect::None) => Exit::Failed,

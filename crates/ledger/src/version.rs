@@ -45,7 +45,7 @@ impl Versions {
 /// `versions 17 to 18`, or with `{:#}` only `17 to 18`.
 impl fmt::Display for Versions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self { oldest, newest }, are_several) = (self, self.oldest < self.newest);
+        let (Self { oldest, newest }, are_several) = (self, self.oldest != self.newest);
         if !f.alternate() {
             f.write_str(if are_several { "versions " } else { "version " })?;
         }

@@ -29,7 +29,9 @@ pub struct Args {
 }
 
 fn assignment(text: &str) -> Result<(String, u64)> {
-    let (name, value) = text.split_once('=').context("write NAME=VALUE")?;
+    let (name, value) = text.split_once('=').with_context(|| {
+        format!("write {text}=VALUE to change it, or --reset {text} to reset it")
+    })?;
     let name = changeable(name.trim())?;
     let value = value.trim().parse().context("the value must be a whole number")?;
     Settings::default().with_override(&name, value).map_err(anyhow::Error::msg)?;

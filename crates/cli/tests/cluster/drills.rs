@@ -26,6 +26,7 @@ async fn the_cascade_reverts_every_dependent(layout: &str) {
     let count = |name: &str| report[name].as_u64().unwrap();
     assert_eq!(count("reverted_roots") + count("reverted_dependents"), 360);
     assert_eq!(count("shards_touched"), 4);
+    assert!(report["unrelated_usual_p99_ms"].as_f64() > Some(0.0), "{report}");
 }
 
 in_both_layouts!(the_hot_merchants_backlog_stops_at_the_window, "", "--shards 4 --machines 6");

@@ -25,6 +25,11 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
         assert!(why.contains(&both), "{why}");
     }
 
+    let hello = Hello { versions: Versions { oldest: 18, newest: 3 }, ..Raw::hello(cluster, NODE) };
+    let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
+    let why = raw.greet(&hello).await.unwrap().unwrap_err();
+    assert!(why.contains("not 18 to 3"), "{why}");
+
     dev.kill(NODE).await;
     let (dir, identity) = (dev.dir_of(NODE), "Tollgate data folder, format 99\nwho knows");
     let signed = format!("{identity}\n{:016x}\n", xxh3_64(identity.as_bytes()));

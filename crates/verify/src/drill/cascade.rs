@@ -65,7 +65,7 @@ pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Re
     mix.among.retain(|&shard| shard != VICTIM);
     let before = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     let unrelated = trial.offer(&crowd, &mix).await?;
-    sleep(Duration::from_secs(sized(small, 5, 0))).await;
+    sleep(Duration::from_secs(sized(small, 5, 3))).await;
     let usual_until_us = trial.context.clock.now_us().saturating_sub(unrelated.start_us);
 
     trial.strand_leader(VICTIM).await?;
