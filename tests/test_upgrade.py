@@ -158,7 +158,7 @@ def test_after_finalizing_the_old_program_is_refused_and_discards_nothing(
                 assert "gateway at 127." in new.refusal(3, "upgrade", "finalize")
                 reader = new.run("token", "create", "reader", "--scopes=read").strip()
                 assert "admin" in new.refusal(
-                    3, "upgrade", "finalize", "--cut-off-clients", f"--token={reader}"
+                    1, "upgrade", "finalize", "--cut-off-clients", f"--token={reader}"
                 )
                 new.run("upgrade", "finalize", "--cut-off-clients")
                 wait_until("it is cut off", lambda: "it was turned away" in new.logs())
