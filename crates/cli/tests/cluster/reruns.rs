@@ -48,7 +48,11 @@ async fn a_backup_an_export_and_a_restore_that_were_killed_can_be_run_again() {
 
 #[tokio::test]
 async fn an_export_without_a_start_brings_forgotten_history_forward_with_its_asset() {
-    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(0.003)).await;
+    let dev = Dev::start_with(1, 1, |config| {
+        config.settings.retention_hours = Some(0.003);
+        config.secure = true;
+    })
+    .await;
     let (kept, alice, bob) =
         (TempDir::new().unwrap(), dev.wallet(0, 1 << 30).await, dev.wallet(0, 0).await);
     let (root, quiet) = (kept.path(), dev.unopened(0));
@@ -65,7 +69,13 @@ async fn an_export_without_a_start_brings_forgotten_history_forward_with_its_ass
 
     Backup::take(&dev.client, &root.join("backup")).await.unwrap();
     run(root, "export kept --from backup --until 2100-01-01").await.says(0, "");
-    dev.run(&format!("export {}/live --until 2100-01-01", root.display())).await.says(0, "");
+    // The wallets take several pages.
+    dev.client.open((900_000..910_000).filter_map(WalletId::new)).await.unwrap();
+    let reader = dev.run("token create reader --scopes read --json").await.json();
+    let reader = reader["token"].as_str().unwrap();
+    dev.run(&format!("export {}/live --until 2100-01-01 --token {reader}", root.display()))
+        .await
+        .says(0, "");
     for name in ["kept", "live"] {
         let (rows, mut sums) = (rows(&root.join(name).join("history.csv")), BTreeMap::new());
         add(&mut sums, &rows, "wallet", "change");
