@@ -12,6 +12,14 @@ A second tester showed that this missed rows which another run paid between the 
 
 The first fix read only a payer's latest 250,000 events, and missed a switch after more. A run now reads on. A payer may have billions of events, so it reads the payees' histories at the same time, and goes by the side that ends first.
 
+A third tester found three more faults.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A corrected payer paid the payee twice | A payer whose last row had left was never asked | A due row's payee is asked for a payment with its key and amount. That misses one which is older than a page of its history, has another amount, or is hidden from a tied token |
+| `288e0d4b` could not finish a payroll of this release | It takes a longer reference for another file's | The longer reference begins with version 18 |
+| A sound payroll exited with 3 under a retention | The shard forgot between two pages of history | That ends the history |
+
 **Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.

@@ -1,7 +1,7 @@
 //! Statements, past balances, and the events of a period.
 
 use futures::{Stream, stream};
-use tollgate_ledger::{Period, ShardId, Span, WalletId};
+use tollgate_ledger::{Period, ShardId, Span, Version, WalletId};
 use tollgate_wire::{Order, Reply, Request, Statement, StatementQuery};
 
 use crate::{Client, Error};
@@ -42,6 +42,14 @@ impl Client {
     pub async fn span(&self, shard: ShardId, period: Period) -> Result<Span, Error> {
         match self.insist(shard, Request::Span(period)).await? {
             Reply::Span(span) => Ok(span),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// The version that is active on a shard.
+    pub async fn active_version(&self, shard: ShardId) -> Result<Version, Error> {
+        match self.insist(shard, Request::Status).await? {
+            Reply::Status(status) => Ok(status.versions.stage.active),
             _ => Err(Error::wrong_reply()),
         }
     }

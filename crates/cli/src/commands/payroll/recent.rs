@@ -153,11 +153,44 @@ impl Recent {
     }
 }
 
-fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
+/// A wallet's events, newest first. They end early if the shard forgets the rest meanwhile.
+pub fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
     let all = Period { from_ms: None, to_ms: None };
-    client.statement_pages(StatementQuery::new(wallet, all, Order::Newest))
+    until_forgotten(client.statement_pages(StatementQuery::new(wallet, all, Order::Newest)))
+}
+
+fn until_forgotten<T>(
+    pages: impl Stream<Item = Result<T, Error>>,
+) -> impl Stream<Item = Result<T, Error>> {
+    pages.take_while(|page| {
+        let refusal = page.as_ref().err().and_then(Error::refusal);
+        std::future::ready(!matches!(
+            refusal,
+            Some(Refusal::Forgotten(..) | Refusal::ForgottenTime)
+        ))
+    })
 }
 
 fn is_sought(transfer: &Transfer, sought: &Sought) -> bool {
     transfer.leg().is_none() && transfer.payee().is_some_and(|payee| sought.contains(&payee))
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_client::{Effect, ErrorKind};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_history_that_is_forgotten_meanwhile_has_only_ended() {
+        let read = |end: Refusal| {
+            until_forgotten(stream::iter([
+                Ok(1),
+                Err(Error { kind: ErrorKind::Refused(end), effect: Effect::None }),
+            ]))
+            .try_collect::<Vec<_>>()
+        };
+        assert_eq!(read(Refusal::Forgotten(9, 1, 0)).await.unwrap(), [1]);
+        assert!(read(Refusal::Unauthenticated).await.is_err());
+    }
 }

@@ -157,3 +157,23 @@ async fn a_row_whose_key_was_cancelled_or_renamed_is_paid_only_when_told_to() {
     firm.pay("key,to,amount\ninv,900001,5\n", "--pay-ambiguous").await.says(0, "paid now: 1 row");
     firm.pay("key,to,amount\ninv,900001,5\n", "").await.says(0, "paid earlier: 1 row");
 }
+
+#[tokio::test]
+async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
+    let (dev, file) = (Dev::start(2, 1).await, File::new());
+    dev.run("wallet open 10-12 900001 900002").await.says(0, "");
+    for payer in 10..=12 {
+        dev.run(&format!("issue --to {payer} --amount 100 --key funds")).await.says(0, "");
+    }
+    let pay = async |[first, second]: [u64; 2], flags: &str| {
+        let text = format!("from,to,amount\n{first},900001,10\n{second},900002,20\n");
+        dev.run(&file.pay(&text, flags)).await
+    };
+    pay([10, 11], "--key jan").await.says(0, "");
+    for payers in [[10, 12], [10, 10], [12, 12]] {
+        pay(payers, "--key jan").await.says(3, "11:jan.to900002 has paid");
+    }
+    assert_eq!(finals(&dev, 2).await, [10, 20]);
+    pay([10, 12], "--key jan --pay-ambiguous").await.says(0, "paid now: 1 row");
+    pay([12, 12], "--key feb").await.says(0, "paid now: 2 rows");
+}
