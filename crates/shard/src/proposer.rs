@@ -172,7 +172,7 @@ impl Proposer {
         self.blocked = log.is_handing_over();
         let before = self.in_flight.len();
         while self.next_wake().is_some_and(|due| due <= cx.now) {
-            let mut round = self.queued.drain(..self.queued.len().min(ROUND_OPS_MAX));
+            let mut round = self.queued.drain(..with_whole_acts(&self.queued, ROUND_OPS_MAX));
             while let count @ 1.. = ops_in_entry(round.as_slice()) {
                 let has_witness = round.as_slice()[..count].iter().any(Op::is_witness);
                 let ops = round.by_ref().take(count);
@@ -225,7 +225,14 @@ fn ops_in_entry(ops: &[Op]) -> usize {
         work += op.work();
         work > ENTRY_WORK_MAX
     };
-    ops.iter().position(overflows).map_or(ops.len(), |count| count.max(1))
+    ops.iter().position(overflows).map_or(ops.len(), |count| with_whole_acts(ops, count.max(1)))
+}
+
+/// So many of `ops`, or a few more, so that the record of an act never commits without the act.
+fn with_whole_acts(ops: &[Op], count: usize) -> usize {
+    let precedes_act =
+        |op: &Op| matches!(op, Op::Act(_) | Op::TrimGrants(..) | Op::Limit(..) | Op::Setbacks(..));
+    (count..ops.len()).find(|&end| !precedes_act(&ops[end - 1])).unwrap_or(ops.len())
 }
 
 /// Merges the witness ops of one entry into the first of them, so each commit is still noted ahead
@@ -264,6 +271,13 @@ fn pack_witnesses(ops: impl ExactSizeIterator<Item = Op>) -> Vec<Op> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_act_shares_its_entry_with_its_record() {
+        let mut ops = vec![Op::Forget(1); ENTRY_WORK_MAX - 1];
+        ops.extend([Op::Act("set".into()), Op::Set(Vec::new()), Op::Forget(2)]);
+        assert_eq!(ops_in_entry(&ops), ENTRY_WORK_MAX + 1);
+    }
 
     #[test]
     fn thrift_delays_no_awaited_round_and_none_beyond_a_quarter_of_the_cap_on_age() {
