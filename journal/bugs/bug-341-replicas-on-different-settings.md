@@ -39,6 +39,12 @@ Putting the settings into the digest would have made every digest differ from th
 
 **Test.** `two_files_with_one_revision_end_as_the_one_that_keeps_more`.
 
+## An ignored edit came back
+
+Another tester edited a copy that had missed a move. Every machine ignored it, but the next `move` merged it by its revision, and so shortened the retention. Commands that move seats now drop such an edit as a start does. A machine with an empty folder that hears no peer cannot know of the move, and still takes the edit.
+
+**Test.** `a_move_spreads_no_edit_that_a_start_would_ignore`.
+
 ## Unreadable settings
 
 Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on books with garbled settings, and panicked. A running replica stops before such an entry, but the replay at its next start applied it unread. The replay now stops there too, and a copy from a peer is checked. For a while the replica fell back on its file instead, which could have made it lead by other rules than its shard's.

@@ -190,6 +190,15 @@ impl Cluster {
         self.revision > 1
     }
 
+    /// This operator's copy with the settings of the one that is `known` to a machine, unless its own count.
+    /// An edit of a copy that had missed a move may as well have missed other edits.
+    #[must_use]
+    pub fn without_edit_ignored_by(&self, known: &Self) -> Self {
+        let is_ignored = self.revision == known.revision || self.moves() < known.moves();
+        let Self { revision, settings, .. } = if is_ignored { known } else { self };
+        Self { revision: *revision, settings: settings.clone(), ..self.clone() }
+    }
+
     /// What `machine` goes by when it is started with the file `given`, and already knows this one.
     ///
     /// Edited addresses are taken. That of `machine` itself gets a new version, so that it spreads.
@@ -208,11 +217,7 @@ impl Cluster {
         if (given.revision, given.moves()) < (self.revision, self.moves()) {
             return Ok(self.merged(given));
         }
-        let mut next = given.merged(self);
-        // An edit of a copy that had missed a move may as well have missed other edits.
-        if given.revision == self.revision || given.moves() < self.moves() {
-            (next.revision, next.settings) = (self.revision, self.settings.clone());
-        }
+        let mut next = given.without_edit_ignored_by(self).merged(self);
         let mut is_readdressed = next.machine(machine) != self.machine(machine);
         for node in self.nodes() {
             let [old, new] = [self, &next].map(|file| file.placement(node).expect("same shape"));

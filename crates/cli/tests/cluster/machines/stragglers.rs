@@ -141,3 +141,27 @@ async fn a_webhook_stops_if_its_shard_comes_back_with_a_version_that_it_does_not
         () = refuse_every_version(listener) => panic!("cannot accept"),
     }
 }
+
+#[tokio::test]
+async fn a_move_spreads_no_edit_that_a_start_would_ignore() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    site.add_spare("d").await;
+    let mut stale = site.cluster();
+    let home = stale.shards[0].seats[1].machine.clone();
+    site.run("move 0.1 --to d").await.says(0, "Done");
+    (stale.revision, stale.settings.holds_max) = (stale.revision + 1, 7);
+    write_cluster(&site.scratch.path().join("cluster.toml"), &stale).unwrap();
+    site.run(&format!("move 0.1 --to {home}")).await.says(0, "Done");
+    assert!(!site.run("set").await.says(0, "holds_max").stdout.contains("holds_max = 7 "));
+}
+
+#[tokio::test]
+async fn until_finalizing_a_payrolls_hold_has_the_reference_of_version_17() {
+    let site = Site::before_an_upgrade(ALL).await;
+    site.run("wallet open 1 2").await.says(0, "");
+    site.run("issue --to 1 --amount 9 --key funds").await.says(0, "");
+    fs::write(site.scratch.path().join("p.csv"), "to,amount\n2,5\n").unwrap();
+    site.run("transfer --csv p.csv --from 1 --key jan").await.says(0, "paid now: 1 row");
+    assert_eq!(site.run("lookup 1:jan.hold1 --json").await.json()["reference"], "payroll");
+}
