@@ -8,6 +8,8 @@
 
 **Fix.** A period without a start gets `brought_forward` rows, with their assets. Only the books list every wallet, so a live export takes a temporary backup if anything is forgotten. Any other period reminds the waiting shards of its events, as a backup does. Bug 399 covers the rerun.
 
-**Cost.** That one case needs the `admin` scope, and room for the backup. Asking for the opening balances of the wallets in the rows would need only `read`, but would leave out every quiet wallet.
+That needed the `admin` scope, where `read` was promised. From version 18 on, a shard lists its wallets page by page instead, and the export undoes the events that each page includes.
+
+**Cost.** Such an export reads the events twice. Before version 18 it needs `admin`, and room for the backup. Asking for the opening balances of the wallets in the rows would need only `read`, but would leave out every quiet wallet.
 
 **Test.** `reruns::an_export_without_a_start_brings_forgotten_history_forward_with_its_asset`.

@@ -133,20 +133,49 @@ pub(crate) fn bring_forward(
     books: &Books,
     events: impl Iterator<Item = Result<Event>>,
 ) -> Result<()> {
-    let mut balances: BTreeMap<_, _> =
-        books.wallets().map(|(id, it)| (id, i128::from(it.balance.0))).collect();
-    for event in events {
-        if let Fact::Transfer { transfer, step, .. } = event?.fact {
-            for (wallet, change) in step.changes(&transfer).flat_map(Change::signed) {
-                *balances.entry(wallet).or_default() -= change;
+    let mut balances = Forward::default();
+    balances.add(books.wallets().map(|(id, it)| (id, it.asset, it.balance)), books.last_event());
+    let forgotten = books.horizon().forgotten();
+    for (number, event) in (forgotten + 1..).zip(events) {
+        balances.undo(number, &event?);
+    }
+    balances.write(table, forgotten)
+}
+
+/// Balances on their way back to the start of a history. Each has its asset, and the last event that it included.
+#[derive(Default)]
+pub(crate) struct Forward(BTreeMap<WalletId, (i128, Asset, u64)>);
+
+impl Forward {
+    pub fn add(
+        &mut self,
+        wallets: impl IntoIterator<Item = (WalletId, Asset, tollgate_ledger::Amount)>,
+        last_event: u64,
+    ) {
+        self.0.extend(
+            wallets
+                .into_iter()
+                .map(|(id, asset, balance)| (id, (balance.0.into(), asset, last_event))),
+        );
+    }
+
+    pub fn undo(&mut self, number: u64, event: &Event) {
+        let Fact::Transfer { transfer, step, .. } = &event.fact else { return };
+        for (wallet, change) in step.changes(transfer).flat_map(Change::signed) {
+            if let Some((balance, _, last_event)) = self.0.get_mut(&wallet)
+                && number <= *last_event
+            {
+                *balance -= change;
             }
         }
     }
-    let number = books.horizon().forgotten();
-    balances.into_iter().filter(|&(_, balance)| balance != 0).try_for_each(|(wallet, balance)| {
-        let asset = books.wallet(wallet).map(|it| it.asset);
-        write_bare(table, (wallet, balance, asset), "brought_forward", None, number)
-    })
+
+    pub fn write(self, table: &mut Table, number: u64) -> Result<()> {
+        let mut funded = self.0.into_iter().filter(|&(_, (balance, ..))| balance != 0);
+        funded.try_for_each(|(wallet, (balance, asset, _))| {
+            write_bare(table, (wallet, balance, Some(asset)), "brought_forward", None, number)
+        })
+    }
 }
 
 /// One row for each wallet that the event concerns, on one of so many shards.

@@ -4,15 +4,15 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_client::Client;
-use tollgate_ledger::{Books, Period, ShardId, Span};
-use tollgate_wire::{Refusal, durable};
+use tollgate_ledger::{Books, Event, Period, ShardId, Span, VERSION_18};
+use tollgate_wire::{Refusal, Reply, Request, durable};
 
 use crate::{
     Backup,
-    export::{Table, bring_forward, create_history, write_event},
+    export::{Forward, Table, bring_forward, create_history, write_event},
     file::unwritable,
     reminder::Reminder,
     take::{after, fetch_page},
@@ -26,9 +26,9 @@ pub struct ExportedPeriod {
     pub is_complete: bool,
 }
 
-/// Exports a period of a running cluster into `dir`. It reads no wallet, and no event of another period.
+/// Exports a period of a running cluster into `dir`.
 ///
-/// Only the books list all wallets. So if balances must be brought forward, it takes a backup into `scratch`.
+/// Before version 18 only the books list all wallets, so bringing balances forward takes a backup into `scratch`.
 pub async fn export_period(
     client: &Client,
     period: Period,
@@ -39,7 +39,13 @@ pub async fn export_period(
     let failed = |shard: ShardId| move || format!("cannot export shard {shard}");
     let span = async |shard| client.span(shard, period).await.with_context(failed(shard));
     let spans = try_join_all((0..shards).map(span)).await?;
-    if period.from_ms.is_none() && spans.iter().any(|span| span.after > 0) {
+    if period.from_ms.is_none()
+        && spans.iter().any(|span| span.after > 0)
+        && try_join_all((0..shards).map(|it| client.active_version(it)))
+            .await?
+            .iter()
+            .any(|&it| it < VERSION_18)
+    {
         let taken = Backup::take(client, scratch).await;
         let (backup, _) = taken.context(
             "cannot bring forgotten history forward, which takes a backup; a period with --since needs none",
@@ -51,20 +57,56 @@ pub async fn export_period(
     let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
     let mut table = create_history(dir)?;
     for ((shard, span), _reminder) in (0..).zip(&spans).zip(reminders) {
-        let mut cursor = after(span.after);
-        while cursor.event < span.through {
-            let page = fetch_page(client, shard, span.through, cursor)
-                .await
-                .with_context(failed(shard))?;
-            let (events, next) =
-                page.context("it no longer has the period's events").with_context(failed(shard))?;
-            for (number, event) in (cursor.event + 1..).zip(&events) {
-                write_event(&mut table, (shard, shards), number, event)?;
-            }
-            cursor = next;
-        }
+        export_span(client, &mut table, shard, span, period.from_ms.is_none())
+            .await
+            .with_context(failed(shard))?;
     }
     finish(table, &spans, dir)
+}
+
+async fn export_span(
+    client: &Client,
+    table: &mut Table,
+    shard: ShardId,
+    span: &Span,
+    is_from_start: bool,
+) -> Result<()> {
+    if is_from_start && span.after > 0 {
+        let (mut balances, mut place, mut latest) = (Forward::default(), Some(0), 0);
+        while let Some(from) = place {
+            let reply = client.insist(shard, Request::Wallets(from)).await?;
+            let Reply::Wallets { wallets, last_event, next } = reply else {
+                bail!("it sent no wallets")
+            };
+            balances.add(wallets, last_event);
+            (place, latest) = (next, last_event);
+        }
+        let undo = |number, event: &_| {
+            balances.undo(number, event);
+            Ok(())
+        };
+        each_event(client, shard, (span.after, latest), undo).await?;
+        balances.write(table, span.after)?;
+    }
+    let write =
+        |number, event: &_| write_event(table, (shard, client.shard_count()), number, event);
+    each_event(client, shard, (span.after, span.through), write).await
+}
+
+async fn each_event(
+    client: &Client,
+    shard: ShardId,
+    (start, through): (u64, u64),
+    mut take: impl FnMut(u64, &Event) -> Result<()>,
+) -> Result<()> {
+    let mut cursor = after(start);
+    while cursor.event < through {
+        let page = fetch_page(client, shard, through, cursor).await?;
+        let (events, next) = page.context("it no longer has the period's events")?;
+        (cursor.event + 1..).zip(&events).try_for_each(|(number, event)| take(number, event))?;
+        cursor = next;
+    }
+    Ok(())
 }
 
 impl Backup {

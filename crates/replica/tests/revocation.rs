@@ -212,6 +212,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Pages { .. }
         | Request::Keep { .. }
         | Request::Lots
+        | Request::Wallets(_)
         | Request::Grant(_)
         | Request::Grants
         | Request::GrantWithin(_)
@@ -255,6 +256,7 @@ fn requests() -> Vec<Request> {
         Request::Pages { checkpoint: 1, from: 0 },
         Request::Keep { backup: 1, after: 0 },
         Request::Lots,
+        Request::Wallets(0),
         grant("planted", &Scope::ALL),
         Request::Grants,
         Request::GrantWithin(Box::new((

@@ -304,6 +304,7 @@ impl Leader {
             | Request::Statement(_)
             | Request::Feed { after: None, .. }
             | Request::Lots
+            | Request::Wallets(_)
             | Request::Span(_)
             | Request::Grants
             | Request::TokenLimits

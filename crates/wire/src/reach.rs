@@ -51,6 +51,7 @@ impl Request {
             | Self::Checkpoint(_)
             | Self::CutFrom { .. }
             | Self::Span(_)
+            | Self::Wallets(_)
             | Self::Lots => check_all(read),
             Self::Pages { .. }
             | Self::Keep { .. }

@@ -57,6 +57,14 @@ pub enum Reply {
     AdminActs(Vec<AdminAct>),
     Statement(Box<Statement>),
     Span(Span),
+    Wallets {
+        /// Each with its asset and its final balance.
+        wallets: Vec<(WalletId, Asset, Amount)>,
+        /// The last event that those balances include.
+        last_event: u64,
+        /// Where the next page begins, if there is one.
+        next: Option<u32>,
+    },
 }
 
 /// How far a transfer has got.

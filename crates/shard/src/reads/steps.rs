@@ -29,6 +29,11 @@ impl Reads {
                 return self.step(cx, speculation, Step { permit, task, events: Vec::new() }, cost);
             }
             Request::Lots => return cuts::read_lots(cx.now, speculation, cost).map(Some),
+            Request::Wallets(from) => {
+                *cost += BULK_COST;
+                let (wallets, next) = books.page_of_wallets(from);
+                return Ok(Some(Reply::Wallets { wallets, last_event: books.last_event(), next }));
+            }
             Request::TokenLimits => {
                 *cost += BULK_COST;
                 return Ok(Some(Reply::TokenLimits(books.token_limits().clone())));
