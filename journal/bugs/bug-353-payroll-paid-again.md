@@ -20,6 +20,6 @@ A third tester found three more faults.
 | `288e0d4b` could not finish a payroll of this release | It takes a longer reference for another file's | The longer reference begins with version 18 |
 | A sound payroll exited with 3 under a retention | The shard forgot between two pages of history | That ends the history |
 
-**Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000.
+**Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000. A rerun of a payroll with `--key` also reads a page of each due payee's history.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId};
+use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Order, Refusal, StatementQuery};
 
 use super::{
@@ -79,31 +79,43 @@ impl Payroll {
     /// Only a payee's history leads to a payer that has left the file. This finds the payments among
     /// its latest events that have a due row's key and amount, and come from such a payer's hold.
     async fn paid_by_removed_payers(&self, client: &Client) -> Result<Vec<Transfer>> {
-        let search = async |row: &Row| {
-            let lines = match pin!(history(client, row.payee())).try_next().await {
+        let search = async |(payee, rows): (WalletId, Vec<&Row>)| {
+            let lines = match pin!(history(client, payee)).try_next().await {
                 Ok(page) => page.map_or_else(Vec::new, |it| it.lines),
                 Err(error) => match error.refusal() {
                     Some(Refusal::NotFound | Refusal::OutOfRange(_)) => Vec::new(),
                     _ => return Err(without_effect(error).into()),
                 },
             };
-            let is_rows = |it: &Transfer| {
-                it.capture().is_some()
-                    && !self.payers.contains_key(&it.id.wallet)
-                    && (it.kind, it.amount) == (row.payment.kind, row.payment.amount)
-                    && (0..TRIES_AHEAD)
-                        .any(|failed| keys::of_try(&row.payment.id.key, failed) == it.id.key)
-            };
-            Ok(Vec::from_iter(lines.into_iter().filter_map(|line| match line.event.fact {
-                Fact::Transfer { transfer, step: Step::Completed | Step::Credited, .. } => {
-                    Some(transfer).filter(is_rows)
+            let mut found = Vec::new();
+            for line in lines {
+                if let Fact::Transfer { transfer, step: Step::Completed | Step::Credited, .. } =
+                    line.event.fact
+                    && transfer.capture().is_some()
+                    && transfer.payee() == Some(payee)
+                    && !self.payers.contains_key(&transfer.id.wallet)
+                {
+                    found.push(transfer);
                 }
-                _ => None,
-            })))
+            }
+            if !found.is_empty() {
+                let mut sought = HashSet::new();
+                for Row { payment, .. } in rows {
+                    sought.extend(
+                        (0..TRIES_AHEAD)
+                            .map(|it| (keys::of_try(&payment.id.key, it), payment.amount)),
+                    );
+                }
+                found.retain(|it| sought.contains(&(it.id.key.clone(), it.amount)));
+            }
+            Ok(found)
         };
         let count =
             if self.rows.iter().any(Row::is_paid) { usize::MAX } else { PAYEES_ASKED_AT_FIRST };
-        let due = self.rows.iter().filter(|row| row.is_due()).take(count);
+        let mut due = HashMap::<_, Vec<_>>::new();
+        for row in self.rows.iter().filter(|row| row.is_due()).take(count) {
+            due.entry(row.payee()).or_default().push(row);
+        }
         stream::iter(due).map(search).buffer_unordered(PAYEES_AT_ONCE).try_concat().await
     }
 
