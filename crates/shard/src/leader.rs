@@ -29,7 +29,7 @@ use crate::{
     holds::{self, HoldRequests},
     inflight::Need,
     peer::{
-        Disagreement, Frame, LinkMessage, Peers,
+        Disagreement, Frame, Intake, LinkMessage, Peers,
         message::{FundingItem, Item, OfferItem, RefundItem},
     },
     proposer::Proposer,
@@ -74,6 +74,7 @@ pub struct Leader {
     tick_at: Instant,
     /// Set while something has happened that the next poll must look at.
     stirred: Option<Instant>,
+    intake: Intake,
 }
 
 /// Its beginning and end, and what the replica may set and ask.
@@ -114,6 +115,7 @@ impl Leader {
             wall_ms,
             tick_at: now,
             stirred: Some(now),
+            intake: Intake::new(now),
         }
     }
 
@@ -510,6 +512,12 @@ impl Leader {
 /// Messages from other shards.
 impl Leader {
     pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
+        if let Some(message) = self.intake.admit(from, message) {
+            self.take_message(cx, from, message);
+        }
+    }
+
+    fn take_message(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
         let (peer, has_lease) = (from.shard, self.has_lease(cx.now));
         let reaction = self.commons.peers.get_mut(peer).receive(cx, from.seat, message, has_lease);
         let Some(reaction) = reaction else { return };
@@ -861,6 +869,10 @@ impl Leader {
         log: &mut dyn Log,
         sums: &dyn Sums,
     ) -> bool {
+        self.intake.note_poll(cx.now);
+        while let Some((from, message)) = self.intake.next() {
+            self.take_message(cx, from, message);
+        }
         self.polled_at = cx.now;
         self.wall_ms = wall_ms;
         self.commons.tokens.set_clock(cx.now, wall_ms);
@@ -900,6 +912,7 @@ impl Leader {
     pub fn next_wake(&self) -> Instant {
         let timers = [
             self.stirred,
+            self.intake.next_wake(),
             self.commons.speculation.next_unwind(self.polled_at),
             self.commons.speculation.next_expiry(),
             self.transfers.next_wake(self.polled_at),

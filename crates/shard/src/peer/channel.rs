@@ -4,7 +4,6 @@
 
 use std::{
     collections::VecDeque,
-    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -16,12 +15,12 @@ use super::message::ChannelItem;
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most reports that wait for their returns to commit. A later one covers the earlier.
 const REPORTS_MAX: usize = 64;
-/// How many old receipts the new links from all other shards together put before a leader at once,
-/// and the least that each may. A leader takes a frame in one turn, and must not miss its heartbeats.
-const OPENING_RECEIPTS_MAX: u64 = 8_192;
-const OPENING_RUN_MIN: u64 = 256;
-/// Each run costs a round trip and a commit, so a backlog that would need more goes in longer runs.
-const OPENING_RUNS_MAX: u64 = 100;
+/// About how many old receipts a leader sends or takes in one turn, since it must not miss its heartbeats.
+/// A new link carries them in runs, which are each peer's share of that, or else this long.
+pub(super) const RECEIPTS_PER_TURN: u64 = 8_192;
+pub(super) const OPENING_RUN_MIN: u64 = 256;
+/// So many runs go ahead of the reports that a backlog takes no more round trips and commits than this.
+const OPENING_TRIPS_MAX: u64 = 8;
 
 /// The two ends of a channel differ on the receipts so far.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,8 +35,9 @@ pub(crate) struct ChannelEnd {
     queued: u64,
     reported: u64,
     returned: u64,
-    /// The last of our receipts that was written before the present link opened, and how many were
-    /// unreported then.
+    /// Of the receipts that were written before the present link opened: the last that a frame has
+    /// carried, the last of all, and how many were unreported then.
+    resent: u64,
     opened_with: u64,
     opening_backlog: u64,
     /// The peer's reports that cover a return which has not committed here.
@@ -62,6 +62,7 @@ impl ChannelEnd {
             queued: sent,
             reported: channel.settled(),
             returned: 0,
+            resent: 0,
             opened_with: 0,
             opening_backlog: 0,
             reports: VecDeque::new(),
@@ -104,16 +105,41 @@ impl ChannelEnd {
 
     /// A new link must carry every unreported receipt again.
     pub(super) fn rewind(&mut self, channel: &Channel) {
-        (self.queued, self.opened_with) = (self.reported, channel.sent.sequence);
+        (self.resent, self.opened_with) = (self.reported, channel.sent.sequence);
+        self.queued = self.opened_with;
         self.opening_backlog = self.opened_with.saturating_sub(self.reported);
     }
 
-    /// Those of them that wait until the peer has reported more. Any report counts, since one that
+    /// The next run of them, as far as the peer's reports allow. Any report counts, since one that
     /// waits for a return may be waiting for the peer's own withheld receipts.
-    pub(super) fn withheld(&self, shards: u16) -> RangeInclusive<u64> {
-        let share = (OPENING_RECEIPTS_MAX / u64::from(shards)).max(OPENING_RUN_MIN);
-        let run = share.max(self.opening_backlog.div_ceil(OPENING_RUNS_MAX));
-        self.taken().1.saturating_add(run + 1)..=self.opened_with
+    fn next_run(&self, shards: u16) -> Receipts {
+        let share = (RECEIPTS_PER_TURN / u64::from(shards)).max(OPENING_RUN_MIN);
+        let ahead = RECEIPTS_PER_TURN.max(self.opening_backlog.div_ceil(OPENING_TRIPS_MAX));
+        // The peer may have had some by an earlier link, and the books drop those that it reports.
+        let after = self.resent.max(self.reported);
+        let end = self.taken().1.saturating_add(ahead).min(self.opened_with);
+        Receipts { after, through: end.clamp(after, after + share) }
+    }
+
+    pub(super) fn has_run(&self, shards: u16) -> bool {
+        let Receipts { after, through } = self.next_run(shards);
+        through > after
+    }
+
+    /// Copies that run from the books. A whole backlog would take too long for one turn.
+    pub(super) fn take_run<'a>(
+        &mut self,
+        channel: &'a Channel,
+        shards: u16,
+    ) -> impl Iterator<Item = ChannelItem> + use<'a> {
+        let Receipts { after, through } = self.next_run(shards);
+        self.resent = through;
+        let run = channel.after(after).take((through - after) as usize);
+        run.map(|it| ChannelItem::Receipt(it.receipt.clone(), true))
+    }
+
+    pub(super) fn has_resent_all(&self) -> bool {
+        self.resent >= self.opened_with
     }
 
     pub(super) fn has_unsent(&self, channel: &Channel) -> bool {
@@ -270,15 +296,20 @@ mod tests {
         assert_eq!(end.taken(), (Head::default(), 0));
     }
 
-    /// The lengths of the runs in which a new link carries this many receipts.
-    fn runs(shards: u16, backlog: u64) -> Vec<u64> {
+    /// How many of this many receipts a new link carries in each round trip.
+    fn trips(shards: u16, backlog: u64) -> Vec<u64> {
         let mut channel = Books::new(0, shards).channel(1).clone();
         let mut end = ChannelEnd::new(Instant::now(), &channel);
         channel.sent.sequence = backlog;
         end.rewind(&channel);
         let (mut runs, mut through) = (Vec::new(), Head::default());
         while through.sequence < backlog {
-            let last = backlog.min(end.withheld(shards).start() - 1);
+            while end.has_run(shards) {
+                let before = end.resent;
+                _ = end.take_run(&channel, shards);
+                assert!(end.resent - before <= 256);
+            }
+            let last = end.resent;
             runs.push(last - through.sequence);
             through.sequence = last;
             end.take_report(Report { through, last_return: 0 });
@@ -287,10 +318,10 @@ mod tests {
     }
 
     #[test]
-    fn only_a_long_backlog_goes_in_longer_runs() {
+    fn a_backlog_goes_in_short_runs_and_few_round_trips() {
         for shards in [32, 1_024] {
-            assert_eq!(runs(shards, 100_000), [1_000; 100]);
-            assert_eq!(runs(shards, 10_240), [256; 40]);
+            assert_eq!(trips(shards, 100_000), [12_500; 8]);
+            assert_eq!(trips(shards, 10_240), [8_192, 2_048]);
         }
     }
 }

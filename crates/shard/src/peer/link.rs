@@ -14,16 +14,13 @@
 //! A leader's first fence is random. Our own disks may have gone back too, and the frame may have
 //! been meant for an earlier leader of this very term.
 
-use std::{
-    ops::RangeInclusive,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::Term;
 use tollgate_wire::{Leadership, Seat};
 
-use super::message::{ChannelItem, Item};
+use super::message::Item;
 
 /// The pause between hellos. It grows each time that all the seats have been tried in vain.
 const HELLO_PAUSE: Duration = Duration::from_millis(40);
@@ -125,6 +122,8 @@ pub(crate) struct Link {
     state: State,
     /// What our next frame will carry.
     items: Vec<Item>,
+    /// Where among those the rest of the opening's receipts belong, until all have gone.
+    backlog_at: Option<usize>,
     /// About how many the last frames have had.
     usual_items: usize,
     /// Set while a frame is owed: its priority, and since when.
@@ -165,6 +164,7 @@ impl Link {
             answered: 0,
             state,
             items: Vec::new(),
+            backlog_at: None,
             usual_items: 0,
             owed: None,
             paced_as: None,
@@ -315,9 +315,26 @@ impl Link {
         }
     }
 
+    /// Keeps a place for the receipts that the link opens with. All that is sent from now on waits behind them.
+    pub(super) fn begin_backlog(&mut self) {
+        self.backlog_at = Some(self.items.len());
+    }
+
+    pub(super) fn has_backlog(&self) -> bool {
+        self.backlog_at.is_some()
+    }
+
+    /// Puts a run of them in that place, for the next frame.
+    pub(super) fn fill_backlog(&mut self, run: impl Iterator<Item: Into<Item>>, is_last: bool) {
+        let Some(at) = self.backlog_at else { return };
+        let behind = self.items.len() - at;
+        self.items.splice(at..at, run.map(Into::into));
+        self.backlog_at = (!is_last).then_some(self.items.len() - behind);
+    }
+
     /// Sends on what the last frame left behind, as far as that may go now.
     pub fn resume(&mut self, now: Instant) {
-        if self.owed.is_none() && !self.items.is_empty() {
+        if self.backlog_at.is_some() {
             self.owe_frame(now, Priority::Awaited);
         }
     }
@@ -332,6 +349,7 @@ impl Link {
     /// What was queued for a link that has ended must not follow the next one's opening.
     fn drop_items(&mut self) {
         self.items.clear();
+        self.backlog_at = None;
         self.set_owed(None);
     }
 
@@ -345,16 +363,9 @@ impl Link {
         Some(ScheduleChange { from, to: self.owed, hello_at: self.hello_at() })
     }
 
-    /// Makes the frame that is owed, once the pacer has said so. It ends before the first receipt
-    /// that is `withheld`.
-    pub(super) fn take_frame(
-        &mut self,
-        committed: u64,
-        checkpoint: u64,
-        withheld: RangeInclusive<u64>,
-    ) -> Frame {
-        let is_withheld = |item: &Item| matches!(item, Item::Channel(ChannelItem::Receipt(it, _)) if withheld.contains(&it.head.sequence));
-        let end = if withheld.is_empty() { None } else { self.items.iter().position(is_withheld) };
+    /// Makes the frame that is owed, once the pacer has said so. It ends where a backlog is to go on.
+    pub(super) fn take_frame(&mut self, committed: u64, checkpoint: u64) -> Frame {
+        let end = self.backlog_at.as_mut().map(std::mem::take);
         let State::Open { next_frame } = &mut self.state else { unreachable!("no link is open") };
         self.owed = None;
         self.usual_items = self.items.len().max(self.usual_items * 3 / 4).min(ITEMS_RESERVED_MAX);

@@ -10,6 +10,7 @@
 pub(crate) mod attendance;
 mod channel;
 mod commits;
+mod intake;
 mod keepalive;
 mod link;
 pub(crate) mod message;
@@ -43,6 +44,7 @@ use self::{
 };
 pub(crate) use self::{
     channel::{Disagreement, Receipts},
+    intake::Intake,
     link::{Frame, Priority},
 };
 pub use self::{link::LinkMessage, record::Record, seats::seal_key, table::Peers};
@@ -134,7 +136,7 @@ impl Peer {
         if planted::bug("offers-before-receipts") {
             self.link.send_all(now, priority, self.offers.opening(now));
         }
-        self.send_receipts(now, books, priority);
+        self.link.begin_backlog();
         self.link.send_all(now, priority, self.offers.opening(now));
         self.link.send_all(now, priority, self.seats.opening(books));
         self.answer_probe(now);

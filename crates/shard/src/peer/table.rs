@@ -255,8 +255,16 @@ impl Peers {
             let next = self.iter().filter_map(|peer| peer.link.hello_at()).min();
             self.pacer.set_next_hello(next);
         }
+        let mut with_more_runs = Vec::new();
         while let Some(shard) = self.pacer.next_frame(cx.now) {
             self.send_frame(cx, shard, committed, strain);
+            let peer = self.get(shard);
+            if peer.link.has_backlog() && peer.channel.has_run(cx.books.shards()) {
+                with_more_runs.push(shard);
+            }
+        }
+        for shard in with_more_runs {
+            self.get_mut(shard).link.resume(cx.now);
         }
     }
 
@@ -268,8 +276,11 @@ impl Peers {
         strain: Option<Duration>,
     ) {
         let peer = &mut self.all[usize::from(shard)];
-        let withheld = peer.channel.withheld(cx.books.shards());
-        let mut frame = peer.link.take_frame(committed, cx.books.checkpoint(), withheld);
+        if peer.link.has_backlog() {
+            let run = peer.channel.take_run(cx.books.channel(shard), cx.books.shards());
+            peer.link.fill_backlog(run, peer.channel.has_resent_all());
+        }
+        let mut frame = peer.link.take_frame(committed, cx.books.checkpoint());
         let items = &mut frame.items;
         if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..)))) {
             let sources = self.sources.tell(cx.books, shard, &mut peer.sources_told);
