@@ -25,3 +25,5 @@ The third seed's bug already had the story `no_ticket_is_given_out_that_a_held_u
 
 **Two other seeds of that run** missed the 10 s too, and lost nothing. In 982004891 and 982037870, a shard that was cut off from the others lost its leader, and the next waited in `awaits_shards`.
 That is how [bug 279](bug-279-reconciled-but-not-told.md) shows, but neither was traced to its cause.
+
+**The oracle.** A kill can keep the write that clears a disk, so `check_bad_disks` must know when one did. It first asked the product whether the disk was above suspicion, and so shared any mistake in that verdict. It now notes the standings that a replica has had since it caught up, without looking inside them, and counts the disk only if the next start reads one back. With the planted bug it fails the first story by the rule `seats`. 600 random seeds do not reach that bug.

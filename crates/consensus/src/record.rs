@@ -54,11 +54,6 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// Whether it holds evidence against its own disk.
-    pub fn is_doubted(&self) -> bool {
-        self.doubt != Doubt::None
-    }
-
     /// Whether its replica began on an empty disk, and has since neither joined its shard nor heard
     /// that the shard ever committed anything.
     pub fn is_blank(&self) -> bool {

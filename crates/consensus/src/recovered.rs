@@ -89,9 +89,9 @@ impl Recovered {
         }
     }
 
-    /// Whether the disk is intact, and its records hold no evidence against it.
-    pub fn is_above_suspicion(&self) -> bool {
-        self.disk == Disk::Intact && self.standing.as_ref().is_some_and(|it| !it.is_doubted())
+    /// The last standing among the records.
+    pub fn standing(&self) -> Option<&Standing> {
+        self.standing.as_ref()
     }
 
     /// The entries after the snapshot, as the records have them. Of a very long log, only the last.

@@ -35,7 +35,7 @@ impl World {
     /// Counts the seats on a holder's machine as bad disks until all is healed, since they may be vacated.
     pub fn contest(&mut self, id: HolderId) {
         for id in self.housemates(id) {
-            self.holders[id].doubtful = true;
+            self.holders[id].doubt();
             self.operator.contested.insert(self.holders[id].node);
         }
     }
