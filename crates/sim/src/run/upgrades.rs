@@ -12,7 +12,7 @@ use crate::{
     world::{HolderId, Layout},
 };
 
-const OLD: Versions = Versions { newest: NEW.newest - 1, ..NEW };
+pub(super) const OLD: Versions = Versions { newest: NEW.newest - 1, ..NEW };
 const NEW: Versions = Versions::OURS;
 
 impl Plan {
