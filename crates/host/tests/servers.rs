@@ -850,7 +850,12 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
     assert_eq!(servers.wallets(0), 100);
 
     // Holds still get an eighth of the pool, and each counts as eleven wallets.
-    for key in 0..20 {
+    assert_eq!(ask_for_holds(&mut servers, payer, 19, 2 * SECOND), 4);
+}
+
+/// Funds a wallet of shard 0, asks for so many holds, and says how many the shard then has.
+fn ask_for_holds(servers: &mut Servers, payer: WalletId, count: u32, gap: usize) -> u64 {
+    for key in 0..=count {
         let (kind, amount) = if key == 0 {
             (Kind::Issue, 100)
         } else {
@@ -859,8 +864,23 @@ fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
         let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
         let (transfer, after) = (Transfer::new(id, kind, Amount(amount)), Vec::new());
         servers.ask(0, 1, Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after });
-        servers.run(2 * SECOND);
+        servers.run(gap);
     }
     let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();
-    assert_eq!(leader.books().hold_count(), 4);
+    leader.books().hold_count()
+}
+
+#[test]
+fn a_burst_of_holds_overshoots_a_full_follower_only_until_its_next_report() {
+    let pools = [10_000, 10_000, 320].map(|wallets| Pools { wallets, ..Pools::default() });
+    let mut servers =
+        Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_18));
+    let payer = servers.new_wallets(0).next().unwrap();
+    for shard in [0, 1, 2, 2] {
+        servers.open_wallets(shard, 100);
+        servers.run(SECOND);
+    }
+    // Four fill it, it reports once a second, and ten come in that time.
+    let holds = ask_for_holds(&mut servers, payer, 60, SECOND / 10);
+    assert!((4..=4 + 10).contains(&holds), "{holds}");
 }

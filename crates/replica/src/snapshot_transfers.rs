@@ -575,6 +575,7 @@ mod tests {
             snapshot_transfers.handle_taken(now, 1, (1, 20), urgency);
         }
         assert_eq!(sizes.len(), 20 + window::WINDOW_PIECES);
+        assert!(sizes[20..].iter().sum::<usize>() >= 4 << 20, "{sizes:?}");
         assert!(sizes[27] > PIECE_BYTES && sizes.iter().all(|&size| size < 528 << 10), "{sizes:?}");
     }
 

@@ -124,6 +124,19 @@ stories! {
         status bob:1                            => refused, FundsPending
         pay bob carol 100 safe                  => completed
     "
+    and_one_that_came_during_the_wait_is_then_paid: "
+        fund alice 600
+        fund bob 100
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 600 instant               => tentative
+        send bob carol 700 safe
+        send bob carol 100 safe
+        heard bob:2                             => nothing
+        status bob:1                            => refused, FundsPending
+        wait 260ms
+        heard bob:2                             => completed
+    "
     a_payment_that_waits_for_a_window_keeps_its_money: "
         set window 1
         fund alice 100

@@ -326,16 +326,29 @@ async fn assert_tells_the_next_payment(dev: &Dev, mut events: Events, [from, to]
 async fn a_cursor_is_not_taken_from_a_replica_with_commits_that_its_shard_has_lost() {
     let (dev, holder, wallets @ [alice, _]) = lose_commits().await;
     let http = Http::new(&dev);
-    let shows_all = |status: &Value| {
+    let shows_both = |status: &Value| {
         let shard = &status["shards"][0];
-        let replicas = shard["replicas"].as_array().unwrap();
-        let follows = |it: &Value| it["role"] == "follower" && it["diverged"] == false;
-        let has_majority = shard["leader"].is_u64() && replicas.iter().any(follows);
-        has_majority && replicas[usize::from(holder.seat)]["diverged"] == true
+        shard["leader"].is_u64() && shard["replicas"][usize::from(holder.seat)]["diverged"] == true
     };
-    let status = until(async || http.get("/v1/status").await.ok(), shows_all).await;
-    let query = format!("wallet={alice}&cursor={}", status["cursor"].as_str().unwrap());
-    assert_tells_the_next_payment(&dev, http.events(&query).await, wallets).await;
+    let shows_all = |status: &Value| {
+        let follows = |it: &Value| it["role"] == "follower" && it["diverged"] == false;
+        shows_both(status)
+            && status["shards"][0]["replicas"].as_array().unwrap().iter().any(follows)
+    };
+    let ask = async || http.get("/v1/status").await.ok();
+    let query =
+        |status: &Value| format!("wallet={alice}&cursor={}", status["cursor"].as_str().unwrap());
+
+    // A status that shows no majority may have no place on the shard, but must then say so.
+    let first = until(ask, shows_both).await;
+    let open =
+        async || http.request(&format!("GET /v1/events?{}", query(&first))).send().await.unwrap();
+    if until(open, |it| it.status() != 503).await.status() != 410 || shows_all(&first) {
+        return assert_tells_the_next_payment(&dev, http.events(&query(&first)).await, wallets)
+            .await;
+    }
+    let status = until(ask, shows_all).await;
+    assert_tells_the_next_payment(&dev, http.events(&query(&status)).await, wallets).await;
 }
 
 #[tokio::test]
