@@ -301,7 +301,7 @@ After such a loss the shard has two histories, and the disk may have forgotten w
 - Every entry bears a random 64-bit nonce of its leader. Entries of two leaders never match, even if both had the same term.
 - Every replica keeps the *lineage* of its log, which is the first entry of each leader. So it can check a peer's last commit against its own history, even after it has dropped that part of the log.
   From version 18 it keeps only the last 256 leaders, and 16 from each seat's last known commit on. A commit in a *gap* between those is [left to the history](bugs/bug-45-lineage-grows.md#the-fix).
-  Its replica may vote, but neither skips nor copies unless its events fit. If they have been forgotten too, it stops.
+  Its replica may vote, but neither skips nor copies unless its events fit. If they have been forgotten too, it stops, unless its seat is known to have got further.
 - Replicas compare their last commits when they greet each other and before an election. A candidate gets no vote from a replica whose commits it lacks.
   A replica ignores a leader that contradicts its commits, and it stops once a majority does.
 - A replica that fetches a snapshot compares its last commit with its donor's. If their histories differ, it takes nothing and asks another.

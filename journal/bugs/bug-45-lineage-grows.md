@@ -45,10 +45,15 @@ A replica keeps the last 256 leaders, and 16 from each seat's last known commit 
   Once there is a leader it compares its events, and stops as `diverged` with its books.
 - **If the retention has forgotten those events, it stops as well.** Otherwise lost commits could be overwritten unseen.
 
-**Cost.** That last rule can stop a sound replica, which must then be emptied. It must have got 16 leaders beyond what its peers know of it, or gone back to before that, and then missed both 256 elections and a whole retention.
+**Cost.** That last rule can stop a sound replica, which must then be emptied. It must have got 16 leaders beyond what its peers know of it, and then missed both 256 elections and a whole retention.
 If two histories have each had over 256 leaders, and wrong clocks gave the lost one the higher terms, its replica may now be elected, and the others then stop as `diverged`, with all their data. That was found by reading, and not staged.
 `288e0d4b` would take a marker for a leader, so gaps begin with version 18.
 
 **Tests.** `the_lineage_stays_short_while_a_seat_is_away` was an expected failure. The tests that guarded the earlier attempts pass unchanged, but their stale commits now lie among the leaders that are kept.
 So `the_history_tells_whether_a_commit_in_a_gap_is_lost` and `a_lost_commit_in_a_gap_is_kept_although_the_history_is_forgotten_too` put one in a gap, with whole replicas.
 `a_thinned_lineage_is_bounded_and_excludes_nothing_of_its_own_history` checks the bound over 2,000 leaders.
+
+**A fault in the first version** was found by an independent tester of the core (a model), before any release. With one seat away, a second was killed just after an election, and returned 270 elections and a retention later. It stopped as `diverged`, in three runs of three.
+Its disk knew of one leader fewer than its peers had seen it reach, as in bug 129, so its commit lay just before the kept leaders. An old disk did the same.
+The last rule now spares a seat that is known to have got further in the shard's history. Such a disk would have been believed if no seat had been away, since the lineage is then trimmed beyond it.
+The test is `a_commit_in_a_gap_needs_no_history_if_its_seat_is_known_to_have_got_further`.

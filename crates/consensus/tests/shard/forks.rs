@@ -475,6 +475,27 @@ fn a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit()
     }
 }
 
+/// A disk learns of a commit only with its next write, or it may be an old one. E was never seen there.
+#[test]
+fn a_commit_in_a_gap_needs_no_history_if_its_seat_is_known_to_have_got_further() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let change_leaders = |shard: &mut Shard, count| {
+        for _ in 0..count {
+            shard.commit();
+            shard.act(shard.leader().unwrap(), |it, now| it.consensus.hand_over(now, None));
+            shard.run(ms(30));
+        }
+    };
+    shard.crash(E);
+    change_leaders(&mut shard, 60);
+    let on_disk = shard.process(C).consensus.committed();
+    change_leaders(&mut shard, 5);
+    shard.crash(C);
+    change_leaders(&mut shard, 600);
+    let peer = &shard.process(A).consensus;
+    assert_eq!([2, 4].map(|seat| peer.cannot_check(seat, on_disk)), [false, true]);
+}
+
 /// A stops before any peer has heard that it has saved a snapshot.
 #[test]
 fn a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up() {

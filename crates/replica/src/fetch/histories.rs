@@ -1,7 +1,7 @@
 //! What shows whether an asker and its donor have the same history.
 
 use serde::{Deserialize, Serialize};
-use tollgate_consensus::{Consensus, Position};
+use tollgate_consensus::{Consensus, Position, Seat};
 use tollgate_ledger::{Archive, Books, Event, Nonce, Term};
 
 /// An event that two replicas should both have, with its number, unless it has been dropped.
@@ -43,8 +43,8 @@ impl BooksEnd {
 
     /// Whether only the history can show that a replica with these books, which has `committed` this,
     /// holds nothing that its shard has lost. If that has been forgotten too, it must keep what it has.
-    pub fn needs_history(self, committed: Position, consensus: &Consensus) -> bool {
-        self.event > 0 && consensus.has_forgotten_leader_of(committed)
+    pub fn needs_history(self, seat: Seat, committed: Position, consensus: &Consensus) -> bool {
+        self.event > 0 && consensus.cannot_check(seat, committed)
     }
 
     pub fn is_forgotten_by(self, books: &Books) -> bool {
