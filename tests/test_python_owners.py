@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import threading
 import weakref
 
 import httpx
@@ -58,3 +59,20 @@ def test_a_transport_outlasts_a_loop_that_is_closed(gateway):
     ledger = AsyncClient(gateway.url, transport=httpx.AsyncHTTPTransport(), deadline_s=0)
     for _ in range(3):
         assert asyncio.run(ledger.transfer(**ORDER)).status == "completed"
+
+
+def test_calls_do_not_keep_starting_and_ending_threads():
+    """Each start and end takes a lock of OpenSSL's, which a fork would copy while it is held."""
+    threads = set()
+
+    class Noting(Wrapper):
+        def handle_request(self, request):
+            threads.add(threading.current_thread())
+            return super().handle_request(request)
+
+    with stub_gateway(lambda request: reply(outcome(request.json))) as gateway:
+        ledger = Client(gateway.url, transport=Noting(httpx.HTTPTransport()))
+        for _ in range(20):
+            ledger.transfer(**ORDER)
+    # An earlier test's abandoned request may end meanwhile, and offer its thread.
+    assert len(threads) < 5

@@ -11,3 +11,7 @@
 A transport, and any that it wraps, gets a pool for each process or loop. Copying the whole transport would split the state of a caller's subclass. The cost is the use of four private fields of httpx and httpcore, so the client now names the versions of httpcore that it needs.
 
 **Tests.** `tests/test_python_owners.py` forks while it holds the lock, and drops loops on each route.
+
+**With TLS, about one child in a thousand still hung**, as another such tester found. Each request on that route had a thread of its own, and the children stood in their first call into OpenSSL. We infer that a thread of the parent held the global lock that OpenSSL takes as a thread begins or ends. Threads are now used again. Before, 2 of 4,323 children hung in our run, and afterwards none of 16,326. The test is `test_calls_do_not_keep_starting_and_ending_threads`.
+
+A fork in the middle of another thread's TLS handshake can still copy a held lock of OpenSSL's. Plain httpx did that without Tollgate, once in about 3,000 forks beside six threads that only shook hands. Python gives no way to reach those locks.

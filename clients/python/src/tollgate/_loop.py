@@ -17,7 +17,8 @@ from time import monotonic
 from typing import Any
 from weakref import WeakKeyDictionary
 
-from ._waiting import READ_BYTES, WOULD_BLOCK, Belongings, T, start_thread
+from ._threads import start_thread
+from ._waiting import READ_BYTES, WOULD_BLOCK, Belongings, T
 
 _IN_FLIGHT_USUAL = 128
 _IN_FLIGHT_MAX = 4_096

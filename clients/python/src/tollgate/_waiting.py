@@ -8,11 +8,9 @@ Every `end` is a time of `time.monotonic`. A wait that reaches it raises `Timeou
 
 from __future__ import annotations
 
-import contextvars
 import os
 import select
 import ssl
-import threading
 import time
 import types
 from collections.abc import Callable, Collection, Coroutine, Generator
@@ -20,6 +18,8 @@ from concurrent import futures
 from socket import socket
 from typing import Any, Protocol, TypeVar
 from weakref import WeakKeyDictionary
+
+from ._threads import start_thread
 
 T = TypeVar("T")
 
@@ -126,21 +126,6 @@ def _about_to_block(
 ) -> Generator[socket | None, bool | None, bool | None]:
     """Lets `_combiner` wait for the socket instead. Gives True if it has found that readable."""
     return (yield to_read)
-
-
-def start_thread(work: Callable[[], T]) -> futures.Future[T]:
-    """Unlike an executor's thread, this one does not keep the program from ending."""
-    result: futures.Future[T] = futures.Future()
-    result.set_running_or_notify_cancel()
-
-    def run() -> None:
-        try:
-            result.set_result(work())
-        except BaseException as error:
-            result.set_exception(error)
-
-    threading.Thread(target=contextvars.copy_context().run, args=[run], daemon=True).start()
-    return result
 
 
 def _poll(sockets: Collection[socket], event: int, end: float) -> int:
