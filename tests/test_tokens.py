@@ -3,10 +3,13 @@
 import csv
 import json
 import os
+import socket
 import ssl
 import subprocess
 import time
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 import httpx
 import pytest
@@ -236,3 +239,22 @@ def test_a_tied_token_that_polls_the_status_keeps_no_checkpoint_from_others(secu
     time.sleep(1)
     tied.get("/status").raise_for_status()
     assert (root.get("/status").json()["checkpoint"] or {"number": 0})["number"] >= number
+
+
+def test_the_supervisors_own_port_takes_no_fault_without_the_root_token():
+    with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
+        commands = []
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with suppress(OSError):
+                commands.append(path.read_text(errors="replace").replace("\0", " "))
+        (gateway,) = [it for it in commands if "--dev-control" in it and str(dev.dir) in it]
+        host, port = gateway.split("--dev-control ")[1].split()[0].split(":")
+
+        def ask(request):
+            with socket.create_connection((host, int(port)), PATIENCE_S) as supervisor:
+                supervisor.sendall(f"{json.dumps(request)}\n".encode())
+                return json.loads(supervisor.makefile().readline())
+
+        fault = {"action": "heal", "shard": 0}
+        assert not any("ok" in ask(it) for it in (fault, [None, fault], ["wrong", fault]))
+        assert "ok" in ask([Secure(dev).root, fault])

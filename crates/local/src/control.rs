@@ -1,5 +1,5 @@
 //! The loopback port on which a dev cluster's gateway asks its supervisor for faults: one line of
-//! JSON in, one line out.
+//! JSON in, with the caller's token and the fault, and one line out.
 //!
 //! A web page can make a browser connect here, but what it sends begins with an HTTP request line,
 //! which is not JSON.
@@ -11,13 +11,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpStream},
     task::{AbortHandle, JoinSet},
     time::{sleep, timeout},
 };
+use tollgate_ledger::TokenHash;
+use tollgate_wire::Token;
 
 use crate::fault::Saboteur;
 
@@ -33,10 +35,11 @@ pub(crate) struct Control {
 }
 
 impl Control {
-    pub async fn listen(saboteur: Arc<Saboteur>) -> Result<Self> {
+    /// If the cluster has tokens, it obeys only the `root` one.
+    pub async fn listen(saboteur: Arc<Saboteur>, root: Option<TokenHash>) -> Result<Self> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
-        Ok(Self { address, task: tokio::spawn(serve(listener, saboteur)).abort_handle() })
+        Ok(Self { address, task: tokio::spawn(serve(listener, saboteur, root)).abort_handle() })
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -50,7 +53,7 @@ impl Drop for Control {
     }
 }
 
-async fn serve(listener: TcpListener, saboteur: Arc<Saboteur>) {
+async fn serve(listener: TcpListener, saboteur: Arc<Saboteur>, root: Option<TokenHash>) {
     let mut connections = JoinSet::new();
     loop {
         if connections.len() == CONNECTIONS_MAX {
@@ -62,19 +65,26 @@ async fn serve(listener: TcpListener, saboteur: Arc<Saboteur>) {
         };
         let saboteur = saboteur.clone();
         connections.spawn(async move {
-            let answer = match obey(&mut stream, &saboteur).await {
-                Ok(done) => json!({ "ok": done }),
-                Err(error) => json!({ "error": format!("{error:#}") }),
-            };
+            let answer = obey(&mut stream, &saboteur, root).await;
+            let answer = answer.unwrap_or_else(|error| json!({ "error": format!("{error:#}") }));
             stream.write_all(format!("{answer}\n").as_bytes()).await
         });
     }
 }
 
-async fn obey(stream: &mut TcpStream, saboteur: &Saboteur) -> Result<String> {
+async fn obey(
+    stream: &mut TcpStream,
+    saboteur: &Saboteur,
+    root: Option<TokenHash>,
+) -> Result<Value> {
     let (mut reader, mut line) = (BufReader::new(stream.take(LINE_BYTES_MAX)), String::new());
     timeout(LINE_WAIT_MAX, reader.read_line(&mut line)).await??;
-    let done = saboteur.strike(serde_json::from_str(&line).context("that is not a fault")?).await?;
+    let (token, fault): (Option<Token>, _) =
+        serde_json::from_str(&line).context("that is not a fault")?;
+    if root.is_some() && token.map(|it| it.hash()) != root {
+        return Ok(json!("unauthenticated"));
+    }
+    let done = saboteur.strike(fault).await?;
     tracing::info!("{done}");
-    Ok(done)
+    Ok(json!({ "ok": done }))
 }

@@ -134,7 +134,7 @@ impl LocalCluster {
         }
         supervisor.start_servers().await?;
         let saboteur = Arc::new(Saboteur::new(&supervisor, &client));
-        let control = Control::listen(saboteur.clone()).await?;
+        let control = Control::listen(saboteur.clone(), client.cluster().root_token()).await?;
         let mut this =
             Self { control, saboteur, supervisor, client, root_token, is_new, _ports: ports };
         this.ready().await?;
