@@ -23,3 +23,5 @@ A third tester found three more faults.
 **Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000. A rerun of a payroll with `--key` also reads a page of each due payee's history.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.
+
+**Still open.** A corrected payer is missed in the cases above. Matching any amount would stop two firms that share a payee and both say `jan`. Two runs with different kinds of key both pay if each has surveyed before the other's first payment, and no fix of that has been tried.

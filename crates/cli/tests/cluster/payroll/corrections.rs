@@ -177,3 +177,29 @@ async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
     pay([10, 12], "--key jan --pay-ambiguous").await.says(0, "paid now: 1 row");
     pay([12, 12], "--key feb").await.says(0, "paid now: 2 rows");
 }
+
+/// A known issue (bug 353).
+#[tokio::test]
+#[should_panic(expected = "both have paid")]
+async fn a_file_that_is_run_with_a_name_and_with_keys_at_once_pays_once() {
+    let (firm, other) = (Firm::new().await, File::new());
+    for amount in 1..=90 {
+        let (named, flags) =
+            (format!("to,amount\n900001,{amount}\n"), format!("--key run{amount}"));
+        let keyed =
+            other.pay(&format!("key,to,amount\nrow{amount},900001,{amount}\n"), "--from 90");
+        let (one, two) = tokio::join!(firm.pay(&named, &flags), firm.0.run(&keyed));
+        assert!(one.code != Some(0) || two.code != Some(0), "both have paid");
+    }
+}
+
+/// A known issue (bug 353).
+#[tokio::test]
+#[should_panic(expected = "both have paid")]
+async fn a_row_whose_payer_and_amount_are_both_corrected_pays_once() {
+    let firm = Firm::new().await;
+    firm.0.run("issue --to 900003 --amount 99 --asset EUR --key funds").await.says(0, "");
+    firm.pay(NAMED, "--key jan").await.says(0, "");
+    firm.0.run(&firm.1.pay("to,amount\n900001,11\n", "--from 900003 --key jan")).await;
+    assert_eq!(finals(&firm.0, 1).await, [10], "both have paid");
+}
