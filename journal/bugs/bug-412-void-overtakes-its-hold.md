@@ -1,4 +1,4 @@
-# Bug 412: a void that overtakes its hold does not stop it (open)
+# Bug 412: a void that overtook its hold did not stop it
 
 **Found by** a review of the limits that the manual states.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The shard keeps no record of a void for a hold that it does not know.
 
-**No fix has been tried.** The shard would have to log such a void, and remember it for as long as the hold's key is valid.
+**Fix.** From version 18 such a void does what a cancel does. It logs the rejection of a hold of 0 under that ID, and answers 404 once that has committed. Any authorisation with the ID is then told `cancelled`. No new kind of record was needed.
 
-**Test.** `test_a_void_that_overtakes_its_hold_leaves_nothing_held` is expected to fail. It passes if the authorisation comes first.
+**Cost.** A mistyped void uses up a key, and takes a commit. During a recovery it gets `recovering` instead.
+
+**Tests.** `a_void_that_overtakes_its_hold_leaves_nothing_held`, as a story and over HTTP. The simulator's oracle demands that each such 404 leaves the ID decided.

@@ -25,7 +25,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
-| [A void overtakes its hold](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 412](bug-412-void-overtakes-its-hold.md) | `test_a_void_that_overtakes_its_hold_leaves_nothing_held` |
 | [An ended read token can show a ticket](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` |
 | [A period differs from leader to leader until the upgrade is finalized](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
 | [A resend to an unopened wallet on another shard uses up its ID during a recovery](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 390](bug-390-resend-rejected-for-good.md) | `a_resend_to_an_unopened_wallet_on_another_shard_uses_up_no_id` |

@@ -93,6 +93,16 @@ impl From<Release> for HoldState {
 }
 
 impl Transfer {
+    /// Stands for an authorisation whose void has come first. It is only ever rejected, from version 18.
+    pub fn unseen_hold(id: TransferId) -> Self {
+        Self::new(id, Kind::Hold { expires_in_ms: Hold::LIFETIME_MS_DEFAULT }, Amount::ZERO)
+    }
+
+    #[inline]
+    pub fn is_unseen_hold(&self) -> bool {
+        self.is_hold() && self.amount.is_zero()
+    }
+
     /// Whether it is the authorisation of a hold.
     #[inline]
     pub fn is_hold(&self) -> bool {

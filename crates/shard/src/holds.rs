@@ -30,9 +30,9 @@ impl HoldRequests {
     /// Proposes the end of a hold. Gives the answer if there is nothing to end.
     pub fn void(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         commons: &mut Commons,
-        transfers: &Transfers,
+        transfers: &mut Transfers,
         permit: Permit,
         id: TransferId,
     ) -> Result<Option<Reply>, Refusal> {
@@ -45,6 +45,10 @@ impl HoldRequests {
             return match answer_idle_void(cx, transfers, &id) {
                 Err(Refusal::Expired) => {
                     self.find_late_end(cx, &id).ok_or(Refusal::Expired).map(Some)
+                }
+                Err(Refusal::NotFound) => {
+                    transfers.forestall_hold(cx, commons, permit.caller, id)?;
+                    Err(Refusal::NotFound)
                 }
                 answer => answer.map(Some),
             };
@@ -164,7 +168,8 @@ fn answer_idle_void(
         }
         return transfers.key_rules().check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
     };
-    let state = transfer.is_hold().then(|| cx.books.hold_state(id, cx.archive));
+    let state = (transfer.is_hold() && !transfer.is_unseen_hold())
+        .then(|| cx.books.hold_state(id, cx.archive));
     state.map(|state| reply(cx, transfer, status, state)).ok_or(Refusal::NotFound)
 }
 

@@ -841,7 +841,7 @@ impl Leader {
             Request::Void(id) => {
                 *cost += LOOKUP_COST;
                 self.transfers.check_load(cx, &self.commons)?;
-                return self.holds.void(cx, &mut self.commons, &self.transfers, permit, id);
+                return self.holds.void(cx, &mut self.commons, &mut self.transfers, permit, id);
             }
             Request::Freeze(id, _) if admin::is_closed(books, &self.commons.speculation, id)? => {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);

@@ -331,9 +331,34 @@ impl Transfers {
         transfer: Transfer,
     ) -> Result<(), Refusal> {
         check_transfer(cx.books, &transfer, &[])?;
+        self.use_up(cx, commons, caller, transfer)?;
+        cx.answer(caller, Ok(Reply::Done));
+        Ok(())
+    }
+
+    /// The same for a void that has found no hold, since it may have overtaken the authorisation.
+    pub fn forestall_hold(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        caller: Caller,
+        id: TransferId,
+    ) -> Result<(), Refusal> {
+        if cx.books.version() < VERSION_18 {
+            return Ok(());
+        }
+        self.use_up(cx, commons, caller, Transfer::unseen_hold(id))
+    }
+
+    fn use_up(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        caller: Caller,
+        transfer: Transfer,
+    ) -> Result<(), Refusal> {
         let id = transfer.id.clone();
         if cx.books.knows(&id, cx.archive) {
-            cx.answer(caller, Ok(Reply::Done));
             return Ok(());
         }
         if !self.inflight.contains(&id) || self.inflight.is_unaccepted(&id) {

@@ -68,7 +68,7 @@ pub async fn hold(
 /// Void a hold
 ///
 /// Releases what it has left. If it has ended already, nothing changes, and `status` says how it
-/// ended. Needs the `transfer` scope.
+/// ended. An unknown hold is a 404, and can then never be granted. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/holds/{id}/void", tag = "holds", params(HoldPath),
     responses((status = 200, description = "The hold, which is not active", body = Hold,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]

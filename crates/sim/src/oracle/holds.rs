@@ -9,7 +9,7 @@
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Transfer, TransferId,
-    WalletId,
+    VERSION_18, WalletId,
 };
 use tollgate_wire::{Answer, Balance, Refusal, Reply, Request};
 
@@ -46,6 +46,8 @@ impl<T: Copy + PartialEq> Timeline<T> {
 pub struct Holds {
     holds: HashMap<TransferId, Timeline<Option<HoldState>>>,
     wallets: HashMap<WalletId, Timeline<Restraint>>,
+    /// Since when each shard has gone by version 18.
+    upgraded: HashMap<ShardId, Tick>,
 }
 
 impl Holds {
@@ -105,6 +107,9 @@ impl Oracle {
 
     /// Follows an op that the books have just applied.
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
+        if self.truth.books(shard).version() >= VERSION_18 {
+            self.truth.holds.upgraded.entry(shard).or_insert(self.tick);
+        }
         let (tick, holds) = (self.tick, &mut self.truth.holds);
         match *op {
             Op::Post(ref transfer, _) => self.follow_debit(shard, transfer),
@@ -192,7 +197,17 @@ impl Oracle {
                 ensure!(!(is_void && is_active), "hold", "{request:?} gave {answer:?}");
                 answer.transfer.as_ref().map_or(Ok(()), |it| self.check_hold(asked, it, answer))
             }
-            (Request::Void(id), Err(Refusal::NotFound)) => self.check_state(asked, id, None),
+            (Request::Void(id), Err(Refusal::NotFound)) => {
+                let is_free = self.truth.fate(id).is_none();
+                let upgraded =
+                    self.truth.holds.upgraded.get(&self.truth.books_of(id.wallet).shard());
+                ensure!(
+                    !is_free || upgraded.is_none_or(|&it| it >= asked),
+                    "hold",
+                    "{id} can be granted after its void"
+                );
+                self.check_state(asked, id, None)
+            }
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
                 let mut pairs = wallets.iter().zip(balances);
                 pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))

@@ -159,9 +159,11 @@ impl Truth {
         self.fates.get(id)
     }
 
-    /// The fate of its ID, if that went to this very transfer.
+    /// The fate of its ID, if that went to this very transfer, or to a void that came ahead of this hold.
     pub fn fate_of(&self, transfer: &Transfer) -> Option<&Fate> {
-        self.fate(&transfer.id).filter(|fate| fate.transfer == *transfer)
+        self.fate(&transfer.id).filter(|it| {
+            it.transfer == *transfer || (transfer.is_hold() && it.transfer.is_unseen_hold())
+        })
     }
 
     /// The fate of the transfer that this is a part of, and that of the part.

@@ -1,6 +1,15 @@
 //! Holds and freezes, and their races.
 
 stories! {
+    a_void_that_overtakes_its_hold_leaves_nothing_held: "
+        fund alice 100
+        void alice:1                        => refused, NotFound
+        stop shard of alice
+        heal
+        authorise alice 60 for 9000ms as 1  => rejected, cancelled
+        void alice:1                        => refused, NotFound
+        balance alice                       => final 100
+    "
     a_payment_waits_for_what_an_earlier_final_capture_releases: "
         set window 1
         fund alice 60

@@ -100,7 +100,8 @@ impl Feeds {
 
     /// A step that was taken while a reader watched, and that no reader got.
     fn missing(&self, header: &Header, story: &Story, stories: &Stories) -> Option<&'static str> {
-        if story.earlier || story.calls.is_empty() {
+        let was_voided_first = stories.named(&story.transfer.id).any(|it| it.stands_for(story));
+        if story.earlier || story.calls.is_empty() || was_voided_first {
             return None;
         }
         let watched = |shard, known_us| {

@@ -41,7 +41,11 @@ fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
     let instant = story.calls.iter().any(|call| call.tier == Tier::Instant);
     let ours = !story.earlier && !story.calls.is_empty();
     [
-        (header.alone && !story.earlier && !ours, Rule::NeverSent, "was never sent"),
+        (
+            header.alone && !story.earlier && !ours && !story.is_early_void(),
+            Rule::NeverSent,
+            "was never sent",
+        ),
         (story.disclaimed() && story.was_seen(), Rule::NoEffect, "was disclaimed, and happened"),
         (story.was_acknowledged() && story.told_us.is_none(), Rule::Told, "was left hanging"),
         (
@@ -112,7 +116,8 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     let rivals = || namesakes().filter(|other| story.excludes(other));
     let rival_by = |whole, at_us| {
         let is_other = |call: &Call| Some(call.whole) != whole && call.sent_us <= at_us;
-        rivals().any(|rival| rival.earlier) || namesakes().flat_map(|it| &it.calls).any(is_other)
+        rivals().any(|rival| rival.earlier || rival.is_early_void())
+            || namesakes().flat_map(|it| &it.calls).any(is_other)
     };
     let is_false_conflict =
         |call: &Call| call.conflict_us.is_some_and(|at_us| !rival_by(Some(call.whole), at_us));

@@ -118,8 +118,22 @@ impl Story {
                     && !other.calls.is_empty()
                     && !self.calls.iter().any(is_sent_with)
             }
-            _ => self.transfer != other.transfer,
+            _ => {
+                self.transfer != other.transfer
+                    && !self.stands_for(other)
+                    && !other.stands_for(self)
+            }
         }
+    }
+
+    /// Whether it is what a void has left of a hold that it did not find. Histories record no voids.
+    pub fn is_early_void(&self) -> bool {
+        self.transfer.is_unseen_hold() && self.stage() == Some(Stage::Rejected)
+    }
+
+    /// Whether it is such a void, and `hold` is the authorisation that it has stopped.
+    pub fn stands_for(&self, hold: &Self) -> bool {
+        self.is_early_void() && hold.transfer.is_hold() && hold.because("cancelled")
     }
 
     /// Whether it ended without its debit ever committing.

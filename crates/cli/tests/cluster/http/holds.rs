@@ -164,3 +164,18 @@ async fn authorizing_a_hold_that_has_ended_is_no_success() {
     dev.run(&format!("hold void {alice}:cart")).await.says(0, "voided");
     dev.run(&authorize).await.says(3, "voided");
 }
+
+#[tokio::test]
+async fn a_void_that_overtakes_its_hold_leaves_nothing_held() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
+    http.post(&format!("/v1/holds/{alice}:cart/void"), "").await.problem(404, "not_found");
+    let late = http.post("/v1/holds", json!({"key": "cart", "from": alice, "amount": 60})).await;
+    has(&late.ok(), json!({"status": "rejected", "reason": "cancelled", "amount": 60}));
+    has(&http.get(&format!("/v1/holds/{alice}:cart")).await.ok(), json!({"reason": "cancelled"}));
+    has(&http.get(&format!("/v1/wallets/{alice}")).await.ok(), json!({"final": 100, "held": 0}));
+    let history = http.get(&format!("/v1/wallets/{alice}/history")).await.ok();
+    has(&history["events"][0], json!({"key": "cart", "amount": 0, "reason": "cancelled"}));
+    let kept = tempfile::TempDir::new().unwrap();
+    dev.run(&format!("backup {}/backup", kept.path().display())).await.says(0, "balanced");
+}
