@@ -674,3 +674,19 @@ fn a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked() {
     let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, resend) else { panic!("it was refused") };
     assert_eq!(answer.status, Status::Completed, "the reader has used up the ID");
 }
+
+#[test]
+fn a_closing_that_was_held_up_does_not_land_after_its_resend_was_refused() {
+    let mut shard = Shard::start();
+    let (leader, close) = (shard.leader(), Request::Close(wallet(2)));
+    shard.ask(OPERATOR, submit("there", Kind::Payment(wallet(2)), 1, Tier::Safe)).unwrap();
+    let first = shard.send(leader, THIEF, close.clone());
+    shard.answer(first).unwrap_err();
+    assert_eq!(shard.ask(OPERATOR, close.clone()), Err(Refusal::NotEmpty));
+
+    let transfer = Transfer::new("2:back".parse().unwrap(), Kind::Payment(wallet(1)), Amount(1));
+    let back = Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() };
+    shard.ask(OPERATOR, back).unwrap();
+    let late = shard.send(leader, THIEF, close);
+    assert_eq!(shard.answer(late), Err(Refusal::Undecided));
+}

@@ -161,7 +161,8 @@ impl Admin {
         cx.answer(permit.caller, Ok(reply));
     }
 
-    /// Keeps a change of settings, of joiner, of a token or of a freeze that was held up from undoing a later one.
+    /// Keeps a change of settings, of joiner, of a token or of a freeze that was held up from undoing a later one,
+    /// and a closing from landing after its resend has been refused.
     ///
     /// A client sends a request again if its first sending goes unanswered, and that sending may still
     /// arrive, long after the command has ended. So a change must be asked for twice on one connection,
@@ -188,9 +189,9 @@ impl Admin {
 
     /// Makes all who would change the same thing as `change` start over.
     #[expect(clippy::wildcard_enum_match_arm, reason = "the rest change the whole shard")]
-    fn forget_askings_about(&mut self, change: &Request) {
+    pub fn forget_askings_about(&mut self, change: &Request) {
         let subject = |it: &Request| match it {
-            Request::Freeze(wallet, _) => (Some(*wallet), None),
+            Request::Freeze(wallet, _) | Request::Close(wallet) => (Some(*wallet), None),
             Request::GrantWithin(rights) => (None, Some(rights.0.token)),
             _ => (None, None),
         };

@@ -803,6 +803,26 @@ impl Leader {
         }
     }
 
+    fn close(
+        &mut self,
+        cx: &Context,
+        permit: Permit,
+        id: WalletId,
+        cost: &mut Cost,
+    ) -> Result<Option<Reply>, Refusal> {
+        let Commons { speculation, peers, .. } = &self.commons;
+        if admin::is_closed(cx.books, speculation, id)? {
+            return Ok(Some(Reply::Done));
+        }
+        self.transfers.check_load(cx, &self.commons)?;
+        *cost += admin::closing_cost(cx.books);
+        if self.transfers.has_line(id) || !speculation.is_closable(cx.books, peers, id) {
+            return Err(Refusal::NotEmpty);
+        }
+        self.admit_change(permit.caller, Request::Close(id))?;
+        self.admin.close(cx, &mut self.commons, permit, id).map(|()| None)
+    }
+
     #[expect(clippy::wildcard_enum_match_arm, reason = "the rest only read the books")]
     fn first_step(
         &mut self,
@@ -828,15 +848,11 @@ impl Leader {
                 self.transfers.meet(cx, &mut self.commons, need);
             }
             Request::Close(id) => {
-                if admin::is_closed(books, &self.commons.speculation, id)? {
-                    return Ok(Some(Reply::Done));
+                let result = self.close(cx, permit, id, cost);
+                if result.as_ref().is_err_and(|it| *it != Refusal::Undecided) {
+                    self.admin.forget_askings_about(&request);
                 }
-                self.transfers.check_load(cx, &self.commons)?;
-                *cost += admin::closing_cost(books);
-                if self.transfers.has_line(id) {
-                    return Err(Refusal::NotEmpty);
-                }
-                self.admin.close(cx, &mut self.commons, permit, id)?;
+                return result;
             }
             Request::Void(id) => {
                 *cost += LOOKUP_COST;

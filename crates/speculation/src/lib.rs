@@ -344,15 +344,20 @@ impl Speculation {
         self.closing.contains(&id)
     }
 
-    /// Proposes to close an open wallet, unless it is frozen, or money is in it or may come back to it.
+    /// Whether a wallet is open and not frozen, and no money is in it or may come back to it.
     /// Whatever has been reported must have been proposed for settlement.
-    pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
-        let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
+    pub fn is_closable(&self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
+        books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
             && !self.freezes.contains_key(&id)
             && !books.is_frozen(id)
             && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
-            && !books.has_escrow(id, |peer| others.reported(peer));
+            && !books.has_escrow(id, |peer| others.reported(peer))
+    }
+
+    /// Proposes to close a wallet if it [can be](Self::is_closable), and says whether it has.
+    pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
+        let closable = self.is_closable(books, others, id);
         if closable {
             let lots =
                 self.overlays.get(id).map(|overlay| Vec::from_iter(overlay.lots.iter().copied()));
