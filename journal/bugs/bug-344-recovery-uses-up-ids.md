@@ -16,7 +16,7 @@
 
 **Cost.** A restore has one more step. A recovered capture may not name its hold, so its original request then gets `conflict`. The mark needs a cluster that is founded at version 18, since every replica must begin with the same books.
 
-**What remains.** A payment to an unopened wallet on another shard is refunded, as is a leg to any, and that uses up its ID. The payer's shard cannot know beforehand, so the guide has each wallet opened in its place.
+**Other shards and legs** took [a second fix](bug-390-resend-rejected-for-good.md).
 
 **What a tester found in the first fix.** The guide had all wallets opened first, which paid a leg that had come back. And two clusters from one backup share an epoch, so the first one's ticket was reverted by the second. Now no ticket decides anything during a recovery. After it, such a ticket still says `reverted` if its payment was not recovered.
 

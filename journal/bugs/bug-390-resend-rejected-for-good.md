@@ -8,4 +8,8 @@
 
 **Fix.** That of [bug 344](bug-344-recovery-uses-up-ids.md). The guide now lists every kind of request.
 
-**Test.** `nothing_uses_up_an_id_until_the_recovery_is_ended`.
+That left a payment to another shard, and any leg, which were refunded for good. So during a recovery the payer's leader now asks each payee's shard whether the wallet has been opened, before it debits anything.
+
+**Cost.** Until the recovery is ended, a payment to another shard can take one more round trip, and gets `funds_pending` while that shard is down. A leg that had come back from an unopened wallet must be left out of its resend.
+
+**Tests.** `nothing_uses_up_an_id_until_the_recovery_is_ended`, and the two after it.

@@ -29,8 +29,8 @@ use crate::{
     holds::{self, HoldRequests},
     inflight::Need,
     peer::{
-        Disagreement, Frame, Intake, LinkMessage, Peers,
-        message::{FundingItem, Item, OfferItem, RefundItem},
+        Disagreement, Frame, Intake, LinkMessage, Peers, Priority,
+        message::{FundingItem, Item, OfferItem, PayeeItem, RefundItem},
     },
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
@@ -608,6 +608,13 @@ impl Leader {
             }
             Item::Refund(RefundItem::Reply(query, paid)) => {
                 self.transfers.refunds().take_reply(query, paid)
+            }
+            Item::Payee(PayeeItem::Query(payee)) => {
+                let reply = PayeeItem::Reply(payee, books.wallet(payee).is_some());
+                self.commons.peers.get_mut(peer).link.send(now, Priority::Awaited, reply);
+            }
+            Item::Payee(PayeeItem::Reply(payee, is_opened)) => {
+                self.transfers.payees().take_reply(now, payee, is_opened)
             }
             Item::Witness(item) => self
                 .commons

@@ -11,6 +11,7 @@
 //! | `admission` | Decides a new transfer, or keeps it waiting in its wallet's line |
 //! | `inflight` | Knows the transfers under way, and answers the clients that wait for each |
 //! | `refunds` | Holds each refund to the payment that it names |
+//! | `payees` | During a recovery, asks whether a payee has been opened |
 //! | `proposer` | Gathers ops into log entries |
 //! | `peer` | Speaks to one other shard's leader: receipts, offers and reports |
 //! | `roll` | Gets every other shard's word before a payment is declined |
@@ -36,6 +37,7 @@ mod handover;
 mod holds;
 mod inflight;
 mod leader;
+mod payees;
 mod peer;
 mod proposer;
 mod read_index;

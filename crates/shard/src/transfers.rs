@@ -17,6 +17,7 @@ use crate::{
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
+    payees::Payees,
     peer::{
         Disagreement, Priority, Receipts,
         message::{ChannelItem, DelayNotice, FundingItem, FundingQuery},
@@ -37,6 +38,7 @@ pub(crate) struct Transfers {
     admission: Admission,
     inflight: InFlightTable,
     refunds: Refunds,
+    payees: Payees,
     retention: Retention,
     /// As of the last poll.
     wall_ms: u64,
@@ -59,6 +61,7 @@ impl Transfers {
             admission: Admission::new(cx.now),
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
             refunds: Refunds::new(cx.now, term),
+            payees: Payees::default(),
             retention,
             wall_ms,
             doubt_ms: 0,
@@ -83,6 +86,10 @@ impl Transfers {
 
     pub fn refunds(&mut self) -> &mut Refunds {
         &mut self.refunds
+    }
+
+    pub fn payees(&mut self) -> &mut Payees {
+        &mut self.payees
     }
 
     pub fn retention(&mut self) -> &mut Retention {
@@ -124,6 +131,7 @@ impl Transfers {
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
         self.admission.trim(cx.now);
+        self.payees.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace(cx.books));
@@ -220,6 +228,15 @@ impl Transfers {
                 }
                 Some(Ok(next)) => tally = Some(next),
             }
+        }
+        if cx.books.is_recovering()
+            && cx.books.version() >= VERSION_18
+            && !self
+                .payees
+                .are_opened(cx, commons, transfer, sender.since)
+                .map_err(Delay::Payment)?
+        {
+            return Ok(Decision::Refused(Refusal::Recovering(Reason::UnknownPayee)));
         }
         let decision = commons.proposer.take_during(&mut commons.speculation, |speculation| {
             let decision = self.admission.decide(cx, speculation, &commons.peers, submission)?;

@@ -39,7 +39,7 @@ pub(crate) enum Delay {
     Blocked(Obstacle),
     /// By a cap that passes by itself, within moments of a change of leader.
     Capped(Cap),
-    /// It is a refund, and this shard has yet to say what its payment has paid.
+    /// This shard has yet to say what the payment that it refunds has paid, or that its payee exists.
     Payment(ShardId),
 }
 

@@ -37,7 +37,8 @@ protocols!(
     Funding(FundingItem),
     Witness(WitnessItem),
     Seat(SeatItem),
-    Refund(RefundItem)
+    Refund(RefundItem),
+    Payee(PayeeItem)
 );
 
 impl Item {
@@ -150,6 +151,13 @@ pub(crate) enum RefundItem {
     Query(PaymentQuery),
     /// It says nothing of a payment that is still under way.
     Reply(PaymentQuery, Option<Paid>),
+}
+
+/// Whether a [payee](crate::payees) has ever been opened. These are from version 18.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum PayeeItem {
+    Query(WalletId),
+    Reply(WalletId, bool),
 }
 
 /// Asks what a payment has paid `payee`.

@@ -55,9 +55,7 @@ async fn nothing_uses_up_an_id_until_the_recovery_is_ended() {
     has(&http.pay("overdraft", bob, alice, 55, "safe").await, json!({"status": "rejected"}));
 }
 
-/// A known issue (bug 390).
 #[tokio::test]
-#[should_panic(expected = "the first resend has used up the ID")]
 async fn a_resend_to_an_unopened_wallet_on_another_shard_uses_up_no_id() {
     let dev = Dev::start(2, 3).await;
     let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(1));
@@ -72,6 +70,26 @@ async fn a_resend_to_an_unopened_wallet_on_another_shard_uses_up_no_id() {
     let answer = http.post("/v1/transfers", &rent).await.ok();
     assert_ne!(answer["status"], "refunded", "the first resend has used up the ID");
     has(&answer, json!({"status": "completed"}));
+}
+
+#[tokio::test]
+async fn nor_does_a_leg_to_an_unopened_wallet() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, payees) = (dev.wallet(0, 100).await, [dev.unopened(0), dev.unopened(1)]);
+    let kept = back_up(&dev).await;
+    let (_dev, http) = restore(dev, &kept).await;
+
+    let legs = payees.map(|to| json!({"to": to, "amount": 5}));
+    let split = json!({"key": "rent", "from": alice, "legs": legs, "tier": "safe"});
+    let resend = async || {
+        let send = async || http.post("/v1/transfers", &split).await;
+        until(send, |it| it.status == 409 || it.status == 200).await
+    };
+    for payee in payees {
+        resend().await.problem(409, "recovering");
+        http.post("/v1/wallets", json!({"id": payee})).await.ok();
+    }
+    has(&resend().await.ok(), json!({"status": "completed"}));
 }
 
 #[tokio::test]
