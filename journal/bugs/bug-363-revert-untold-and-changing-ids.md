@@ -12,6 +12,6 @@
 
 **What a tester found in the first fix.** If another request had taken the lost payment's ID, the leader ignored the ticket, so its `superseded` revert reached no stream. Now that is recorded too.
 
-**What remains.** The same tester found that the fix lets an ended token show a ticket that its scopes did not allow. By our reading, the same goes for its wallet ranges. The lost payment is then `reverted`, and its payer's resend no longer completes. That takes a genuine ticket, moves no money, and reverts only a payment that was really lost. A revocation erases a grant's scopes, so the leader cannot tell a former reader from a former payer. Keeping them changes the books' format, which we have not tried. Ignoring all revoked tokens would bring back the untold revert, which is worse.
+**A reader's ticket.** The same tester found that the fix let an ended token show a ticket that its scopes or its wallets had not allowed. Both are now checked. A revocation erases the scopes, so that of a token without `transfer` also ties it to no wallets, which needs no new format. A token that an earlier release revoked has no such record, and counts as a payer.
 
-**Tests.** `the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted`, `the_ticket_of_a_revoked_token_still_has_its_superseded_payment_recorded` and the expected failure `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` in `crates/replica/tests/revocation.rs`, and the test in `crates/webhook/src/message.rs`.
+**Tests.** `the_ticket_of_a_revoked_token_still_has_its_lost_payment_reverted`, `the_ticket_of_a_revoked_token_still_has_its_superseded_payment_recorded` and `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` in `crates/replica/tests/revocation.rs`, and the test in `crates/webhook/src/message.rs`.

@@ -25,6 +25,5 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
-| [An ended read token can show a ticket](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked` |
 | [A period differs from leader to leader until the upgrade is finalized](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
 | [A payroll pays twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `a_file_that_is_run_with_a_name_and_with_keys_at_once_pays_once`, `a_row_whose_payer_and_amount_are_both_corrected_pays_once` |

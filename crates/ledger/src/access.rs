@@ -196,6 +196,15 @@ impl Books {
         &self.front.token_limits
     }
 
+    /// A revocation erases a token's scopes. If it could not pay, these limits keep that on record.
+    pub fn limits_when_revoked(&self, token: &TokenHash) -> Option<TokenLimits> {
+        let scopes = self.grants().get(token).map(|it| &it.scopes);
+        scopes.is_none_or(|it| !it.is_empty() && !it.contains(&Scope::Transfer)).then(|| {
+            let limits = self.token_limits().get(token).cloned().unwrap_or_default();
+            TokenLimits { wallets: Some(Vec::new()), ..limits }
+        })
+    }
+
     /// The latest administrative acts on this shard, oldest first.
     pub fn admin_acts(&self) -> &VecDeque<AdminAct> {
         &self.front.admin_acts

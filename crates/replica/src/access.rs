@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use tollgate_ledger::{Books, Scope, TokenHash, TokenLimits};
-use tollgate_wire::{Refusal, Token};
+use tollgate_wire::{Refusal, Request, Token};
 
 use crate::{Session, TokenId};
 
@@ -76,6 +76,13 @@ impl Access {
     /// Whether the books list the session's token, even as expired or revoked.
     pub fn is_listed(&self, books: &Books, session: Session) -> bool {
         self.tokens.get(&session).is_some_and(|token| books.grants().contains_key(token))
+    }
+
+    /// Whether the session's token, which has expired or been revoked, had been allowed this lookup of a ticket.
+    pub fn could_show(&self, books: &Books, session: Session, lookup: &Request) -> bool {
+        let grant = self.tokens.get(&session).and_then(|token| books.grants().get(token));
+        grant.is_some_and(|it| it.scopes.is_empty() || it.scopes.contains(&Scope::Transfer))
+            && self.limits(books, session).is_none_or(|it| lookup.check_reach(it).is_ok())
     }
 
     /// The session's token, if the cluster has tokens and that one has any rights.

@@ -655,9 +655,7 @@ fn the_ticket_of_a_revoked_token_still_has_its_superseded_payment_recorded() {
     assert_eq!(answer.status.reason(), Some(Reason::Superseded));
 }
 
-/// A known issue (bug 363).
 #[test]
-#[should_panic(expected = "the reader has used up the ID")]
 fn a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked() {
     const READER: Session = 3;
     let mut shard = Shard::start();

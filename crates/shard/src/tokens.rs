@@ -80,7 +80,10 @@ impl Tokens {
         }
         let trim =
             needs_room(cx.books, &grant).then_some(Op::TrimGrants(GRANTS_MAX as u32 - 1, root));
-        let limit = limits.map(|limits| Op::Limit(grant.token, limits.into()));
+        let has_all_rights = grant.token == root && !cx.books.grants().contains_key(&root);
+        let kept = (grant.scopes.is_empty() && !has_all_rights)
+            .then(|| cx.books.limits_when_revoked(&grant.token));
+        let limit = kept.flatten().or(limits).map(|limits| Op::Limit(grant.token, limits.into()));
         trim.into_iter().chain(limit).chain([Op::Grant(grant.into())])
     }
 }
