@@ -1,4 +1,4 @@
-# Bug 413: an instant refund starves on a busy wallet (open)
+# Bug 413: an instant refund starved on a busy wallet
 
 **Found by** an independent tester of the fix of bug 346 (a model). That fix caused it, and is kept because the old rule broke a promise about refunds.
 
@@ -6,4 +6,8 @@
 
 **Cause.** The refund waits until the final balance covers it beside all uncommitted debits. Later payments pass its reservation by spending uncommitted credits, and so keep those debits high.
 
-**No fix has been tried**, and it has no test yet. Such a refund could be downgraded, where it allows that.
+**Fix.** A payment passes a waiting refund only if the final balance covers both, beside all uncommitted debits. So those debits drain within one commit. A downgrade would not have helped a refund that forbids it.
+
+**Cost.** While a refund waits, its wallet's later payments that need uncommitted money wait behind it.
+
+**Test.** `an_instant_refund_is_not_starved_by_later_payments_that_pass_money_on`.

@@ -10,11 +10,13 @@ pub(super) struct Reservations {
     of_holds: HashMap<Key, u128>,
     /// How many of them will end a hold, and release its rest.
     releases: usize,
+    refunds: usize,
 }
 
 impl Reservations {
     pub fn add(&mut self, transfer: &Transfer) {
         self.releases += usize::from(ends_hold(transfer));
+        self.refunds += usize::from(transfer.refund_of().is_some());
         self.of_balance += of_balance(transfer);
         for (hold, amount) in of_holds(transfer) {
             *self.of_holds.entry(hold).or_default() += amount;
@@ -23,6 +25,7 @@ impl Reservations {
 
     pub fn remove(&mut self, transfer: &Transfer) {
         self.releases -= usize::from(ends_hold(transfer));
+        self.refunds -= usize::from(transfer.refund_of().is_some());
         self.of_balance -= of_balance(transfer);
         for (hold, amount) in of_holds(transfer) {
             let reserved = self.of_holds.get_mut(&hold).expect("it was added");
@@ -46,6 +49,7 @@ impl Reservations {
             reserved_by_line,
             reserved_in_hold,
             is_behind_release: self.releases > 0,
+            is_behind_refund: self.refunds > 0,
             ..Mode::default()
         }
     }

@@ -104,3 +104,22 @@ stories! {
         balance bob                         => final 600
     "
 }
+
+#[test]
+fn an_instant_refund_is_not_starved_by_later_payments_that_pass_money_on() {
+    let busy = "send alice erin 100 instant ; send erin frank 100 instant\n";
+    let (before, after) = (busy.repeat(4), busy.repeat(25));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 5000
+        open erin beside alice
+        open frank beside alice
+        pay alice erin 50 safe => completed
+        slow disks of alice by 40ms
+        {before}
+        begin to refund alice:1 by erin 50 instant
+        {after}
+        heard erin:5           => completed
+        "
+    ));
+}
