@@ -48,6 +48,14 @@ def calls_by_hold(history, act):
     return calls
 
 
+def early_voids(history, body):
+    """The voids that can have caused this event, if it tells of one that found no hold."""
+    if (body["type"], body["reason"], int(body["amount"])) != ("rejected", "cancelled", 0):
+        return []
+    voids = (call for call in history.lines["hold"] if (call["act"], call["id"]) == ("void", body["id"]))
+    return [call for call in voids if call["code"] == 404 or call["body"].get("effect") != "none"]
+
+
 @rule("F27", "captures that were decided, and ends of holds")
 def holds_add_up(history, check):
     """A hold is granted once, pays no more than it has, and ends once and for a true reason."""
@@ -64,6 +72,7 @@ def holds_add_up(history, check):
             elif body["kind"] == "hold":
                 expires_ms = body.get("expires_at_ms") or 0
                 is_asked = any(call["request"]["amount"] == body["amount"] for call in asked[id])
+                is_asked = is_asked or early_voids(history, body)
                 check(is_asked and not state.status, "nobody asked for this", *evidence, telling=False)
             elif body["debit"]:
                 in_time = history.unix_ms(capture.sent) < expires_ms + CLOCK_SLACK_MS
@@ -89,7 +98,8 @@ def holds_are_read_truly(history, check):
             said = State(body["status"], body["remaining"], body["captured"], body["released"])
             check(said in states, f"it was one of {states}", call, telling=said.captured)
         elif call["code"] == 404:
-            check(State() in states, "it had been decided", call, telling=False)
+            is_early = life and call in early_voids(history, life.events[0].body)
+            check(is_early or State() in states, "it had been decided", call, telling=False)
 
 
 @rule("F27", "reads and plain debits of wallets with money on hold")

@@ -1,6 +1,6 @@
 """Which token did what, and what a tied token may do. A call without `by` showed the recorder's own token."""
 
-from .holds import calls_by_hold
+from .holds import calls_by_hold, early_voids
 from .rule import rule
 
 
@@ -18,7 +18,7 @@ def events_name_their_token(history, check):
         if body["type"] == "released":
             calls = {"voided": voids[body["id"]], "captured": last_capture.get(body["id"], [])}.get(body["reason"])
         elif body["kind"] == "hold":
-            calls = asked[body["id"]]
+            calls = early_voids(history, body) or asked[body["id"]]
         elif body["debit"] or body["kind"] == "issue" or body["type"] in ("rejected", "counted"):
             sent = history.transfers.get(body["id"])
             calls = [call for call in (sent.sends if sent else []) if call["body"].get("effect") != "none"]
