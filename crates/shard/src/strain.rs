@@ -48,7 +48,9 @@ impl Strain {
         let was_surging = self.surge().is_some();
         let interval = spread(&mut self.rounds[self.interval_start..], INTERVAL_ROUNDS_MIN);
         self.intervals = [self.intervals[1], interval];
-        let has_ended = now >= self.since + SPAN;
+        // A slow machine fits fewer rounds into a span, and must not hide behind that.
+        let is_nearly_full = (ROUNDS_MIN * 2 / 3..ROUNDS_MIN).contains(&self.rounds.len());
+        let has_ended = now >= self.since + SPAN * if is_nearly_full { 2 } else { 1 };
         if has_ended {
             let span = spread(&mut self.rounds, ROUNDS_MIN);
             (self.since, self.spans) = (now, [self.spans[1], self.spans[2], span]);
@@ -96,6 +98,19 @@ mod tests {
             assert!(strain.poll(now));
         }
         strain.get().map(|strain| strain.as_millis())
+    }
+
+    #[test]
+    fn a_second_with_slightly_too_few_rounds_does_not_hide_the_strain() {
+        let mut now = Instant::now();
+        let mut strain = Strain::new(now);
+        for quarter in 0..24 {
+            let rounds = if (12..16).contains(&quarter) { 7 } else { 8 };
+            (0..rounds).for_each(|ms| strain.note_round(Duration::from_millis(ms)));
+            now += SPAN / 4;
+            strain.poll(now);
+            assert_eq!(strain.get().is_some(), quarter >= 11, "in quarter {quarter}");
+        }
     }
 
     #[test]
