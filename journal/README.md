@@ -447,7 +447,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
 | [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation |
 | [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
-| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
+| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third |
 | [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
 | [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
@@ -480,7 +480,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [332](bugs/bug-332-tied-token-froze-the-checkpoint.md) | A tied token that polled the status kept new checkpoints from everybody on that gateway |
 | [333](bugs/bug-333-statement-of-a-period-not-begun.md) | The statement of a period that had not begun opened and closed with different balances |
 | [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |
-| [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation (open) |
+| [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation |
 | [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again |
 | [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back |
 | [338](bugs/bug-338-stray-block.md) | A misplaced block of the key index paid resends twice |

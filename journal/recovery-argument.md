@@ -65,6 +65,8 @@ The pieces that were sent for its own earlier process do not fit, since each pro
 Now take an entry that is in W after the answers, and follow it back from copy to copy. It came from one of the named processes, or from the disk of one. The first of them to have it did not get it from another, nor from a predecessor after answering.
 So it had the entry before it answered, and told of it, even if it had dropped it in between.
 
+No step rests on the route of a question or an answer, so they may also be [flooded](bugs/bug-335-helper-cut-from-its-leader.md) among the replicas of S and W.
+
 The argument assumes four things.
 
 1. **One process runs in each seat at a time, in S and in W.** A move or a claim fences the earlier one out. A clone that you [vouch for](#twins-and-clones) breaks this.
@@ -147,7 +149,7 @@ A disk that returns to W later cannot add to that log while a majority remembers
 4. One of their logs holds all that S rests on, and one reaches the commit of W that S's books record. Or else they have all only gone back, as below.
 
 A log cannot be compared while its replica has commits left to apply or to fetch. S passes over such a replica if its disk is doubted, or if a log that has been compared ends with the same leader and no earlier, and so holds all of it.
-Otherwise S waits for W's leader. It does so too if it has applied a refund that is only in the unapplied end of W's logs, since only applying shows a refund. Those waits are [an open bug](bugs/bug-255-logs-that-cannot-be-compared.md).
+Otherwise S waits for W's leader, which is [an open bug](bugs/bug-255-logs-that-cannot-be-compared.md). Only applying shows a refund, so a replica that cannot find the receipt which S names applies the end of its log to a copy of its books.
 
 **Logs that have only gone back need not hold what S rests on.** If each of them ends before the commit of W that S's books record, W elects nobody, and S would wait in vain.
 But S must be sure that W has not served on those logs since they went back. So its books keep the term, nonce and last index of W's last eight leaders, and it checks two things:
@@ -156,7 +158,7 @@ But S must be sure that W has not served on those logs since they went back. So 
 - A majority of the logs are sound, and end within what their leader was known to have written. That exposes a replaced leader which has outlived the rollback and led on.
 
 If either check fails, S waits for W's leader. So it also waits for logs that have gone back past those eight leaders, which is [an open bug](bugs/bug-278-rollback-past-the-lineage.md).
-Of a commit that S knows only through a third shard, it may keep just one leader, which is [another](bugs/bug-303-lineage-through-a-third-shard.md).
+From version 18 a third shard [passes those leaders on](bugs/bug-303-lineage-through-a-third-shard.md) with the commit, for up to 64 shards in a frame. S then concludes what it would have if W had told it. Otherwise it keeps just one leader.
 
 ### Why it asks twice
 

@@ -67,3 +67,6 @@ The last shows that a lost commit is found out over such paths. `even_if_that_re
 - Only a question that comes from its own asker makes a witness ask back at once, so a peer that is merely named gets no such question. A joiner can neither ask nor pass on.
 - A question is passed on at most twice within the witness's shard, and an answer loses its `via` on the way, so neither can circle.
 - Each replica sends at most one more question at each repeat, and only after it has gone round the direct paths. The answers use only pairs of replicas between two shards of which one is still unheard.
+
+**Since version 18** the floods of [bug 335](bug-335-helper-cut-from-its-leader.md) find a route through any number of the two shards' replicas, and `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` passes.
+The slow search among many shards is still open, and no new fix for it was tried. Floods begin no sooner than the one-way paths, since they would bring back the connections of bug 104.

@@ -1,13 +1,13 @@
 # Bug 255: a shard whose logs cannot be compared holds up a reconciliation (open)
 
-**This is open** for refunds, and [fixed](#a-fix-for-a-log-that-another-one-holds) for most log-only replicas. It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+**This is open** for a log-only replica that has missed an election. It is fixed for [other log-only replicas](#a-fix-for-a-log-that-another-one-holds), and for [refunds](#a-fix-for-refunds). It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 **How it shows.** After a power cut, a shard that cannot reach some other one elects nobody. If one of its sound replicas is log-only, or a refund lies only in the unapplied end of its logs, a third shard cannot compare its books with them.
 That one then waits in `awaits_shards` too, until the path is mended or an operator vouches. The simulator does not excuse this wait, so a new seed may run into it.
 
 **Why it is left.** The log-only replica could be passed over, as a doubted one is since [bug 254](bug-254-doubted-log-only-witness.md). But it is the only one to know of a commit if its peers' volumes have gone back, so that would trade evidence for time. It was not built.
 
-**Test.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` is expected to fail.
+**Test.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` was expected to fail.
 
 **Second reading.** It agreed, by reading. No small fix is plainly safe, since whatever lets a shard go on with fewer logs rests on the other's promise to reconcile, and that does not cover what it has already served.
 
@@ -46,3 +46,12 @@ It demands the same answers, and fails if that replica is passed over.
 **Second reading of that fix.** It found no fault. In 540 generated stories a log-only replica was a witness while the disks of both shards were exchanged, and each ran with and without the fix. The 250 that read both balances never saw the credit beside a missing debit.
 In some, the old code had waited and the new one lost a payment, or let its money be spent twice. Nine of those were looked at. Every disk that knew of the payment had gone back, and the old code did the same once that replica was not log-only. So the wait had rested on no evidence.
 The changed test is as strict as before. It passes with and without the fix, and fails if every replica without an account is passed over.
+
+## A fix for refunds
+
+**Fix.** A replica without a leader that cannot find the asker's last receipt, and has unapplied credits from that shard, applies the end of its log to a copy of its books. The receipts that this writes are compared by their hashes, as all others are. The real archive is only read.
+
+**Cost.** One copy of the books and one more application of those entries, in that case only. No format changes.
+
+**Tests.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` passes. The case of seed 1588000241 is now `a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard`, which is expected to fail.
+For that, the log-only replica could name the end of a peer's log whose reported lineage holds all of its own. There was no time to build it.

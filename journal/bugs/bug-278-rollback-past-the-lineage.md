@@ -13,3 +13,6 @@ or if his books are from before lineages were kept and have recorded no commit o
 **What was tried.** A log was also taken to have gone back if the lineage was full, and the log ended in a term before all of its leaders. The expected failure then passed, and so did the other stories of the reconciliation.
 But a shard that serves again after the clocks have been turned back has such a log too, and Bob then redeemed money that Alice had spent. So it was undone.
 That story is now `no_credit_comes_back_although_the_clocks_have_gone_back_past_the_whole_lineage`.
+
+**A digest was weighed, and not built.** A log that has gone back holds nothing of the leaders after it, so it cannot help to prove that it lies on the way to a digest. At each depth, only the nonce tells the true leader from that of a fork.
+So the witness must keep some bits for each leader that it is to recognise, and any bounded record has such a limit.

@@ -1,6 +1,6 @@
-# Bug 335: a follower that is cut from its leader does not help with a reconciliation (open)
+# Bug 335: a follower that is cut from its leader did not help with a reconciliation
 
-**This is open.** It is an outage, and loses nothing.
+**Found by** the simulator. It was an outage, and lost nothing.
 
 **How it showed.** Seed 1050030096 failed the liveness check at `35f56a4a`, in a run of 100,000 seeds. Shard 0 had rebooted and elected seat 0, which had yet to hear from shard 3.
 Seat 1 had a path both ways to the connected majority of that shard, but none to its own leader. Seat 4 reached only replica 3.2, which could not hear its peers and so gave a single answer.
@@ -13,8 +13,9 @@ This differs from [bug 136](bug-136-one-way-paths-to-a-witness.md), where the mi
 
 **It is no regression.** The seed passes at `b86fd7a2`, but the story below fails there in the same way.
 
-**Test.** `even_if_that_follower_is_cut_from_the_leader` is expected to fail, and still waits after 60 s. It passes without the cut between leader and follower, or once the network is mended.
-Vouching for the two followers alone did not make the shard serve. The simulator does not excuse this wait, so a new seed may run into it.
+**Fix.** From version 18, an asker that has tried the direct paths *floods* its question in every third repeat, to one unheard shard at a time. Each replica of the two shards passes it on once, and each answer likewise.
+Only the route differs: a witness raises its fence and answers by the same code, and only the asker judges the answer, by the name that it bears. Passing on that the leader waits was weighed too, but a follower without the leader's entries cannot compare the books.
 
-**Why it is left.** It was found after the last change to the code, and it is rare. No fix was tried. A follower could pass on that its leader waits, if that word dies out with the leader.
-Otherwise the followers would keep each other asking, and a deposed leader's reconciliation could displace its successor's.
+**Cost.** A new message. By arithmetic a flood between shards of five takes up to about 450 messages, and connects every pair of their replicas. None is sent to a shard of which every replica has answered. Version 17 waits as before.
+
+**Tests.** `even_if_that_follower_is_cut_from_the_leader`, which was expected to fail, and `a_follower_that_has_never_heard_the_leader_still_carries_its_questions`.

@@ -11,7 +11,10 @@ use crate::{
     echo::EchoMessage,
     fetch::CatchUp,
     joiner::CopyReport,
-    replica::recovery::messages::{Progress, Question, Testimony},
+    replica::recovery::{
+        Flood,
+        messages::{Progress, Question, Testimony},
+    },
     routing::RoutingMessage,
 };
 
@@ -61,6 +64,8 @@ pub(crate) enum Body {
     Full(Room),
     /// To the leader, from version 18: its first entry with an op that the sender's books have refused.
     Refused(Position),
+    /// Among the replicas of two shards, from version 18: a question or an answer that takes every route.
+    Flood(Box<Flood>),
 }
 
 impl PeerMessage {
@@ -71,7 +76,7 @@ impl PeerMessage {
 
     /// Whether it is part of a search for a route, which every replica of two shards passes on.
     pub fn is_flood(&self) -> bool {
-        matches!(self.0, Body::Routing(RoutingMessage::Discovery(_)))
+        matches!(self.0, Body::Routing(RoutingMessage::Discovery(_)) | Body::Flood(_))
     }
 
     /// The cluster file inside, if that is all it is.

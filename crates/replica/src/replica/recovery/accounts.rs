@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId};
+use tollgate_ledger::{Archive, Batch, Books, Channel, Head, Nonce, Op, ShardId};
 pub(crate) use tollgate_shard::Record;
+
+use super::rehearsal;
 
 /// A nonce takes four bytes of a cursor for each shard, and the largest cluster's must fit a header.
 const NONCES: u64 = (1 << 28) - 1;
@@ -104,6 +106,8 @@ pub(crate) struct Tail {
     /// The entries that it was read from and to. Many shards may ask at once, so it is kept.
     span: (Position, Position),
     channels: BTreeMap<ShardId, Additions>,
+    /// The receipts that it would write, refunds included, once some peer has needed that.
+    rehearsed: Option<BTreeMap<ShardId, Vec<Head>>>,
 }
 
 #[derive(Default)]
@@ -112,7 +116,7 @@ struct Additions {
     reported: u64,
     recorded: Record,
     /// Refunds are left out, since only applying shows them. The heads after one then match none of
-    /// the peer's, which waits for a leader.
+    /// the peer's, which calls for a rehearsal.
     written: Vec<Head>,
 }
 
@@ -122,7 +126,7 @@ impl Tail {
     pub fn account(
         &mut self,
         (applied, books): (Position, &Books),
-        consensus: &Consensus,
+        (consensus, archive): (&Consensus, &impl Archive),
         (peer, theirs): (ShardId, Head),
     ) -> Option<Account> {
         let span = (applied, consensus.last_position());
@@ -133,10 +137,19 @@ impl Tail {
         }
         let (channel, nothing) = (books.channel(peer), Additions::default());
         let added = self.channels.get(&peer).unwrap_or(&nothing);
+        let mut has_written = channel.may_have_delivered(theirs) || added.written.contains(&theirs);
+        // A follower's log is often behind, and then its leader answers.
+        if !has_written && added.received.is_some() && consensus.leader().is_none() {
+            let batches =
+                consensus.unapplied_after(applied).filter_map(|it| Batch::decode(&it.data));
+            let written =
+                self.rehearsed.get_or_insert_with(|| rehearsal::written(books, archive, batches));
+            has_written = written.get(&peer).is_some_and(|it| it.contains(&theirs));
+        }
         Some(Account {
             received: added.received.unwrap_or(channel.received),
             reported: added.reported.max(channel.settled()),
-            has_written: channel.may_have_delivered(theirs) || added.written.contains(&theirs),
+            has_written,
             recorded: Record::of(books, peer).followed_by(added.recorded),
             has_parted: false,
             lacks_doubted: false,
@@ -179,7 +192,7 @@ impl Tail {
                 }
             }
         }
-        (index == span.1.index).then_some(Self { span, channels })
+        (index == span.1.index).then_some(Self { span, channels, rehearsed: None })
     }
 }
 

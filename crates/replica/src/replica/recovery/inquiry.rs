@@ -11,6 +11,7 @@ use tollgate_wire::{Cluster, Node, Seat};
 
 use super::{
     accounts::Record,
+    floods::Flood,
     messages::{Doubts, Progress, Question, Round, Speakers, Testimony},
 };
 use crate::{Output, PeerMessage, message::Body};
@@ -27,6 +28,8 @@ const FOLLOW_UP_PAUSE: Duration = Duration::from_millis(200);
 const QUESTIONS_IN_FLIGHT: usize = 4;
 /// How many more paths a repeat tries for each that has succeeded.
 const PATHS_PER_DETOUR: usize = 4;
+/// A flood takes hundreds of messages, so only one in so many repeats has one.
+const REPEATS_PER_FLOOD: usize = 3;
 
 /// The machines that have been seen to have a vacant seat. They only decide which paths are tried first.
 #[derive(Clone, Default)]
@@ -91,6 +94,8 @@ pub(super) struct Inquiry {
     pub(super) repeats: usize,
     /// How many shards have answered by another path than the first.
     pub(super) detours: usize,
+    /// One that is due to be sent.
+    pub(super) flood: Option<Flood>,
     /// As of when it last asked.
     pub(super) lost: LostMachines,
 }
@@ -123,6 +128,7 @@ impl Inquiry {
             owes_progress: false,
             repeats: 0,
             detours: 0,
+            flood: None,
             lost: LostMachines::default(),
         }
     }
@@ -197,6 +203,25 @@ impl Inquiry {
             out.peers.push((to, Body::Summons { asker, inquiry: Some(question(to)), via }.into()));
         }
         out.peers.extend(nodes.into_iter().map(|to| summons(own, to, question(to))));
+        let flood =
+            |shard| Flood::new(own, shard, self.repeats as u64, self.question(shard, books));
+        self.flood = self.shard_to_flood(cluster).map(flood);
+    }
+
+    /// Goes round the unheard shards, once the direct paths have been tried. Routes are not what is
+    /// lacking if all of a shard's replicas answer.
+    fn shard_to_flood(&self, cluster: &Cluster) -> Option<ShardId> {
+        let turn =
+            self.repeats_beyond_direct_paths(cluster).filter(|it| it % REPEATS_PER_FLOOD == 0)?;
+        let place = (turn / REPEATS_PER_FLOOD).checked_rem(self.unheard.len())?;
+        let lacks_answers =
+            |&it: &ShardId| self.answers_of(it).count() < cluster.seat_count().into();
+        self.unheard.iter().copied().nth(place).filter(lacks_answers)
+    }
+
+    fn repeats_beyond_direct_paths(&self, cluster: &Cluster) -> Option<usize> {
+        let paths = usize::from(cluster.seat_count()) * self.unheard.len();
+        self.repeats.checked_sub(paths + usize::from(cluster.shard_count()))
     }
 
     /// A helper needs the time of its last news also while nobody wants it to repeat anything.
@@ -337,7 +362,7 @@ impl Inquiry {
         (cluster, own): (&Cluster, Node),
     ) -> Option<(Node, Option<Seat>, Node)> {
         let (seats, shards) = (usize::from(cluster.seat_count()), self.unheard.len());
-        let turn = self.repeats.checked_sub(seats * shards + usize::from(cluster.shard_count()))?;
+        let turn = self.repeats_beyond_direct_paths(cluster)?;
         let shard = *self.unheard.iter().nth(turn.checked_rem(shards)?)?;
         let digit = |place: u32| turn / shards / seats.pow(place) % seats;
         let asker = Node { seat: digit(0) as Seat, ..own };

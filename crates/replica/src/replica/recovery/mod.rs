@@ -6,15 +6,18 @@
 //! |---|---|
 //! | `witnesses` | asks the other shards what they saw, and compares books with them. Begin here |
 //! | `inquiry`, `messages` | get one such question to every shard, and gather the answers |
-//! | `summons`, `accounts` | answer another shard's question |
+//! | `floods` | do so by any route, once the usual ones have failed |
+//! | `summons`, `accounts`, `rehearsal` | answer another shard's question |
 //! | `lost` | goes on without a machine that an operator has declared lost |
 //! | `put_back` | asks whether the log of a superseded disk rests on anything that is lost |
 
 mod accounts;
+mod floods;
 mod inquiry;
 mod lost;
 pub(crate) mod messages;
 mod put_back;
+mod rehearsal;
 mod summons;
 mod witnesses;
 
@@ -24,14 +27,15 @@ use tollgate_consensus::{Consensus, Entry, Position};
 use tollgate_ledger::{Archive, Books, ShardId, Term};
 use tollgate_wire::{Cluster, Node, Trouble};
 
-pub(crate) use self::accounts::short_nonce;
 use self::{accounts::Tail, witnesses::Witnesses};
+pub(crate) use self::{accounts::short_nonce, floods::Flood};
 use super::{Replica, State};
 use crate::Output;
 
 #[derive(Default)]
 pub(super) struct Recovery {
     witnesses: Witnesses,
+    floods: floods::Seen,
     tail: Tail,
     put_back: Option<put_back::PutBack>,
     /// Whether it has heard that it was declared lost, and has handed out the end of its log.
@@ -100,6 +104,7 @@ impl<A: Archive> Replica<A> {
         if self.recovery.witnesses.reconcile(self.now, place, applied, leads, out) {
             self.consensus.handle_reconciled();
         }
+        self.begin_floods();
     }
 
     pub(super) fn reconciliation_trouble(&self) -> Option<Trouble> {

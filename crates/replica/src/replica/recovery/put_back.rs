@@ -78,8 +78,11 @@ impl<A: Archive> Replica<A> {
         for shard in other_shards(&self.gossip.cluster, self.node) {
             let latest = self.recovery.testimony(books, &self.consensus, shard);
             let channel = (shard, books.channel(shard).sent);
-            let account =
-                self.recovery.tail.account((self.applied, books), &self.consensus, channel);
+            let account = self.recovery.tail.account(
+                (self.applied, books),
+                (&self.consensus, &self.state.archive),
+                channel,
+            );
             let record = account.map_or_else(|| Record::of(books, shard), |it| it.recorded);
             let record = Record { commit: (latest.term, latest.index), ..record };
             if latest.term > 0 {

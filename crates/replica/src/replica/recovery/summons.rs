@@ -18,16 +18,9 @@ impl<A: Archive> Replica<A> {
             }
             (Body::Testimony(testimony), false) if testimony.asker == self.node => {
                 self.note_confirmation(from, &testimony);
-                let place = (&*self.gossip.cluster, self.node);
-                let applied = (self.applied, &self.state.books);
-                self.recovery.witnesses.note_answer(
-                    from,
-                    testimony,
-                    place,
-                    applied,
-                    &mut self.consensus,
-                );
+                self.note_answer(from, testimony)
             }
+            (Body::Flood(flood), _) => self.handle_flood(from, *flood),
             (Body::Testimony(testimony), true) if self.is_of_another_shard(testimony.asker) => {
                 self.pass_on_testimony(testimony)
             }
@@ -40,6 +33,12 @@ impl<A: Archive> Replica<A> {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn note_answer(&mut self, from: Node, testimony: Box<Testimony>) {
+        let place = (&*self.gossip.cluster, self.node);
+        let applied = (self.applied, &self.state.books);
+        self.recovery.witnesses.note_answer(from, testimony, place, applied, &mut self.consensus);
     }
 
     fn is_of_another_shard(&self, node: Node) -> bool {
@@ -65,15 +64,40 @@ impl<A: Archive> Replica<A> {
         if !self.is_of_another_shard(asker) || (from.shard != asker.shard && !is_from_peer) {
             return;
         }
+        let inquiry = inquiry.as_ref();
+        if let Some(inquiry) = inquiry.filter(|it| it.received.is_some() && from == asker) {
+            self.recovery.witnesses.note_elected(asker, inquiry.name);
+        }
+        if let Some(testimony) = self.testify(asker, inquiry, via) {
+            match is_from_peer {
+                true => self.state.out.peers.push((from, Body::Testimony(testimony).into())),
+                false => self.pass_on_testimony(testimony),
+            }
+        }
+        let out = &mut self.state.out.peers;
+        if !is_from_peer && inquiry.is_some() {
+            let summons = || Body::Summons { asker, inquiry: inquiry.cloned(), via }.into();
+            out.extend(self.gossip.own_shard().map(|peer| (peer, summons())));
+        } else if is_from_peer && via.is_none() && inquiry.is_none_or(|it| it.is_repeat) {
+            let is_leader =
+                |peer: &Node| *peer != from && Some(peer.seat) == self.consensus.leader();
+            let summons = Body::Summons { asker, inquiry: inquiry.cloned(), via: Some(from.seat) };
+            out.extend(self.gossip.own_shard().find(is_leader).map(|peer| (peer, summons.into())));
+        }
+    }
+
+    /// Raises the fences that a question calls for, and gives the answer if one is due.
+    pub(super) fn testify(
+        &mut self,
+        asker: Node,
+        inquiry: Option<&Question>,
+        via: Option<Seat>,
+    ) -> Option<Box<Testimony>> {
         if let Some((leader, inquiry)) = self.leader.as_mut().zip(inquiry.as_ref()) {
             leader.peers_mut().raise_fence(asker.shard, inquiry.name);
             leader.peers_mut().fence_out_predecessors(&inquiry.leaderless);
         }
-        let inquiry = inquiry.as_ref();
         let received = inquiry.and_then(|it| it.received);
-        if let Some(inquiry) = inquiry.filter(|_| received.is_some() && from == asker) {
-            self.recovery.witnesses.note_elected(asker, inquiry.name);
-        }
         if let Some(channel) = self.snapshots.fetched_books().map(|it| it.channel(asker.shard)) {
             self.recovery.witnesses.note_word(asker.shard, channel.peer_term, channel.peer_index);
         }
@@ -104,22 +128,7 @@ impl<A: Archive> Replica<A> {
             sources: inquiry.map_or_else(Vec::new, |it| self.sources(asker.shard, it)),
         });
         // A leader that needs no reconciliation must not pass for a follower, so it answers one only after a commit.
-        if received.is_none() || testimony.leads || !self.consensus.may_serve() {
-            match is_from_peer {
-                true => self.state.out.peers.push((from, Body::Testimony(testimony).into())),
-                false => self.pass_on_testimony(testimony),
-            }
-        }
-        let out = &mut self.state.out.peers;
-        if !is_from_peer && inquiry.is_some() {
-            let summons = || Body::Summons { asker, inquiry: inquiry.cloned(), via }.into();
-            out.extend(self.gossip.own_shard().map(|peer| (peer, summons())));
-        } else if is_from_peer && via.is_none() && inquiry.is_none_or(|it| it.is_repeat) {
-            let is_leader =
-                |peer: &Node| *peer != from && Some(peer.seat) == self.consensus.leader();
-            let summons = Body::Summons { asker, inquiry: inquiry.cloned(), via: Some(from.seat) };
-            out.extend(self.gossip.own_shard().find(is_leader).map(|peer| (peer, summons.into())));
-        }
+        (received.is_none() || testimony.leads || !self.consensus.may_serve()).then_some(testimony)
     }
 
     /// What it records of third shards, if it leads and the `asker` reconciles.
@@ -145,7 +154,7 @@ impl<A: Archive> Replica<A> {
         let Some(leader) = &self.leader else {
             return self.recovery.tail.account(
                 (self.applied, books),
-                &self.consensus,
+                (&self.consensus, &self.state.archive),
                 (peer, theirs),
             );
         };

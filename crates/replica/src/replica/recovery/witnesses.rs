@@ -46,6 +46,7 @@ use tollgate_wire::{Cluster, Node, Seat, Trouble};
 
 use super::{
     accounts::{has_begun_term, short_nonce},
+    floods::Flood,
     inquiry::{Inquiry, LostMachines, inquiry_pause, other_shards, replicas, summons},
     messages::{Progress, Round, Source, Speakers, Testimony},
 };
@@ -379,6 +380,10 @@ impl Witnesses {
     pub fn note_commit(&mut self, committed: Position, consensus: &mut Consensus) {
         self.committed = self.committed.max(committed);
         consensus.handle_testimony(committed);
+    }
+
+    pub fn take_flood(&mut self) -> Option<Flood> {
+        self.inquiry.iter_mut().chain(&mut self.reconciliation).find_map(|it| it.flood.take())
     }
 
     /// The shards whose answer an inquiry still lacks.

@@ -1,0 +1,104 @@
+//! The last resort of an inquiry: every replica of the two shards passes the question on to all the others,
+//! and each answer likewise. That finds any route there is, however many replicas it passes.
+//!
+//! Only the route differs. A witness answers as it would have anyway, and only the asker judges the answer.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Archive, ShardId, VERSION_18};
+use tollgate_wire::{Node, Seat};
+
+use super::{
+    Replica,
+    inquiry::replicas,
+    messages::{Question, Testimony},
+};
+use crate::message::Body;
+
+/// How many floods a replica remembers having passed on.
+const SEEN_MAX: usize = 1_024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Flood {
+    asker: Node,
+    witnesses: ShardId,
+    /// It differs for each of the asker's floods.
+    number: u64,
+    /// The replicas that this copy has passed. So it ends even if they have forgotten it.
+    passed: Vec<Node>,
+    cargo: Cargo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Cargo {
+    Question(Question),
+    Answer(Box<Testimony>),
+}
+
+/// Names a question, or with a seat, that one's answer.
+type Name = (Node, ShardId, u64, Option<Seat>);
+
+#[derive(Default)]
+pub(super) struct Seen(VecDeque<Name>);
+
+impl Seen {
+    /// Says whether it is new.
+    fn insert(&mut self, flood: &Flood) -> bool {
+        let seat = if let Cargo::Answer(answer) = &flood.cargo { Some(answer.seat) } else { None };
+        let name = (flood.asker, flood.witnesses, flood.number, seat);
+        let is_new = !self.0.contains(&name);
+        if is_new {
+            self.0.truncate(SEEN_MAX - 1);
+            self.0.push_front(name);
+        }
+        is_new
+    }
+}
+
+impl Flood {
+    pub(super) fn new(asker: Node, witnesses: ShardId, repeat: u64, question: Question) -> Self {
+        let number = question.name.wrapping_add(repeat);
+        Self { asker, witnesses, number, passed: Vec::new(), cargo: Cargo::Question(question) }
+    }
+}
+
+impl<A: Archive> Replica<A> {
+    /// Sends those that its inquiries want, if every shard can read them.
+    pub(super) fn begin_floods(&mut self) {
+        while let Some(flood) = self.recovery.witnesses.take_flood() {
+            if self.books().stage().max(self.cluster().first_stage()).active >= VERSION_18 {
+                self.handle_flood(self.node, flood);
+            }
+        }
+    }
+
+    pub(super) fn handle_flood(&mut self, from: Node, mut flood: Flood) {
+        let (own, shards) = (self.node, [flood.asker.shard, flood.witnesses]);
+        let is_between_them = shards[0] != shards[1]
+            && shards.contains(&from.shard)
+            && shards.contains(&own.shard)
+            && shards.iter().all(|&it| it < self.cluster().shard_count());
+        if !is_between_them || !self.recovery.floods.insert(&flood) {
+            return;
+        }
+        flood.passed.push(own);
+        match &flood.cargo {
+            Cargo::Answer(answer) if own == flood.asker => {
+                let witness = Node { shard: flood.witnesses, seat: answer.seat };
+                return self.note_answer(witness, answer.clone());
+            }
+            Cargo::Question(question) if own.shard == flood.witnesses => {
+                if let Some(answer) = self.testify(flood.asker, Some(question), None) {
+                    let (passed, cargo) = (Vec::new(), Cargo::Answer(answer));
+                    self.handle_flood(own, Flood { passed, cargo, ..flood });
+                }
+            }
+            Cargo::Question(_) | Cargo::Answer(_) => {}
+        }
+        let nodes = shards.into_iter().flat_map(|shard| replicas(&self.gossip.cluster, shard));
+        for to in nodes.filter(|it| !flood.passed.contains(it)) {
+            self.state.out.peers.push((to, Body::Flood(Box::new(flood.clone())).into()));
+        }
+    }
+}
