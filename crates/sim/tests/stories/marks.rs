@@ -448,9 +448,8 @@ fn and_although_the_replica_that_can_be_asked_cannot_answer() {
     reboot_with_one_path_each_way("");
 }
 
-/// A known issue (bug 136). An answer passes through at most one peer on its way out of its shard.
+/// Bug 136.
 #[test]
-#[should_panic(expected = "left: \"awaits_shards\"")]
 fn even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third() {
     reboot_with_one_path_each_way("cut 1 of bob from 2 of bob");
 }

@@ -406,9 +406,8 @@ fn a_disk_that_returns_to_founders_brings_no_credit_back() {
     }
 }
 
-/// Bug 255, which is open for such logs. Alice's shard has applied a refund that Bob's has yet to apply again.
+/// Bug 255. Alice's shard has applied a refund that Bob's has yet to apply again.
 #[test]
-#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
 fn a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard() {
     tollgate_sim::tell(
         "
@@ -939,4 +938,55 @@ fn nor_by_a_mark_that_the_next_leaders_commit_has_given() {
         wait for an entry at seat 2 of bob
         wait for an entry at seat 2 of bob",
     );
+}
+
+/// What is open of bug 255. Nothing shows Alice's shard that the other logs hold all of seat 2's.
+#[test]
+#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
+fn a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard() {
+    tollgate_sim::tell(
+        "
+        keep a short log
+        fund alice 100; fund bob 100; fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        stop seat 2 of bob; hand over leader of bob to seat 1; wait 500ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
+}
+
+/// Bob's shard is cut off during so many of her `elections`, and then reboots.
+fn bob_reboots_after_missing(elections: usize) {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections: String = (1..=elections).map(hand_over).collect();
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of bob
+        {elections}
+        restart shard of bob; wait 3000ms
+        trouble of seat 0 of bob       => none
+        "
+    ));
+}
+
+#[test]
+fn a_shard_may_miss_a_hundred_elections_of_another() {
+    bob_reboots_after_missing(100);
+}
+
+/// Bug 431, which is open.
+#[test]
+#[should_panic(expected = "left: \"books_disagree\"")]
+fn a_shard_may_miss_any_number_of_elections_of_another() {
+    bob_reboots_after_missing(4_200);
 }

@@ -28,9 +28,8 @@ fn a_follower_asks_for_a_leader_that_cannot_reach_the_other_shard() {
     only_seat_1_reaches_the_other_shard("");
 }
 
-/// A known issue (bug 335). A follower asks only while the leader itself tells it that it waits.
+/// Bug 335.
 #[test]
-#[should_panic(expected = "at `trouble of seat 2 of alice`\n  left: \"awaits_shards\"")]
 fn even_if_that_follower_is_cut_from_the_leader() {
     only_seat_1_reaches_the_other_shard("cut 0 of alice from 1 of alice");
 }
@@ -61,4 +60,20 @@ fn a_follower_that_skips_the_end_of_a_reconciliation_learns_of_it_from_its_leade
 #[test]
 fn even_if_that_leader_is_lost_just_after_the_skip() {
     the_leader_is_lost_after_a_skip("1ms");
+}
+
+/// It has none of the leader's entries, so it cannot compare the books itself.
+#[test]
+fn a_follower_that_has_never_heard_the_leader_still_carries_its_questions() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1
+        pay alice bob 10 safe          => completed
+        cut 0 of alice from 1 of alice; cut 0,2 of alice from 0,1,2 of bob
+        restart shard of alice; hold elections at seat 1 of alice; hold elections at seat 2 of alice
+        wait 9000ms
+        trouble of seat 2 of alice     => none
+        redeem alice 1                 => completed
+        ",
+    );
 }
