@@ -18,6 +18,8 @@ Both now wait, as `a_payment_waits_for_what_an_earlier_final_capture_releases` a
 It also found that funded rows which had no room to wait got `overloaded`, and a later row took their money. To keep a place for each would take the very room that is missing.
 So once that happens, the same token's later debits of that wallet get `overloaded` too, until its line has emptied. The test is `no_payment_passes_those_of_its_wallet_that_found_no_room_to_wait`.
 
+**A third tester** (a model) found that this rule left out refunds and payments with `after`, and remembered only one token. It now covers them all, as `no_payment_passes_the_refunds_that_found_no_room_to_wait` shows.
+
 **Not fixed.** Places are in the leader's memory. After a change of leader, or a slow resend, payments are taken in the order in which they arrive again.
 
 **Tests.** The oracle now judges each debit when it commits. Random seeds catch the planted `no-claims` at seed 0, and with a new kind of life `newcomer-turned-away` at seed 62.

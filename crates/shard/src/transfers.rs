@@ -195,7 +195,9 @@ impl Transfers {
                 self.send_notices(cx, commons);
             }
             Err(refusal) => {
-                if let Class::ThrottledPayment | Class::FundedPayment = class {
+                if let Class::ThrottledPayment | Class::FundedPayment | Class::PaymentAfterFunding =
+                    class
+                {
                     self.admission.note_overflow(&submission);
                 }
                 self.refuse(cx, commons, submission, refusal);

@@ -12,7 +12,7 @@
 //! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -47,8 +47,8 @@ pub(super) struct Line {
     reserved_by_visited: Reservations,
     /// The number of the place that is kept for each refused transfer.
     kept: HashMap<Transfer, u64>,
-    /// The token of a funded transfer that found no room, until all that were ahead of it have left.
-    pub overflowed_by: Option<TokenId>,
+    /// The tokens of funded transfers that found no room, until all that were ahead of them have left.
+    pub overflowed_by: BTreeSet<TokenId>,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
     pub has_news: bool,
@@ -109,7 +109,7 @@ impl Line {
             reserved_by_all: Reservations::default(),
             reserved_by_visited: Reservations::default(),
             kept: HashMap::default(),
-            overflowed_by: None,
+            overflowed_by: BTreeSet::new(),
             fundings: Fundings::default(),
             has_news: false,
             has_moved: false,
@@ -237,7 +237,9 @@ impl Line {
     /// Says when the next step is wanted, unless the line is empty.
     pub fn end_step(&mut self, now: Instant) -> Option<Instant> {
         self.is_in_step = false;
-        self.overflowed_by = self.overflowed_by.filter(|_| self.has_waiters());
+        if !self.has_waiters() {
+            self.overflowed_by.clear();
+        }
         if self.unvisited > 0 {
             return Some(now);
         }

@@ -205,10 +205,10 @@ impl Admission {
         self.lines.get_mut(&transfer.id.wallet)?.kept_delay(transfer)
     }
 
-    /// This transfer has its money, but no room to wait for its turn.
+    /// This transfer may have its money, but has no room to wait.
     pub fn note_overflow(&mut self, Submission { transfer, sender, .. }: &Submission) {
         if let Some(line) = self.lines.get_mut(&transfer.id.wallet).filter(|it| it.has_waiters()) {
-            line.overflowed_by = Some(sender.caller.token);
+            line.overflowed_by.insert(sender.caller.token);
         }
     }
 
@@ -216,7 +216,7 @@ impl Admission {
     #[inline]
     pub fn follows_overflow(&self, Submission { transfer, sender, .. }: &Submission) -> bool {
         let line = transfer.payer().and_then(|payer| self.lines.get(&payer));
-        line.is_some_and(|it| it.overflowed_by == Some(sender.caller.token))
+        line.is_some_and(|it| it.overflowed_by.contains(&sender.caller.token))
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

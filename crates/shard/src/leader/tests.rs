@@ -802,3 +802,24 @@ fn an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it() {
     });
     assert_eq!(results, [Err(Refusal::StaleFreeze(1)), Ok(())]);
 }
+
+#[test]
+fn no_payment_passes_the_refunds_that_found_no_room_to_wait() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let mut send = |token: u8, request, refund_of: Option<&str>| {
+            let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
+            let transfer = Transfer::new(id, Kind::Payment(payee), Amount(1))
+                .with_refund_of(refund_of.map(|it| it.parse().unwrap()));
+            let caller = Caller { token: TokenId::of(&[token; 32]), ..caller(request) };
+            submit(leader, cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
+            cx.responses.pop().map(|(_, it, _)| it.result)
+        };
+        let (mut requests, overloaded) = (0..190_000, Some(Err(Refusal::Overloaded)));
+        for token in [1, 2] {
+            assert_eq!(requests.find_map(|it| send(token, it, Some("1:paid"))), overloaded);
+        }
+        for (token, request) in [1, 2].into_iter().zip(requests) {
+            assert_eq!(send(token, request, None), overloaded);
+        }
+    });
+}
