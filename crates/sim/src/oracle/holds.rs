@@ -46,6 +46,8 @@ impl<T: Copy + PartialEq> Timeline<T> {
 pub struct Holds {
     holds: HashMap<TransferId, Timeline<Option<HoldState>>>,
     wallets: HashMap<WalletId, Timeline<Restraint>>,
+    /// Each wallet's count of freezes and unfreezes since version 18, and whether it is frozen.
+    freezes: HashMap<WalletId, Timeline<(u64, bool)>>,
     /// Since when each shard has gone by version 18.
     upgraded: HashMap<ShardId, Tick>,
 }
@@ -107,10 +109,15 @@ impl Oracle {
 
     /// Follows an op that the books have just applied.
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
-        if self.truth.books(shard).version() >= VERSION_18 {
-            self.truth.holds.upgraded.entry(shard).or_insert(self.tick);
-        }
+        let books = self.truth.books(shard);
+        let (counts_freezes, shards) = (books.version() >= VERSION_18, books.shards());
         let (tick, holds) = (self.tick, &mut self.truth.holds);
+        if counts_freezes && !holds.upgraded.contains_key(&shard) {
+            holds.upgraded.insert(shard, tick);
+            for (_, it) in holds.freezes.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+                it.change(tick, |(count, frozen)| *count = u64::from(*frozen));
+            }
+        }
         match *op {
             Op::Post(ref transfer, _) => self.follow_debit(shard, transfer),
             Op::Release(ref id, end) => {
@@ -128,6 +135,8 @@ impl Oracle {
             }
             Op::Freeze(wallet, frozen) => {
                 holds.change_wallet(tick, wallet, |it| it.frozen = frozen);
+                let freezes = holds.freezes.entry(wallet).or_default();
+                freezes.change(tick, |it| *it = (it.0 + u64::from(counts_freezes), frozen));
                 self.compare_restraint(shard, wallet)
             }
             Op::Reject(_, reason, _) => {
@@ -211,6 +220,17 @@ impl Oracle {
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
                 let mut pairs = wallets.iter().zip(balances);
                 pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))
+            }
+            (&Request::Freeze(id, freeze), &Err(Refusal::StaleFreeze(count))) => {
+                let was_so = self
+                    .truth
+                    .holds
+                    .freezes
+                    .entry(id)
+                    .or_default()
+                    .was_since(asked, (count, !freeze.frozen));
+                ensure!(was_so && count != freeze.version, "freeze", "{request:?} gave {result:?}");
+                Ok(())
             }
             (&Request::Freeze(id, freeze), Ok(Reply::Balances(balances))) => {
                 let balance = balances[0].as_ref();
