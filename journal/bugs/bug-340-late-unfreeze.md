@@ -14,6 +14,6 @@ The leader no longer keeps a waiting freeze. It blocks the wallet's new debits f
 
 **Rejected.** A deadline in the request would trust the client's clock, and would still leave a window. Accepting requests that name no count would keep the bug for everybody who changes nothing.
 
-**Not changed.** A void that overtakes its authorisation still gets a 404, which is true, and the hold is then granted. Stopping that needs a new kind of record for a key with no transfer, and a mistyped void would use up a payment's key.
+**What remains.** A late freeze from before the upgrade names 0, and so is the same request as a bare first freeze after it. Starting every wallet at 1 would stop it, but would refuse each bare freeze, which is the urgent direction. That has not been tried. `a_freeze_from_before_the_upgrade_undoes_no_unfreeze` is expected to fail.
 
 **Tests.** `an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it` in `crates/shard/src/leader/tests.rs`, `a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request` in `crates/cli/tests/cluster/http/holds.rs`, and `a_freeze_that_was_given_up_is_never_proposed` in `crates/speculation/tests/receipts.rs`.

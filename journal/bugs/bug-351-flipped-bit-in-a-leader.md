@@ -13,4 +13,6 @@ A skipped op is counted, and shows as a warning in the status and as an alert. F
 
 **What remains.** A flip elsewhere, or one that a snapshot saves before the wallet is next used, still lets a leader confirm wrong payments until its followers have applied the first. To prevent that, they would have to apply each entry before they acknowledge it.
 
+Followers do not check a refund's limit or a hold's expiry, and no fix has been tried. The first needs the payment's amount, which another shard has. The second needs the time at which a capture was accepted, and an entry has only that of its proposal. `a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left` is expected to fail.
+
 **Tests.** `a_balance_with_a_flipped_bit_is_neither_offered_nor_moved` and `a_leader_stops_if_most_replicas_refuse_its_op_but_not_if_one_does`.

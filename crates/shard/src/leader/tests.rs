@@ -823,3 +823,23 @@ fn no_payment_passes_the_refunds_that_found_no_room_to_wait() {
         }
     });
 }
+
+/// A known issue (bug 340).
+#[test]
+#[should_panic(expected = "the late freeze is taken")]
+fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(VERSION_18));
+    let [resend, unfreeze] = [true, false].map(|frozen| Op::Freeze(wallet, frozen));
+    for op in
+        [Op::Begin(1, [0; 32], 0), Op::Open(vec![wallet]), resend, unfreeze, Op::Upgrade(stage)]
+    {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut sinks = Sinks::default();
+    let cx = sinks.at(Instant::now(), &books, &archive);
+    let mut speculation = Speculation::new(1, limits(&Settings::default()));
+    let late = tollgate_wire::Freeze { frozen: true, version: 0 };
+    let result = holds::prepare_freeze(&cx, &mut speculation, wallet, late);
+    assert!(result.is_err(), "the late freeze is taken");
+}

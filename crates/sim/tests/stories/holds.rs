@@ -239,3 +239,22 @@ fn a_hold_that_is_briefer_than_its_commit_expires_amid_others() {
         Vec::from_iter(others).join("; ")
     ));
 }
+
+/// A known issue (bug 434).
+#[test]
+#[should_panic(expected = "depends on erin:1")]
+fn a_payment_of_released_money_names_no_stranger() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        open erin beside alice
+        fund erin 1
+        begin to authorise alice 100 for 9000ms
+        isolate leader of alice
+        capture alice:1 bob 10 instant => tentative
+        pay erin alice 1 instant       => tentative
+        pay alice bob 50 instant       => tentative, depends on alice:2
+        ",
+    );
+}
