@@ -558,3 +558,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [411](bugs/bug-411-lowered-retention-is-slow.md) | A lowered retention takes four times the difference to take effect (open) |
 | [412](bugs/bug-412-void-overtakes-its-hold.md) | A void that overtakes its hold does not stop it (open) |
 | [413](bugs/bug-413-instant-refund-starves.md) | An instant refund starves on a busy wallet (open) |
+| [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |

@@ -363,3 +363,21 @@ fn two_shards_that_missed_each_others_moves_meet_although_each_loses_a_replica()
 fn two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead() {
     meet_after(ONE_SEAT_KEPT, &[0, 1]);
 }
+
+/// Bug 435. Bob's shard is healthy, and none of its seats is ever down.
+#[test]
+#[should_panic(expected = "at `move seat 2 of bob`")]
+fn a_healthy_shard_moves_most_of_its_seats_while_another_is_away() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        stop shard of alice
+        move seat 1 of bob
+        wait 2000ms
+        move seat 2 of bob
+        wait 2000ms
+        generations of bob             => 0 1 1
+        ",
+    );
+}
