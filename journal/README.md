@@ -115,6 +115,7 @@ in the repository.
 | [chosen-numbers](chosen-numbers.md) | No choice of wallet numbers makes a page large, and a shard's wallets have a limit |
 | [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
 | [manual](manual.md) | The manual keeps what a user would act on, and [fine-print](fine-print.md) has the details that it leaves out |
+| [suspicions](suspicions.md) | What became of each admitted or suspected fault |
 | **Checking** | |
 | [load-generator-cost](load-generator-cost.md) | What `bench` costs and how few threads it needs; its report of overload; bursty traffic |
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines; the `wallet` mix, and checking reads as they come |

@@ -1,7 +1,7 @@
 # Fine print
 
 These details were in the manual at `b86fd7a2`, and [were taken out](manual.md) because a user can work without them.
-They are internal budgets, rare corners and the workings behind a rule. They keep their wording, and have not been checked again.
+They are internal budgets, rare corners and the workings behind a rule. They keep their wording, and some describe bugs that have since been fixed. [Suspicions](suspicions.md) has the verdicts on those that looked like faults.
 
 ## The gateway and the API
 
