@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from conftest import BINARY
 from released.cluster import wait_until
 from released.fleet import SUBNET, Fleet
@@ -40,7 +41,10 @@ def test_a_machine_without_seats_can_take_a_new_address(tmp_path: Path) -> None:
         )
 
 
-def test_even_if_it_starts_empty_while_all_the_others_are_down(tmp_path: Path) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_even_if_it_starts_empty_while_all_the_others_are_down(
+    tmp_path: Path, restarts: bool
+) -> None:
     with Fleet(BINARY, tmp_path) as fleet:
         fleet.init(f"d={SUBNET}.4:18400", "--shards=1")
         fleet.up("--found")
@@ -51,6 +55,10 @@ def test_even_if_it_starts_empty_while_all_the_others_are_down(tmp_path: Path) -
         readdress(fleet, "d")
         (tmp_path / "d").rename(tmp_path / "lost")
         boot(fleet, "d")
+        if restarts:
+            fleet.drain("d")
+            (tmp_path / "d.log").unlink()
+            boot(fleet, "d")
         (tmp_path / "cluster.toml").write_text(file_of_the_peers)
         for name in "abc":
             boot(fleet, name)

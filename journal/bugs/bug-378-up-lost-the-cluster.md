@@ -12,3 +12,5 @@ While another machine's gateway shows an earlier address for a machine without s
 
 **Tests.** `a_machine_finds_the_cluster_although_only_its_server_has_heard_of_a_shrink` and `saved_markers_do_not_keep_a_folder`.
 `test_a_machine_without_seats_can_take_a_new_address` shows the new address. `test_even_if_it_starts_empty_while_all_the_others_are_down` shows that such a machine then compares its address with the first peer that answers, as in [bug 396](bug-396-empty-machine-at-a-new-address.md).
+
+An independent tester of the operator's tools (a model) found that a restart of `up` before any peer had answered lost that comparison for good. The empty file `cluster.uncompared` now records that it is due, and that test has a case with a restart.

@@ -44,6 +44,11 @@ impl Folder {
         self.0.join("cluster.toml")
     }
 
+    /// An empty file. It says that a machine without seats has yet to compare its address with a peer's copy.
+    pub(crate) fn uncompared_file(&self) -> PathBuf {
+        self.cluster_file().with_extension("uncompared")
+    }
+
     /// What the cluster file is called until the cluster has been founded.
     pub(crate) fn founding_file(&self) -> PathBuf {
         self.0.join("founding.toml")

@@ -3,7 +3,7 @@
 //! A new address spreads only with a higher version, which a machine gives it when it sees that its
 //! file was edited. This one had no copy to compare that with, so it does so once the peers are back.
 
-use std::{future::pending, time::Duration};
+use std::{fs, future::pending, path::Path, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -18,12 +18,12 @@ const PAUSE: Duration = Duration::from_millis(500);
 ///
 /// It gives none once a replica here knows of a term. Such a machine may be an old copy, or may be about
 /// to move to the address that a peer has been given early. One without replicas compares only once,
-/// if its file `is_uncompared` so far.
+/// if the file `uncompared` is there.
 pub(crate) async fn announcement(
     ours: &Cluster,
     machine: &str,
     client: &Client,
-    is_uncompared: &mut bool,
+    uncompared: &Path,
 ) -> Cluster {
     let (here, elsewhere): (Vec<_>, Vec<_>) = ours.nodes().partition(|&it| ours.is_on(it, machine));
     let peers = survey::by_machine(ours, elsewhere);
@@ -49,15 +49,18 @@ pub(crate) async fn announcement(
     for turn in 0.. {
         sleep(PAUSE).await;
         let terms = join_all(here.iter().map(term)).await;
-        if (here.is_empty() && !*is_uncompared) || terms.iter().any(|&it| it > Some(0)) {
+        if (here.is_empty() && !uncompared.exists()) || terms.iter().any(|&it| it > Some(0)) {
             break;
         } else if terms.contains(&None) {
             continue;
         }
         let answers = join_all(peers.iter().map(|nodes| compare(nodes[turn % nodes.len()]))).await;
-        *is_uncompared &= answers.iter().all(Option::is_none);
+        let is_answered = answers.iter().any(Option::is_some);
         if let Some(announced) = answers.into_iter().flatten().flatten().next() {
             return announced;
+        }
+        if is_answered {
+            fs::remove_file(uncompared).ok();
         }
     }
     pending().await
