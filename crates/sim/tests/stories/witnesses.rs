@@ -245,12 +245,11 @@ fn the_override_saves_a_commit_that_only_a_superseded_disk_has() {
     );
 }
 
-/// Nothing exposes the old disk, and the broken path keeps it from claiming its seat.
-#[test]
-fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
-    tollgate_sim::tell(
+/// Nothing exposes the old disk, and the fault keeps it from claiming its seat.
+fn an_old_disk_answers_without_a_claim(version: &str, fault: &str, repair: &str) {
+    tollgate_sim::tell(&format!(
         "
-        version 17
+        {version}
         fund alice 100
         fund bob 1
         fund carol 1
@@ -262,16 +261,27 @@ fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_c
         send alice bob 80 safe         # only seat 0 has the credit
         restart the client
         stop shard of alice; stop shard of bob; reconnect
-        cut 0 of bob from 2 of bob
+        {fault}
         swap seat 0 of bob; start seat 1 of bob; start seat 2 of bob
         roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms
         trouble of seat 0 of alice     => awaits_shards
         swap seat 0 of bob             # the true disk returns
-        reconnect
+        {repair}
         wait 5000ms
         trouble of seat 0 of alice     => missing_commit
         it waits for good
-        ",
+        "
+    ));
+}
+
+#[test]
+fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
+    an_old_disk_answers_without_a_claim("version 17", "cut 0 of bob from 2 of bob", "reconnect");
+    // From version 18 on, a claim gets round one broken path.
+    an_old_disk_answers_without_a_claim(
+        "",
+        "slow disks 2 of bob by 4000ms",
+        "slow disks of bob by 0ms",
     );
 }
 
