@@ -1,11 +1,20 @@
 """A machine that has lost its folder, and comes back at a new address."""
 
+import time
 from pathlib import Path
 
+import httpx
 import pytest
 from conftest import BINARY
 from released.cluster import wait_until
 from released.fleet import SUBNET, Fleet
+
+
+def reported_shards(gateway: httpx.Client) -> list[dict[str, object]]:
+    try:
+        return gateway.get("/v1/status").json().get("shards", [])
+    except httpx.TransportError:
+        return []
 
 
 @pytest.mark.parametrize("starts", [1, 2])
@@ -29,6 +38,13 @@ def test_an_empty_machine_at_a_new_address_can_start_first_after_a_power_cut(
         file.write_text(file_of_the_peers)
         fleet.start("a")
         fleet.start("b")
+
+        with fleet.connect() as gateway:
+            wait_until("a's gateway reports", lambda: reported_shards(gateway))
+            began = time.monotonic()
+            while all(it["leader"] is None for it in reported_shards(gateway)):
+                assert time.monotonic() < began + 10, "no shard has a leader"
+                time.sleep(0.2)
 
         copies = [tmp_path / name / "cluster.toml" for name in "ab"]
         wait_until("the peers know", lambda: all(new_host in it.read_text() for it in copies))
