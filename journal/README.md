@@ -180,7 +180,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [39](bugs/bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
 | [40](bugs/bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
 | [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (open) |
-| [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
+| [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy |
 | [43](bugs/bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
 | [43](bugs/bug-43-same-port.md) | Two moves picked one port, and both hung |
 | [43](bugs/bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
@@ -481,7 +481,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [332](bugs/bug-332-tied-token-froze-the-checkpoint.md) | A tied token that polled the status kept new checkpoints from everybody on that gateway |
 | [333](bugs/bug-333-statement-of-a-period-not-begun.md) | The statement of a period that had not begun opened and closed with different balances |
 | [334](bugs/bug-334-superseded-answer-had-no-asset.md) | The answer to a superseded ticket named no asset |
-| [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader does not help with a reconciliation |
+| [335](bugs/bug-335-helper-cut-from-its-leader.md) | A follower that is cut from its leader did not help with a reconciliation |
 | [336](bugs/bug-336-skipped-the-end-of-a-reconciliation.md) | A follower that skips the end of a reconciliation can make its shard reconcile again |
 | [337](bugs/bug-337-stuck-leader-wins-the-lead-back.md) | A leader whose archive is stuck hands over to the slowest disk, and wins the lead back |
 | [338](bugs/bug-338-stray-block.md) | A misplaced block of the key index paid resends twice |
@@ -531,7 +531,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [382](bugs/bug-382-freezes-starved-each-other.md) | Many freezes at once starved each other |
 | [383](bugs/bug-383-long-turns-at-the-limits.md) | Long turns at the documented limits deposed leaders |
 | [384](bugs/bug-384-slow-copy.md) | On a slow link a new disk never caught up |
-| [385](bugs/bug-385-bad-sector.md) | One unreadable sector kept a replica down for good (open) |
+| [385](bugs/bug-385-bad-sector.md) | One unreadable sector kept a replica down for good |
 | [386](bugs/bug-386-unread-log-stopped-payments.md) | Output that nobody read stopped payments |
 | [387](bugs/bug-387-zone-got-a-majority.md) | `expand` gave one zone a majority on the way |
 | [388](bugs/bug-388-future-keys-stopped-forgetting.md) | Keys from a wrong clock stopped a shard from forgetting |
@@ -542,10 +542,10 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [394](bugs/bug-394-downgrade-restarted-the-depth.md) | A downgraded payment restarted the count for `caps.depth` |
 | [395](bugs/bug-395-stale-credits-were-spent.md) | Pending value older than `caps.age_ms` was spent |
 | [396](bugs/bug-396-empty-machine-at-a-new-address.md) | An empty machine that started first at a new address was turned away |
-| [397](bugs/bug-397-refused-token-exits-3.md) | A refused token exits with 3 (open) |
+| [397](bugs/bug-397-refused-token-exits-3.md) | A refused token exited with 3 |
 | [398](bugs/bug-398-restore-rerun.md) | An interrupted restore refused its own folder |
 | [399](bugs/bug-399-backup-and-export-rerun.md) | An interrupted backup or export refused its own folder |
-| [400](bugs/bug-400-slow-backup-under-a-retention.md) | A slow backup fails under a retention (open) |
+| [400](bugs/bug-400-slow-backup-under-a-retention.md) | A slow backup failed under a retention |
 | [401](bugs/bug-401-only-void-got-410.md) | The only void of an old hold got a 410 |
 | [402](bugs/bug-402-two-sets-split-the-shards.md) | Two `set` commands succeeded, and left the shards on different values |
 | [403](bugs/bug-403-replaced-leader-refuses-new-token.md) | A replaced leader refused a new token |
@@ -553,10 +553,31 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [405](bugs/bug-405-python-stayed-on-a-failing-proxy.md) | The Python client stayed on a proxy that failed |
 | [406](bugs/bug-406-webhook-lost-a-moved-cluster.md) | A webhook lost a cluster that had moved |
 | [407](bugs/bug-407-compact-time-read-as-1976.md) | A compact time was read as 1976 |
-| [408](bugs/bug-408-past-balance-expires-early.md) | A past balance expires up to 5 s early (open) |
+| [408](bugs/bug-408-past-balance-expires-early.md) | A past balance expired up to 5 s early |
 | [409](bugs/bug-409-finalize-ignored-a-spare.md) | Finalizing ignored a machine without seats |
 | [410](bugs/bug-410-overdue-hold-rejected-a-payment.md) | An expired hold could get a payment rejected |
-| [411](bugs/bug-411-lowered-retention-is-slow.md) | A lowered retention takes four times the difference to take effect (open) |
-| [412](bugs/bug-412-void-overtakes-its-hold.md) | A void that overtakes its hold does not stop it (open) |
-| [413](bugs/bug-413-instant-refund-starves.md) | An instant refund starves on a busy wallet (open) |
+| [411](bugs/bug-411-lowered-retention-is-slow.md) | A lowered retention took four times the difference to take effect |
+| [412](bugs/bug-412-void-overtakes-its-hold.md) | A void that overtook its hold did not stop it |
+| [413](bugs/bug-413-instant-refund-starves.md) | An instant refund starved on a busy wallet |
+| [414](bugs/bug-414-receiving-shard-never-forgot.md) | A shard that only received never began to forget |
+| [415](bugs/bug-415-retention-ended-refunds-at-once.md) | Setting a retention ended the refunds of undated payments at once |
+| [416](bugs/bug-416-payroll-paid-a-cancelled-key.md) | A payroll paid a row whose key was cancelled or renamed |
+| [417](bugs/bug-417-thread-kept-a-replaced-leader.md) | One thread of a gateway kept a replaced leader |
+| [418](bugs/bug-418-waiting-funding-was-ignored.md) | A spend was rejected while its funding was waiting |
+| [419](bugs/bug-419-four-small-faults.md) | Four small faults of the tools |
+| [420](bugs/bug-420-settle-took-another-transfer.md) | `settle` called a lost payment completed |
+| [421](bugs/bug-421-webhook-waited-for-a-body.md) | A webhook waited for the body of each acceptance |
+| [422](bugs/bug-422-marker-drafts-stayed.md) | Drafts of marker files were never deleted |
+| [423](bugs/bug-423-backup-added-to-a-damaged-base.md) | An incremental backup added to a damaged base |
+| [424](bugs/bug-424-late-closing.md) | A wallet was closed after its closing had been refused |
+| [425](bugs/bug-425-socket-thread-took-a-wake-up.md) | The socket thread could take its loop's wake-up |
+| [426](bugs/bug-426-moved-before-saving.md) | A server could end as moved without saving the file that said so |
+| [427](bugs/bug-427-record-without-its-act.md) | The audit log could list an act that never happened |
+| [428](bugs/bug-428-dead-shard-stalled-a-shared-client.md) | Calls for a dead shard stalled a client's other calls |
+| [429](bugs/bug-429-log-filter-let-callers-in.md) | Any `TOLLGATE_LOG` let callers fill a gateway's log |
+| [430](bugs/bug-430-faults-without-the-root-token.md) | Any local program could inject faults into `dev --secure` |
+| [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` (open) |
+| [432](bugs/bug-432-slow-machine-hid-its-strain.md) | A slow machine hid its own strain |
+| [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed (open) |
+| [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause (open) |
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
