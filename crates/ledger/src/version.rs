@@ -45,7 +45,9 @@ impl Versions {
 /// `versions 17 to 18`, or with `{:#}` only `17 to 18`.
 impl fmt::Display for Versions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (Self { oldest, newest }, are_several) = (self, self.oldest != self.newest);
+        let Self { oldest, newest } = *self;
+        // A greeting from before version 17 has one version, and what follows it is no `newest`.
+        let are_several = oldest < newest || (oldest != newest && oldest >= 17);
         if !f.alternate() {
             f.write_str(if are_several { "versions " } else { "version " })?;
         }
