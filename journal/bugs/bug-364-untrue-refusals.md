@@ -14,4 +14,4 @@ Opening wallets is still not atomic across shards. Checking the token's ranges f
 
 **Tests.** Those marked "Bug 364" under `crates/cli/tests/cluster/http/`.
 
-**The fix missed the clients**, as an independent tester of the clients (a model) found. They held back a row that named a `forbidden` row of an earlier request, and all its payer's later rows. They now follow the gateway's rule. Each tests that a forbidden row holds up no row of a later request.
+**The fix missed the clients**, as an independent tester of the clients (a model) found. They held back a row that named a `forbidden` row of an earlier request, and all its payer's later rows. They now follow the gateway's rule. The cost is that a row which needed the forbidden row's money is rejected, where bug 179's fix had held it back. Each tests that a forbidden row holds up no row of a later request.
