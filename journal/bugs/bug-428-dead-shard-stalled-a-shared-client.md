@@ -9,3 +9,5 @@
 **Fix.** After `unavailable`, the client moves only to a gateway that has just answered `/readyz`. Only the call that failed waits for those answers, for up to 3 s at each silent URL.
 
 **Tests.** `test_a_dead_shards_503_sends_no_call_to_a_silent_gateway`, and its like in `recovery.test.ts`.
+
+The first fix moved only TypeScript's single calls, so a batch or a stream that was refused whole stayed on a cut-off gateway. Another independent tester (a model) found that. All three now share the one rule, and `recovery.test.ts` shows it.

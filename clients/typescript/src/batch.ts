@@ -87,7 +87,7 @@ export async function sendBatch(
         const unsent = withEffect(error, "none");
         for (const row of sent) row.fail(error);
         for (const row of left.slice(start + CHUNK_ROWS)) row.fail(unsent);
-        const mayPass = router.noteFailure(gateway, error, misconfigured);
+        const mayPass = await router.noteFailure(gateway, error, misconfigured, deadline);
         return mayPass ? again.concat(left.slice(start)) : [];
       }
       for (const row of sent) if (row.error?.status === 503) unreached.add(row.body.from);

@@ -83,8 +83,8 @@ export async function* follow(
         }
       }
       pending.clear();
-      if (!router.noteFailure(gateway, error, misconfigured) || !(await deadline.pause()))
-        throw error;
+      const mayPass = await router.noteFailure(gateway, error, misconfigured, deadline);
+      if (!mayPass || !(await deadline.pause())) throw error;
     }
   }
 }

@@ -66,8 +66,7 @@ export class Router {
         const error = caught(thrown);
         // One try's refusal says nothing of an earlier try whose answer was lost.
         inDoubt ||= error.effect === "unknown";
-        const mayPass = this.noteFailure(gateway, error, misconfigured);
-        if (error.code === "unavailable") await this.#leaveForOneThatAnswers(gateway, deadline);
+        const mayPass = await this.noteFailure(gateway, error, misconfigured, deadline);
         const hasOther = error.status === null && !this.#isAvoided(this.#usual);
         if (!mayPass || !(hasOther ? deadline.leftMs > 1 : await deadline.pause())) {
           throw inDoubt ? withEffect(error, "unknown") : error;
@@ -93,12 +92,17 @@ export class Router {
    * Turns away from a gateway that is at fault, and says whether another try may succeed.
    * `misconfigured` collects the gateways that one call has found to have a lasting fault.
    */
-  noteFailure(gateway: Gateway, error: TollgateError, misconfigured: Set<Gateway>): boolean {
+  async noteFailure(
+    gateway: Gateway,
+    error: TollgateError,
+    misconfigured: Set<Gateway>,
+    deadline: Deadline,
+  ): Promise<boolean> {
     if (isGatewaysFault(error)) {
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
-      if (gateway === this.#usual && error.code !== "unavailable")
-        this.#usual = this.#gateways[next] ?? gateway;
+      if (error.code === "unavailable") await this.#leaveForOneThatAnswers(gateway, deadline);
+      else if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
     }
     if (error.code !== "bad_gateway") return error.transient;
     return misconfigured.add(gateway).size < this.#gateways.length;

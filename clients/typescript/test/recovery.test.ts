@@ -225,3 +225,17 @@ test("a dead shard's 503 sends no call to a silent gateway", async () => {
   await assert.rejects(client.wallet(2), { code: "not_found" });
   assert.deepEqual([...asked], ["/readyz"]);
 });
+
+test("batches and streams leave a gateway that refuses them whole", async () => {
+  const cutOff = await serve((_, response) => {
+    response.writeHead(503, { "content-type": "application/problem+json" });
+    response.end(JSON.stringify({ ...NOT_FOUND, code: "unavailable", status: 503 }));
+  });
+  const other = await serve((_, response) => {
+    refuse(response);
+  });
+  const options = { url: [cutOff, other], deadlineMs: 10_000 };
+  const [result] = await connect(options).batch([{ key: "k", from: 1, to: 2, amount: 1 }]);
+  assert.equal(result?.status, 404);
+  await assert.rejects(connect(options).events().next(), { code: "not_found" });
+});
