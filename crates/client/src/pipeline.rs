@@ -165,7 +165,7 @@ impl Pipeline {
     /// Over how many connections it reaches the leaders that it has found.
     pub fn connections_to_leaders(&self) -> usize {
         let leaders = (0..).zip(self.standings()).filter_map(|(shard, standing)| {
-            self.pool.connection_of(Node { shard, seat: standing.borrow().leader? })
+            self.pool.connection_of(Node { shard, seat: standing.borrow().leader?.1 })
         });
         BTreeSet::from_iter(leaders).len()
     }

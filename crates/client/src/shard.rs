@@ -27,7 +27,7 @@ const DESCRIBE: Tag = Tag::MAX;
 /// What callers may know of a shard without asking it.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Standing {
-    pub leader: Option<Seat>,
+    pub leader: Option<Sighting>,
     pub is_reachable: bool,
 }
 
@@ -145,7 +145,7 @@ impl Shard {
             None
         });
         let standing =
-            Standing { leader: self.router.leader(), is_reachable: self.router.is_reachable() };
+            Standing { leader: self.router.sighting(), is_reachable: self.router.is_reachable() };
         if std::mem::replace(&mut self.last_standing, standing) != standing {
             self.standing.send_replace(standing);
         }

@@ -188,6 +188,8 @@ async fn nothing_goes_to_a_leader_whose_successor_a_sibling_has_found() {
     leader.send_replace(1);
     pay(&first.sibling().unwrap()).await.unwrap();
     pay(&first).await.expect("it went to the former leader");
+    let leaders = [1, 2].map(|term| first.leader_in(0, Some(term)).map(|it| it.seat));
+    assert_eq!(leaders, [None, Some(1)]);
 }
 
 #[tokio::test]

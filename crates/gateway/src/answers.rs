@@ -16,6 +16,7 @@ use std::{
 use serde::Serialize;
 use smallvec::{SmallVec, smallvec};
 use tollgate_client::{Collector, Error, News};
+use tollgate_ledger::Term;
 
 use crate::{
     connections::lock,
@@ -32,6 +33,7 @@ struct State {
     /// In the order of arrival.
     json: Vec<u8>,
     places: SmallVec<[Place; 1]>,
+    term: Option<Term>,
 }
 
 #[derive(Clone)]
@@ -45,7 +47,7 @@ impl Answers {
     pub fn new(count: usize) -> Self {
         let (json, places) =
             (Vec::with_capacity(count * OUTCOME_BYTES), smallvec![Place::Empty(None); count]);
-        Self(Arc::new(Shared(Mutex::new(State { json, places }))))
+        Self(Arc::new(Shared(Mutex::new(State { json, places, term: None }))))
     }
 
     pub fn collector(&self) -> Arc<dyn Collector> {
@@ -69,6 +71,11 @@ impl Answers {
         lock(&self.0.0).write(place, |json| json::append(json, answer));
     }
 
+    /// The term of the leader that gave the last answer, if that was tentative.
+    pub fn term(&self) -> Option<Term> {
+        lock(&self.0.0).term
+    }
+
     /// The answer to the only payment.
     pub fn into_only(self) -> Vec<u8> {
         mem::take(&mut lock(&self.0.0).json)
@@ -77,7 +84,7 @@ impl Answers {
     /// The JSON of a batch's [results](crate::api::BatchResults).
     pub fn into_results(self) -> Vec<u8> {
         const HEAD: &[u8] = br#"{"results":["#;
-        let State { json, places } = mem::take(&mut *lock(&self.0.0));
+        let State { json, places, .. } = mem::take(&mut *lock(&self.0.0));
         let mut results = Vec::with_capacity(HEAD.len() + json.len() + places.len() + 1);
         results.extend_from_slice(HEAD);
         for place in places {
@@ -111,7 +118,10 @@ impl Collector for Shared {
         let Some(Place::Empty(waker)) = state.places.get_mut(place) else { return };
         let waker = waker.take();
         match answer {
-            Ok(news) => state.write(place, |json| news::append(json, news)),
+            Ok(news) => {
+                state.term = news.answer.seal.as_ref().map(|seal| seal.term);
+                state.write(place, |json| news::append(json, news));
+            }
             Err(error) => state.places[place] = Place::Failed(error.into()),
         }
         drop(state);

@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::Serialize;
 use tollgate_client::Client;
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Term, WalletId};
 use tollgate_wire::{Cluster, Hint, Node};
 
 use crate::{connections::lock, json::Json};
@@ -32,20 +32,27 @@ impl Hints {
     /// An answer about one wallet, with the hint for that wallet's shard. Call it once the answer has
     /// come, so that it names the leader who gave it.
     pub fn add(&self, client: &Client, wallet: WalletId, answer: impl Serialize) -> Response {
-        self.add_to(client, wallet, Json(answer).into_response())
+        self.add_to(client, wallet, None, Json(answer).into_response())
     }
 
-    /// The same for an answer that has been written.
-    pub fn add_to(&self, client: &Client, wallet: WalletId, mut response: Response) -> Response {
-        if let Some(hint) = self.hint(client, wallet) {
+    /// The same for an answer that has been written. It gets none if the leader of its `term` has been replaced.
+    pub fn add_to(
+        &self,
+        client: &Client,
+        wallet: WalletId,
+        term: Option<Term>,
+        mut response: Response,
+    ) -> Response {
+        if let Some(hint) = self.hint(client, wallet, term) {
             response.headers_mut().insert(HEADER, hint);
         }
         response
     }
 
-    fn hint(&self, client: &Client, wallet: WalletId) -> Option<HeaderValue> {
+    fn hint(&self, client: &Client, wallet: WalletId, term: Option<Term>) -> Option<HeaderValue> {
         let (cluster, shard) = (client.cluster(), client.shard_of(wallet));
-        let (leader, mut given) = (client.leader(shard)?, lock(&self.0[usize::from(shard)]));
+        let (leader, mut given) =
+            (client.leader_in(shard, term)?, lock(&self.0[usize::from(shard)]));
         given.take_if(|it| it.leader != leader || !Arc::ptr_eq(&it.cluster, &cluster));
         if given.is_none() {
             let (gateway, shards) = (&cluster.machine_of(leader)?.gateway(), cluster.shard_count());

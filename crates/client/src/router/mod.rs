@@ -310,10 +310,6 @@ impl Router {
     }
 
     /// The seat that orders go to, if any has said that it leads.
-    pub(crate) fn leader(&self) -> Option<Seat> {
-        self.scout.leader()
-    }
-
     pub(crate) fn sighting(&self) -> Option<Sighting> {
         self.scout.sighting()
     }

@@ -71,7 +71,12 @@ pub fn pay<'a>(
         }
         drop(place);
         gateway.meters.time_transfer(asked, arrived.elapsed());
-        Ok(gateway.hints.add_to(&client, payer, json::response(answers.into_only())))
+        Ok(gateway.hints.add_to(
+            &client,
+            payer,
+            answers.term(),
+            json::response(answers.into_only()),
+        ))
     })
 }
 
