@@ -10,6 +10,8 @@
 
 That needed the `admin` scope, where `read` was promised. From version 18 on, a shard lists its wallets page by page instead, and the export undoes the events that each page includes.
 
+An independent tester (a model) then saw 7 of 66 such exports fail under load, because the horizon moved while the wallets were listed. An export now asks for its oldest events at once, which holds the horizon, and starts again up to eight times if a step was under way.
+
 **Cost.** Such an export reads the events twice. Before version 18 it needs `admin`, and room for the backup. Asking for the opening balances of the wallets in the rows would need only `read`, but would leave out every quiet wallet.
 
 **Test.** `reruns::an_export_without_a_start_brings_forgotten_history_forward_with_its_asset`.

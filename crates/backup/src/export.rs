@@ -296,6 +296,11 @@ impl Table {
         self.file.flush().and_then(|()| self.file.get_ref().sync_data())
     }
 
+    /// Makes room for another attempt, which reports a draft that is still there.
+    pub fn discard(self) {
+        _ = std::fs::remove_file(&self.draft);
+    }
+
     /// Gives the number of rows below the header.
     pub fn finish(mut self) -> Result<u64> {
         let named = self.sync().and_then(|()| std::fs::rename(&self.draft, &self.path));

@@ -2,7 +2,7 @@
 //!
 //! A period without a start also has all that a retention has forgotten, as balances that are brought forward.
 
-use std::path::Path;
+use std::{fmt, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
@@ -18,6 +18,9 @@ use crate::{
     take::{after, fetch_page},
 };
 
+/// How often an export looks for a shard's oldest event again, if a retention has forgotten it meanwhile.
+const RESTARTS_MAX: usize = 8;
+
 /// What the export of a period has written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ExportedPeriod {
@@ -30,6 +33,31 @@ pub struct ExportedPeriod {
 ///
 /// Before version 18 only the books list all wallets, so bringing balances forward takes a backup into `scratch`.
 pub async fn export_period(
+    client: &Client,
+    period: Period,
+    dir: &Path,
+    scratch: &Path,
+) -> Result<ExportedPeriod> {
+    // The horizon waits for a reader, but one of its steps may have been under way.
+    for _ in 0..RESTARTS_MAX {
+        match try_export(client, period, dir, scratch).await {
+            Err(error) if period.from_ms.is_none() && error.is::<EventsGone>() => {}
+            result => return result,
+        }
+    }
+    try_export(client, period, dir, scratch).await
+}
+
+#[derive(Debug)]
+struct EventsGone;
+
+impl fmt::Display for EventsGone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("it no longer has the period's events")
+    }
+}
+
+async fn try_export(
     client: &Client,
     period: Period,
     dir: &Path,
@@ -57,9 +85,11 @@ pub async fn export_period(
     let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
     let mut table = create_history(dir)?;
     for ((shard, span), _reminder) in (0..).zip(&spans).zip(reminders) {
-        export_span(client, &mut table, shard, span, period.from_ms.is_none())
-            .await
-            .with_context(failed(shard))?;
+        let exported = export_span(client, &mut table, shard, span, period.from_ms.is_none()).await;
+        if let Err(error) = exported.with_context(failed(shard)) {
+            table.discard();
+            return Err(error);
+        }
     }
     finish(table, &spans, dir)
 }
@@ -102,7 +132,7 @@ async fn each_event(
     let mut cursor = after(start);
     while cursor.event < through {
         let page = fetch_page(client, shard, through, cursor).await?;
-        let (events, next) = page.context("it no longer has the period's events")?;
+        let (events, next) = page.context(EventsGone)?;
         (cursor.event + 1..).zip(&events).try_for_each(|(number, event)| take(number, event))?;
         cursor = next;
     }

@@ -16,7 +16,7 @@ use tollgate_wire::{Cursor, Refusal, Request};
 
 use crate::take::after;
 
-/// The pause before each request, and the longest wait for its answer.
+/// The pause between requests, and the longest wait for its answer.
 const GAP: Duration = Duration::from_secs(2);
 
 /// Asks a shard for next to nothing, again and again, until it is dropped. Its client should be
@@ -30,12 +30,13 @@ pub(crate) struct Reminder {
 
 impl Reminder {
     pub fn of_books(client: &Client, shard: ShardId, checkpoint: u64) -> Self {
-        Self::start(client, shard, no_pages(checkpoint))
+        Self::start(client, shard, no_pages(checkpoint), GAP)
     }
 
     /// The shard waits for this by a quarter of its retention at most. A [`Bookmark`] needs the admin scope.
     pub fn of_events(client: &Client, shard: ShardId, after: Cursor) -> Self {
-        Self::start(client, shard, Request::Feed { after: Some(after), wallet: None, limit: 1 })
+        let request = Request::Feed { after: Some(after), wallet: None, limit: 1 };
+        Self::start(client, shard, request, Duration::ZERO)
     }
 
     /// Goes on until `work` is done.
@@ -43,12 +44,12 @@ impl Reminder {
         work.await
     }
 
-    fn start(client: &Client, shard: ShardId, request: Request) -> Self {
+    fn start(client: &Client, shard: ShardId, request: Request, mut pause: Duration) -> Self {
         let (client, mut task) = (client.with_deadline(GAP), JoinSet::new());
         let ((request, latest), asker) = (watch::channel(request), client.clone());
         task.spawn(async move {
             loop {
-                sleep(GAP).await;
+                sleep(std::mem::replace(&mut pause, GAP)).await;
                 let request = latest.borrow().clone();
                 // The work itself finds out if it was too late.
                 _ = asker.insist(shard, request).await;
@@ -75,7 +76,7 @@ impl Bookmark {
             return Self(Reminder::of_events(client, shard, after(event)));
         }
         let request = Request::Keep { backup: RandomState::new().hash_one(()), after: event };
-        Self(Reminder::start(client, shard, request))
+        Self(Reminder::start(client, shard, request, GAP))
     }
 
     /// The events through this one have been fetched.
