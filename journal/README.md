@@ -581,3 +581,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed (open) |
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause (open) |
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
+| [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |

@@ -502,8 +502,7 @@ impl Transfers {
                 }
             }
             ChannelItem::Report(report) => {
-                commons.peers.get_mut(peer).channel.take_report(report);
-                commons.peers.get_mut(peer).link.resume(now);
+                commons.peers.get_mut(peer).take_report(now, report);
                 self.settle(cx, commons, peer);
             }
             ChannelItem::Reported(sequence) => {

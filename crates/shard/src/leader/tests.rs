@@ -718,6 +718,36 @@ fn a_link_opens_with_a_run_of_receipts_for_each_report_and_nothing_overtakes_the
     }
 }
 
+/// Bug 436.
+#[test]
+fn reports_that_wait_for_a_return_keep_a_link_up_and_the_next_goes_on_from_them() {
+    let (books, archive) = books_after(vec![Kind::Payment("1".parse().unwrap()); 30_000]);
+    let (mut sinks, mut now, mut sent) = (Sinks::default(), Instant::now(), Vec::new());
+    let mut leader =
+        Leader::new(&sinks.at(now, &books, &archive), 0, 1, (0, 1), &Settings::default());
+    let (mut message, mut through) = (LinkMessage::Hello(1, Some(0)), Head::default());
+    for sequence in 0..7 {
+        now += Duration::from_millis(400);
+        let cx = &mut Context { network: &mut sent, ..sinks.at(now, &books, &archive) };
+        leader.handle_link(cx, Node { shard: 1, seat: 0 }, message);
+        if sequence == 6 {
+            leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Hello(2, Some(0)));
+        }
+        leader.commons.peers.get_mut(1).tick(cx);
+        leader.commons.peers.flush(cx, 0, None);
+        let Some((_, LinkMessage::Frame(frame))) = sent.pop() else { panic!("it gave up") };
+        for item in &frame.items {
+            if let Item::Channel(ChannelItem::Receipt(receipt, _)) = item {
+                assert!(receipt.follows(through), "it began again");
+                through = receipt.head;
+            }
+        }
+        assert_eq!(through.sequence, (sequence + 1) * 4_096);
+        let items = vec![ChannelItem::Report(Report { through, last_return: 1 }).into()];
+        message = LinkMessage::Frame(Frame { sequence, items, ..frame });
+    }
+}
+
 /// The caps are bounded so that no sum of pending units can overflow, and a weight must not undo that.
 #[test]
 fn the_lightest_assets_under_the_widest_caps_overflow_no_sum() {

@@ -103,9 +103,11 @@ impl ChannelEnd {
         self.reported == self.queued
     }
 
-    /// A new link must carry every unreported receipt again.
+    /// A new link must carry every unreported receipt again. A report that waits for a return counts, since
+    /// repeats bring no new report, and a long row of them would look like a dead link.
     pub(super) fn rewind(&mut self, channel: &Channel) {
-        (self.resent, self.opened_with) = (self.reported, channel.sent.sequence);
+        self.opened_with = channel.sent.sequence;
+        self.resent = self.taken().1.min(self.opened_with);
         self.queued = self.opened_with;
         self.opening_backlog = self.opened_with.saturating_sub(self.reported);
     }
@@ -207,7 +209,7 @@ impl ChannelEnd {
         std::mem::take(&mut self.is_report_owed).then(|| ChannelItem::Report(channel.report()))
     }
 
-    pub fn take_report(&mut self, report: Report) {
+    pub(super) fn take_report(&mut self, report: Report) {
         self.reports.truncate(REPORTS_MAX - 1);
         self.reports.push_back(report);
     }

@@ -228,6 +228,15 @@ impl Peer {
         self.link.send_all(now, priority, receipts);
     }
 
+    /// A report that says something new shows that our link works, even if it must wait for a return.
+    pub fn take_report(&mut self, now: Instant, report: Report) {
+        if report.through.sequence > self.channel.taken().1 {
+            self.keepalive.reset(now);
+        }
+        self.channel.take_report(report);
+        self.link.resume(now);
+    }
+
     /// The next of its reports that can be honoured, with the receipts that it completes.
     pub fn next_settlement(
         &mut self,
