@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tollgate_ledger::{ShardId, Transfer, WalletId};
+use tollgate_ledger::{Books, Kind, ShardId, Transfer, WalletId};
 
 use crate::{
     Context,
@@ -30,7 +30,7 @@ struct Question {
 
 impl Payees {
     /// Whether all the payees of a transfer that arrived at `since` have been opened, or else a shard that
-    /// has yet to say.
+    /// has yet to say. A split passes as it is if the operator has said that its legs may come back.
     #[cold]
     pub fn are_opened(
         &mut self,
@@ -39,6 +39,9 @@ impl Payees {
         transfer: &Transfer,
         since: Instant,
     ) -> Result<bool, ShardId> {
+        if transfer.kind == Kind::Split && cx.books.overrides().contains_key(Books::RETURN_LEGS) {
+            return Ok(true);
+        }
         let mut verdict = Ok(true);
         for payee in transfer.payees() {
             let Some(peer) = cx.books.remote(payee) else {

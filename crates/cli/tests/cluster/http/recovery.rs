@@ -93,6 +93,29 @@ async fn nor_does_a_leg_to_an_unopened_wallet() {
 }
 
 #[tokio::test]
+async fn a_partly_refunded_split_comes_back_with_the_ids_of_its_legs() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    let legs = [dev.unopened(0), dev.unopened(1), bob].map(|to| json!({"to": to, "amount": 5}));
+    let kept = back_up(&dev).await;
+    let (dev, http) = restore(dev, &kept).await;
+    let resend = async |transfer| {
+        let send = async || http.post("/v1/transfers", &transfer).await;
+        until(send, |it| it.status == 409 || it.status == 200).await
+    };
+
+    let split = |key| json!({"key": key, "from": alice, "legs": legs, "tier": "safe"});
+    dev.run("set return_legs=1").await.says(0, "");
+    has(&resend(split("order")).await.ok(), json!({"status": "partly_refunded"}));
+    dev.run("set --reset return_legs").await.says(0, "");
+    resend(split("other")).await.problem(409, "recovering");
+    let refund =
+        json!({"key": "back", "from": bob, "amount": 2, "refund_of": format!("{alice}:order~2")});
+    has(&resend(refund).await.ok(), json!({"status": "completed"}));
+    assert_eq!(dev.finals([alice, bob]).await, [97, 3]);
+}
+
+#[tokio::test]
 async fn a_capture_comes_back_although_its_hold_has_expired() {
     let dev = Dev::start(1, 3).await;
     let (alice, bob, http) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await, Http::new(&dev));
