@@ -11,3 +11,5 @@
 **Cost.** A mistyped void uses up a key, and takes a commit. During a recovery it gets `recovering` instead.
 
 **Tests.** `a_void_that_overtakes_its_hold_leaves_nothing_held`, as a story and over HTTP. The simulator's oracle demands that each such 404 leaves the ID decided.
+
+Seed 265 with `--lost` then failed the history checker. Two different authorisations under one key had both been answered `cancelled` by the same void, which the checker took for two decisions. It now allows that only where it has seen the void's record.

@@ -124,9 +124,12 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     let owns_id = |story: &Story| {
         story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
     };
+    // A void names no amount or reference, so one decision answers every authorisation under its ID.
+    let is_stopped = |hold: &Story| namesakes().any(|void| void.stands_for(hold));
+    let is_decided_apart = |rival| owns_id(rival) && !(is_stopped(story) && is_stopped(rival));
     [
         (
-            owns_id(story) && rivals().any(owns_id),
+            owns_id(story) && rivals().any(is_decided_apart),
             Rule::Once,
             "was decided, and so was another transfer under its ID",
         ),
