@@ -125,7 +125,9 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
         story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
     };
     // A void names no amount or reference, so one decision answers every authorisation under its ID.
-    let is_stopped = |hold: &Story| namesakes().any(|void| void.stands_for(hold));
+    // Histories record no voids, and no reader need have seen its event.
+    let is_stopped =
+        |it: &Story| it.transfer.is_hold() && it.because("cancelled") && it.debited_us == NEVER;
     let is_decided_apart = |rival| owns_id(rival) && !(is_stopped(story) && is_stopped(rival));
     [
         (
