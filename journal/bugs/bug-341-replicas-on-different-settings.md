@@ -50,3 +50,5 @@ Another tester edited a copy that had missed a move. Every machine ignored it, b
 Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on books with garbled settings, and panicked. A running replica stops before such an entry, but the replay at its next start applied it unread. The replay now stops there too, and a copy from a peer is checked. For a while the replica fell back on its file instead, which could have made it lead by other rules than its shard's.
 
 **Test.** `it_stops_before_settings_that_cannot_be_read`.
+
+**Open.** An independent tester (a model) found that no retention beats any in a tie, although some shards may have begun it by then. Those go on refusing undated keys, while `set` shows no retention. No fix has been tried. `a_tie_drops_no_retention` is expected to fail.

@@ -98,3 +98,15 @@ fn two_files_with_one_revision_end_as_the_one_that_keeps_more() {
         }
     }
 }
+
+/// Bug 341. A shard may have begun the retention before the tie is noticed, and cannot end it.
+#[test]
+#[should_panic(expected = "the retention was dropped")]
+fn a_tie_drops_no_retention() {
+    let mut without = Cluster::clone(Shard::new(0).replicas[0].cluster());
+    (without.revision, without.settings.retention_hours) = (2, None);
+    let mut with = without.clone();
+    with.settings.retention_hours = Some(24.0);
+    let next = with.with_tie_broken(&without).unwrap();
+    assert!(next.settings.retention_hours.is_some(), "the retention was dropped");
+}
