@@ -448,7 +448,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
 | [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation |
 | [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
-| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third |
+| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
 | [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
 | [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
@@ -582,3 +582,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause (open) |
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
+| [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history (open) |

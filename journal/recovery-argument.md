@@ -158,7 +158,7 @@ But S must be sure that W has not served on those logs since they went back. So 
 - A majority of the logs are sound, and end within what their leader was known to have written. That exposes a replaced leader which has outlived the rollback and led on.
 
 If either check fails, S waits for W's leader. So it also waits for logs that have gone back past those eight leaders, which is [an open bug](bugs/bug-278-rollback-past-the-lineage.md).
-From version 18 a third shard [passes those leaders on](bugs/bug-303-lineage-through-a-third-shard.md) with the commit, for up to 64 shards in a frame. S then concludes what it would have if W had told it. Otherwise it keeps just one leader.
+Of a commit that S knows only through a third shard, it may keep just one leader, which is [another](bugs/bug-303-lineage-through-a-third-shard.md).
 
 ### Why it asks twice
 
@@ -191,7 +191,7 @@ Any other pair is *in doubt*, whether it is from two histories or only far apart
 - It answers through a leader that may serve, and so already fits every shard that serves.
 
 If T has lost nothing, its longest log has them all, though it cannot tell that of [an old record](#old-records). If it has gone back, S waits, and names T in `awaits_shards` or `books_disagree`.
-The two rounds held at one moment, so a record that conflicts with S's can appear later only on a disk that returns, whose shard must then ask S. Nor need a shard without a leader name any records, since it promises to ask.
+The two rounds held at one moment, so a record that conflicts with S's can appear later only on a disk that returns, whose shard must then ask S. A shard without a leader names no records. Its promise to ask does not undo what it has paid out, so that is [an open bug](bugs/bug-438-leaderless-payee-hid-a-second-history.md).
 
 ## A disk that is put back
 

@@ -1,4 +1,4 @@
-# Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third
+# Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open)
 
 **How it showed.** In the second reading of [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md), and then in a story. Alice's shard holds an election, pays Bob, and holds another. Bob pays Carol.
 Every volume of Alice's shard goes back past the first election, and Carol's shard reboots. It waits until her true volumes return. No path is broken, nothing is lost, and no answer is wrong.
@@ -21,9 +21,11 @@ The fix had removed its rule, but no other test of the books showed that a names
 
 **A reading of the undoing** found no fault. The code of the books and of the leader is again exactly what it was before the fix.
 
-## The fix
+## A second attempt, also undone
 
-[Bug 305](bug-305-two-histories-pay-two-shards.md) has since been fixed: shards compare what they record of a third. So from version 18 the lineage is passed on again, in an item of its own ahead of the sources. The books' rules are unchanged, and a lineage counts only for the leader that it begins with.
-Both stories above pass, and the first is an ordinary test.
+[Bug 305](bug-305-two-histories-pay-two-shards.md) has since been fixed: shards compare what they record of a third. So from version 18 the lineage was passed on again, in an item of its own ahead of the sources. The books' rules are unchanged, and a lineage counts only for the leader that it begins with.
+Both stories above passed.
 
 **Cost.** About 100 bytes for each third shard, in a link's first receipts and after that shard's elections. A frame has at most 64 lineages, so with more than 66 shards the wait can remain, as it does for records that were made before version 18.
+
+**Why it was undone.** An independent tester (a model) rebooted the fourth shard too, so that it had no leader. Of 100 issued, 160 were redeemed, in two runs of two. The cause is the older [bug 438](bug-438-leaderless-payee-hid-a-second-history.md), which this wait had covered in that case. The first story is expected to fail again.

@@ -132,8 +132,6 @@ pub(crate) enum WitnessItem {
     /// A record of the sender's shard from before this term is due to be renewed. Every link opens
     /// with it, once that shard has had enough leaders.
     RenewBefore(Term),
-    /// From version 18, just before `Sources`: the lineages of the leaders that it names.
-    Ancestry(Vec<(ShardId, Vec<Stretch>)>),
 }
 
 /// What leader balancing and the moving of seats need to know.

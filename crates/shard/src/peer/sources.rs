@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use tollgate_ledger::{Books, Commit, Op, ShardId, VERSION_18};
+use tollgate_ledger::{Books, Commit, Op, ShardId};
 
 use super::{commits::Commits, message::WitnessItem, record::Record};
 
@@ -16,19 +16,6 @@ pub(super) type Version = u64;
 
 /// All rows are looked at only if there has been a change for every so many of them.
 const ROWS_PER_CHANGE: usize = 4;
-
-/// The most lineages in a frame. Every link begins with them, so a large cluster cannot afford them all.
-const LINEAGES_MAX: usize = 64;
-
-/// The earlier leaders of the shards that an item names. By those, the receiver can tell if their logs have only gone back.
-pub(super) fn ancestry(books: &Books, item: &WitnessItem) -> Option<WitnessItem> {
-    let WitnessItem::Sources(records) = item else { return None };
-    let lineages = records.iter().map(|&(shard, _)| (shard, books.lineage_of(shard)));
-    let lineages = lineages.filter(|(_, it)| it.len() > 1 && books.version() >= VERSION_18);
-    let lineages =
-        Vec::from_iter(lineages.take(LINEAGES_MAX).map(|(shard, it)| (shard, it.to_vec())));
-    (!lineages.is_empty()).then_some(WitnessItem::Ancestry(lineages))
-}
 
 pub(super) struct Sources {
     own: ShardId,
@@ -195,9 +182,7 @@ mod tests {
                             assert!(commit > known[usize::from(shard)].0);
                             known[usize::from(shard)].0 = commit;
                         }),
-                        WitnessItem::Lineage(_)
-                        | WitnessItem::RenewBefore(_)
-                        | WitnessItem::Ancestry(_) => panic!("{item:?}"),
+                        WitnessItem::Lineage(_) | WitnessItem::RenewBefore(_) => panic!("{item:?}"),
                     }
                 }
                 for third in (1..SHARDS).filter(|&third| third != to) {

@@ -265,8 +265,9 @@ fn nor_if_it_keeps_ahead_of_both_questions() {
     ));
 }
 
-/// Bug 303. Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
+/// Bug 303, which is open. Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
 #[test]
+#[should_panic(expected = "at `redeem carol 81`\n  left: \"no answer\"")]
 fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to() {
     let swap = all("swap", &["alice"]);
     after_alice_has_paid_bob(&format!(
@@ -310,6 +311,33 @@ fn it_must_do_so_if_it_has_paid_that_money_to_a_fourth() {
         trouble of seat 0 of carol     => awaits_shards
         "
     ));
+}
+
+/// Bug 438, which is open. Dave's shard promises to reconcile, but it has paid the money out already.
+#[test]
+#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
+fn even_if_the_fourth_has_no_leader() {
+    let (swap, save) = (all("swap", &["alice", "bob", "carol"]), all("save", &["alice"]));
+    for election in ["", "hand over leader of alice to seat 2; wait 500ms"] {
+        after_alice_has_paid_bob(&format!(
+            "
+            hand over leader of alice to seat 1
+            wait 500ms
+            pay alice bob 1 safe           => completed
+            {election}
+            pay bob carol 80 safe          => completed
+            wait 500ms
+            separate bob from carol        # so that their old disks elect nobody
+            {swap}; {save}; restart shard of dave; wait 3000ms => breaks P12
+            pay alice dave 80 safe         => completed
+            redeem dave 81                 => completed
+            {swap}; reconnect; separate bob from dave; restart shard of dave; wait 5000ms
+            restart the client
+            redeem carol 81                => no answer
+            trouble of seat 0 of carol     => awaits_shards
+            "
+        ));
+    }
 }
 
 /// Carol's books record only a term of Alice's shard that it has long forgotten.
