@@ -16,12 +16,17 @@ A third tester found three more faults.
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A corrected payer paid the payee twice | A payer whose last row had left was never asked | A due row's payee is asked for a payment with its key and amount. That misses one which is older than a page of its history, has another amount, or is hidden from a tied token |
-| `288e0d4b` could not finish a payroll of this release | It takes a longer reference for another file's | The longer reference begins with version 18 |
+| A corrected payer paid the payee twice | A payer whose last row had left was never asked | Undone: each due row's payee was asked for a payment with its key and amount |
+| `288e0d4b` could not finish a payroll of this release | It takes a longer reference for another file's | Undone: the longer reference began with version 18 |
 | A sound payroll exited with 3 under a retention | The shard forgot between two pages of history | That ends the history |
 
-**Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000. A rerun of a payroll with `--key` also reads a page of each due payee's history.
+Another tester showed that the first two fixes did more harm than their faults, so they were undone.
+
+- Asking the payees refused a firm's whole payroll if an unrelated firm had paid one of them the same amount under the same `--key`. With a round trip of 20 ms, a rerun of 30,000 rows took 58 to 71 s instead of 2 to 3 s, and could outlast its hold.
+- Until finalizing, the short reference had no sample and no nonce. An extract released a half-paid payroll's money, overlapping runs each claimed every row, and a wrong guess at the kind of key refused one payroll and paid another twice.
+
+**Cost.** A run with due rows reads all of its payer's history, or 250,000 events of it and all of its payees'. A token that cannot read the payees has only the first way. `--pay-ambiguous` stops at the 250,000.
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.
 
-**Still open.** A corrected payer is missed in the cases above. Matching any amount would stop two firms that share a payee and both say `jan`. Two runs with different kinds of key both pay if each has surveyed before the other's first payment, and no fix of that has been tried.
+**Still open.** A paid row is paid again if its payer has left the file, with either kind of key. The command of `288e0d4b` cannot finish a payroll that this release began. Two runs with different kinds of key both pay if each has surveyed before the other's first payment, and no fix of that has been tried.

@@ -10,24 +10,21 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId, WalletId};
-use tollgate_wire::{Order, Refusal, StatementQuery};
+use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId};
+use tollgate_wire::{Order, StatementQuery};
 
 use super::{
     Payer, Payroll, Row, State, Terms, for_each, keys,
     label::Label,
     payer::remaining,
-    recent::{Recent, history},
+    recent::Recent,
     survey::{look_up, without_effect},
 };
 
 /// How many of a row's keys are looked for in the history, from the first that is unused.
 const TRIES_AHEAD: u32 = 4;
-/// How many payees are asked who has paid them, if no row of the file seems to be paid.
-const PAYEES_ASKED_AT_FIRST: usize = 1_024;
-const PAYEES_AT_ONCE: usize = 16;
 
 impl Payroll {
     pub(super) async fn compare_with_histories(
@@ -67,56 +64,8 @@ impl Payroll {
         })
         .await
         .context("cannot compare the file with earlier payments")?;
-        let mut removed = removed.into_inner();
-        if seeks_ambiguous && is_named {
-            let found = self.paid_by_removed_payers(client).await;
-            removed.extend(found.context("cannot compare the file with its payees' histories")?);
-        }
-        self.mark_corrected(&removed);
+        self.mark_corrected(&removed.into_inner());
         Ok(())
-    }
-
-    /// Only a payee's history leads to a payer that has left the file. This finds the payments among
-    /// its latest events that have a due row's key and amount, and come from such a payer's hold.
-    async fn paid_by_removed_payers(&self, client: &Client) -> Result<Vec<Transfer>> {
-        let search = async |(payee, rows): (WalletId, Vec<&Row>)| {
-            let lines = match pin!(history(client, payee)).try_next().await {
-                Ok(page) => page.map_or_else(Vec::new, |it| it.lines),
-                Err(error) => match error.refusal() {
-                    Some(Refusal::NotFound | Refusal::OutOfRange(_)) => Vec::new(),
-                    _ => return Err(without_effect(error).into()),
-                },
-            };
-            let mut found = Vec::new();
-            for line in lines {
-                if let Fact::Transfer { transfer, step: Step::Completed | Step::Credited, .. } =
-                    line.event.fact
-                    && transfer.capture().is_some()
-                    && transfer.payee() == Some(payee)
-                    && !self.payers.contains_key(&transfer.id.wallet)
-                {
-                    found.push(transfer);
-                }
-            }
-            if !found.is_empty() {
-                let mut sought = HashSet::new();
-                for Row { payment, .. } in rows {
-                    sought.extend(
-                        (0..TRIES_AHEAD)
-                            .map(|it| (keys::of_try(&payment.id.key, it), payment.amount)),
-                    );
-                }
-                found.retain(|it| sought.contains(&(it.id.key.clone(), it.amount)));
-            }
-            Ok(found)
-        };
-        let count =
-            if self.rows.iter().any(Row::is_paid) { usize::MAX } else { PAYEES_ASKED_AT_FIRST };
-        let mut due = HashMap::<_, Vec<_>>::new();
-        for row in self.rows.iter().filter(|row| row.is_due()).take(count) {
-            due.entry(row.payee()).or_default().push(row);
-        }
-        stream::iter(due).map(search).buffer_unordered(PAYEES_AT_ONCE).try_concat().await
     }
 
     /// Any due row may be the correction of a paid row that has left the file. If each of those has

@@ -54,13 +54,7 @@ impl Label {
             (None, Some(digest)) => format!("payroll {digest}"),
             (None, None) => "payroll".into(),
         };
-        let text = if self.run.is_empty() { text } else { format!("{text} run {}", self.run) };
-        text.parse().expect("it fits")
-    }
-
-    /// Version 17 takes a hold with any longer label for that of another file.
-    pub fn shorten_for_version_17(&mut self) {
-        (self.sample, self.run) = (None, String::new());
+        format!("{text} run {}", self.run).parse().expect("it fits")
     }
 
     pub fn is_keyed(&self) -> bool {

@@ -24,7 +24,7 @@ mod survey;
 mod totals;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     time::{Duration, Instant},
 };
 
@@ -32,7 +32,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::coop::unconstrained;
 use tollgate_client::{Client, Effect, Error};
-use tollgate_ledger::{Key, Reason, Status, Tier, Transfer, TransferId, VERSION_18, WalletId};
+use tollgate_ledger::{Key, Reason, Status, Tier, Transfer, TransferId, WalletId};
 
 use self::{
     payer::{Payer, Secured},
@@ -121,13 +121,6 @@ impl Payroll {
 
     /// Goes on under new holds if one has ended early, for as long as more rows get paid.
     async fn settle(&mut self, client: &Client, terms: &Terms) -> Result<()> {
-        for shard in BTreeSet::from_iter(self.payers.keys().map(|&it| client.shard_of(it))) {
-            if client.active_version(shard).await.map_err(survey::without_effect)? < VERSION_18 {
-                let payers =
-                    self.payers.values_mut().filter(|it| client.shard_of(it.wallet) == shard);
-                payers.for_each(Payer::keep_to_version_17);
-            }
-        }
         let (mut paid_before, mut restarts) = (0, 0);
         loop {
             let began = Instant::now();

@@ -68,11 +68,6 @@ impl Payer {
         }
     }
 
-    /// Until version 18 is active, the earlier release must be able to finish this payroll.
-    pub fn keep_to_version_17(&mut self) {
-        self.label.shorten_for_version_17();
-    }
-
     pub fn has_paid(&self) -> bool {
         self.captured.values().any(|it| !it.is_zero())
     }
@@ -119,7 +114,6 @@ impl Payer {
 
     /// Ends a survey of the file with these `keys`.
     pub fn note_whose_hold<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
-        self.has_inherited |= self.at_rest.is_none() && self.active_key().is_some();
         self.at_rest.get_or_insert(self.active_key());
         let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
         if let Some(label) = label.filter(|it| *it != self.label)

@@ -154,7 +154,7 @@ impl Recent {
 }
 
 /// A wallet's events, newest first. They end early if the shard forgets the rest meanwhile.
-pub fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
+fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
     let all = Period { from_ms: None, to_ms: None };
     until_forgotten(client.statement_pages(StatementQuery::new(wallet, all, Order::Newest)))
 }
