@@ -582,4 +582,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause (open) |
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
+| [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
 | [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history (open) |

@@ -76,3 +76,5 @@ Generated stories ran with and without the fix, with three seats and five.
 
 **Cost.** No format or message changes. In one of the 600, all of the payer's volumes went back, returned in time to confirm the credit, and were exchanged again. Both shards then showed `books_disagree`, where one had shown `superseded_log`, which an empty disk mends.
 The superseded replica must itself reach one replica of each shard that it asks.
+
+**Open.** An independent tester of the recovery (a model) showed on real processes that both shards wait if the restored disk has no direct path to the payer's shard, since its question is never relayed. No test shows that yet.
