@@ -2,6 +2,49 @@
 
 This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
 
+## The check of `eb539cf2`
+
+A model that had written none of the code ran it on six cores, with release builds and the data in memory. Other work kept the machine at load averages of up to 115. They were 30 to 60 during the runs on `e0d6855c`, and under 30 on `eb539cf2`.
+Fixes were still landing, so each run took the newest build. Seeds are from 120001. Of 64 runs, 58 passed, five [failed](#the-runs-that-failed) and one was stopped. *Both* means with a process for each replica and on shared servers.
+
+| runs | layouts | commits | result |
+|---|---|---|---|
+| The usual faults | both | `1e007a5c`, and again `e0d6855c` | no breach |
+| The same with forgeries | processes | `e4f3d556` | no breach. All 86 forgeries that could be made were caught |
+| All four disasters | both | `1e007a5c` | one failed, and its seed passed on `49a0de6d`, after the fix |
+| `restore_backup` again | both | `e0d6855c` | no breach |
+| A retention of 20 s | both | `1976f6f2` and `2adb9028`, one each | no breach |
+| Fundings, tokens, cancels and rollbacks | both | `2adb9028` | no breach |
+| Witnesses, moves, expansions, hardware, floods and overloads | both | `e4f3d556` | no breach |
+| Upgrades | both | `e4f3d556`, and again `e0d6855c` | the first two had the wrong successor. With the right one, their seeds had no breach |
+| All probes, the slow ones too, and the folders of `d3b4137` opened in place | both | `e4f3d556` | 143 held in each layout. That of bug 213 failed once as expected, and once in its setup |
+| `outside/power-cuts`, 21 cuts in all | both | `e4f3d556` | no violation |
+| The second checker on its own races, at 1,500 payments a second on 4 shards | both | `1e007a5c` and `1976f6f2`, one each, and again `e0d6855c` and `eb539cf2` | no breach |
+| A *third checker*, of about 140 rules for every kind of request, at about 2,000 requests a second. It is not part of this repository | both | `1e007a5c`, and again `e0d6855c` and `eb539cf2` | no breach |
+| The same with a retention of 15 s | shared | `1976f6f2`, and again `e0d6855c` | the first failed on outdated rules |
+| The same with moves, changes of settings and backups | shared | `2adb9028` | failed on the same rules |
+| Five drills with `--small`: `cascade`, `hot-merchant`, `exposure`, `blackout` and `random` | their default | `e0d6855c` | no violation |
+
+What limits these runs:
+
+- No cluster had more than six shards. Most runs of `outside/run` sent 200 to 700 payments a second, and each group of faults had one round.
+- The overload got payments refused only on shared servers.
+- The rollbacks, witnesses and probes ran with the second fix of [bug 303](bugs/bug-303-lineage-through-a-third-shard.md), which `eb539cf2` undid.
+- **Not run** were the drills at their full size, their replays, the forgeries of the second and third checkers, and the probe that takes a release from before `d3b4137`. No run upgraded from `288e0d4b`.
+
+The second checker noted, without a breach, seven spends that were rejected although their tentative funding later completed. Five were traced. Each time the funding's term had ended before the rejection, and another sending paid it in a later term.
+
+### The runs that failed
+
+**`wipe_majority`, seed 120017: a hint named the wrong leader.** One of 6,142 tentative answers named the successor of the leader that had given it. That is [bug 437](bugs/bug-437-hint-named-the-successor.md). The race is rare and a seed does not fix timing, so the later pass says little about the fix.
+
+**The third checker, seeds 120005 and 120006: holds that nobody had asked for.** Since the fix of [bug 412](bugs/bug-412-void-overtakes-its-hold.md), a void of an unknown hold leaves a rejected hold of 0, which three rules did not know.
+They now accept that record only after a void of its ID that got a 404 or an unknown outcome. A new rule demands that each such 404 has used up its key. The same two records then passed, with 81 such holds. No second reader has checked that change.
+
+**`upgrades`, seed 120040: a shard lost its links for good.** To save a build, the run paired `e4f3d556` with a made-up successor of `1976f6f2`. Version 18's frames between shards had changed in between, and the logs say that a frame cannot be read. Seed 120041 had the same pair, and was stopped.
+
+**The probe of bug 213 on shared servers: seat 0 did not lead every shard.** A leader took its machine for slow 0.75 s after its election, handed over, and did not lead again within 60 s. The cores were saturated, but why it handed over was not traced. The probe never reached its question, and was not repeated.
+
 ## The check of `35f56a4a`
 
 It had 16 cores of a machine on which CI ran too, at load averages of 80 to 320, and kept its data in memory. The binary was a release build, and its made-up successor a debug build. Seeds are from 110001.
