@@ -313,31 +313,38 @@ fn it_must_do_so_if_it_has_paid_that_money_to_a_fourth() {
     ));
 }
 
+fn pay_a_fourth_that_then_has_no_leader(election: &str) {
+    let (swap, save) = (all("swap", &["alice", "bob", "carol"]), all("save", &["alice"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        hand over leader of alice to seat 1
+        wait 500ms
+        pay alice bob 1 safe           => completed
+        {election}
+        pay bob carol 80 safe          => completed
+        wait 500ms
+        separate bob from carol        # so that their old disks elect nobody
+        {swap}; {save}; restart shard of dave; wait 3000ms => breaks P12
+        pay alice dave 80 safe         => completed
+        redeem dave 81                 => completed
+        {swap}; reconnect; separate bob from dave; restart shard of dave; wait 5000ms
+        restart the client
+        redeem carol 81                => no answer
+        trouble of seat 0 of carol     => awaits_shards
+        "
+    ));
+}
+
 /// Bug 438, which is open. Dave's shard promises to reconcile, but it has paid the money out already.
 #[test]
 #[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
 fn even_if_the_fourth_has_no_leader() {
-    let (swap, save) = (all("swap", &["alice", "bob", "carol"]), all("save", &["alice"]));
-    for election in ["", "hand over leader of alice to seat 2; wait 500ms"] {
-        after_alice_has_paid_bob(&format!(
-            "
-            hand over leader of alice to seat 1
-            wait 500ms
-            pay alice bob 1 safe           => completed
-            {election}
-            pay bob carol 80 safe          => completed
-            wait 500ms
-            separate bob from carol        # so that their old disks elect nobody
-            {swap}; {save}; restart shard of dave; wait 3000ms => breaks P12
-            pay alice dave 80 safe         => completed
-            redeem dave 81                 => completed
-            {swap}; reconnect; separate bob from dave; restart shard of dave; wait 5000ms
-            restart the client
-            redeem carol 81                => no answer
-            trouble of seat 0 of carol     => awaits_shards
-            "
-        ));
-    }
+    pay_a_fourth_that_then_has_no_leader("");
+}
+
+#[test]
+fn a_leaderless_fourth_hides_nothing_after_a_further_election() {
+    pay_a_fourth_that_then_has_no_leader("hand over leader of alice to seat 2; wait 500ms");
 }
 
 /// Carol's books record only a term of Alice's shard that it has long forgotten.

@@ -126,8 +126,12 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     };
     // A void names no amount or reference, so one decision answers every authorisation under its ID.
     // Histories record no voids, and no reader need have seen its event.
-    let is_stopped =
-        |it: &Story| it.transfer.is_hold() && it.because("cancelled") && it.debited_us == NEVER;
+    let is_stopped = |it: &Story| {
+        it.transfer.is_hold()
+            && it.because("cancelled")
+            && it.debited_us == NEVER
+            && it.steps.is_empty()
+    };
     let is_decided_apart = |rival| owns_id(rival) && !(is_stopped(story) && is_stopped(rival));
     [
         (
