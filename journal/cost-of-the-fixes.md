@@ -123,3 +123,15 @@ These are the changes since `6306e1d`.
 | A leader's answer to a reconciliation names its records of third shards, and a question those that are in doubt | Protocol | [305](bugs/bug-305-two-histories-pay-two-shards.md) |
 | The books keep where each of the latest 4,096 terms ended in the log, in up to 64 KiB more | Folder, backup | [290](bugs/bug-290-money-that-was-passed-on-late.md) |
 | The load generator records its resend to a second gateway as a call of its own | Histories of `tollgate bench` | [296](bugs/bug-296-unrecorded-resend-to-a-second-gateway.md) |
+
+## From `288e0d4b` to `fd76c400`
+
+The two commits ran in turns, three times each, on one quiet machine with 32 cores. Each run offered a fresh cluster with TLS 25,000, 50,000, 100,000 and 200,000 transfers a second, with `--merchant-rate 8000`.
+
+| | `288e0d4b` | `fd76c400` |
+|---|---|---|
+| the highest rate held in each run | 50,000, 100,000, 50,000 | 50,000, 100,000, 50,000 |
+| instant p99 at 50,000 | 3 to 4 ms | 3 to 4 ms |
+| fast p99 | 7 to 8 ms | 7 to 9 ms |
+| safe p99 | 14 to 15 ms | 15 to 17 ms |
+| the servers' CPU for one transfer | 285 to 293 µs | 286 to 300 µs |

@@ -152,7 +152,8 @@ impl Choice {
 
     fn instead_of(&mut self, failed: usize, now: Instant) -> usize {
         self.shunned_until[failed] = Some(now + SHUN_TIME);
-        self.next(now)
+        let next = self.next(now);
+        if next == failed { self.next(now) } else { next }
     }
 
     /// The next in turn that is trusted, or if none is, the next of all.
@@ -165,5 +166,18 @@ impl Choice {
 
     fn is_trusted(&self, gateway: usize, now: Instant) -> bool {
         self.shunned_until[gateway].is_none_or(|until| until <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resend_goes_to_another_gateway_although_all_are_shunned() {
+        let (mut choice, now) = (Choice::new(1, 3), Instant::now());
+        for failed in [0, 1, 2, 1, 1, 1] {
+            assert_ne!(choice.instead_of(failed, now), failed);
+        }
     }
 }
