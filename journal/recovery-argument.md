@@ -283,12 +283,15 @@ log-only replicas then show `seeking_history`. `trust-disk` does not help, since
 
 A log-only replica holds at most 256 MiB of log in memory, and on a shared server only its share and what it can borrow. While the others make a majority, it makes room by skipping again.
 While the shard depends on it, no replica may trim the log. Each then *evicts* its oldest entries from memory, and reads them back from its disk if they are needed. A server stops if such a read fails, and a leader that is too slow at it is replaced.
-So the log on the disk grows meanwhile, about as fast as the history does. A replica evicts at most 1,048,576 entries. If its memory then fills up too before the copy is done,
-**the shard waits for the copy**.
+So the log on the disk grows meanwhile, about as fast as the history does. A replica evicts at most 1,048,576 entries. A log-only one evicts the second half at about 80 a second, which slows its shard down and lets the copy gain.
+It does not hold back while it has no leader, or lacks a commit or the first entry of the term. If it reaches the limit and its memory fills up too before the copy is done, **the shard waits for the copy**.
+
+A leader whose log begins at a fetched snapshot copies the earlier entries from a peer, to feed a follower. Of all but the last 256 MiB it keeps only the positions, and asks a peer again as the follower gets there.
+It uses such an entry only if it has the position that its log has at that index. It forgets those positions when it stops leading, or after 16 requests in vain. Its snapshot stands in for all of them.
 
 A shared server fetches four snapshots at a time, and sends four. A copy is *needed* if its shard has no leader, or commits only with that replica's help.
 A needed copy takes the turn of one that is not, and a donor sends up to four needed copies beside the others.
-Once the replica's log is full, so that its shard has stalled, its copy goes before the other needed ones in the same way. A copy that has not gained on its shard's history for 30 s gives up its turn.
+Once the replica's log is full, so that its shard has slowed down or stalled, its copy goes before the other needed ones in the same way. A copy that has not gained on its shard's history for 30 s gives up its turn.
 
 ## A holder that is heard only briefly
 

@@ -37,11 +37,11 @@ With real processes, three servers with 1 GiB each ran four shards at 60,000 tra
 After it the load ran on, the log grew to 200 MiB on each disk, and memory levelled off. Escrow was empty 4.1 s after both servers were killed and started, and 4.8 s after the leaders' server was exchanged for the one that had been down. The audit balanced.
 
 **What remains.** All of it has expected failures.
-- A replica evicts at most 1,048,576 entries, which is 28 minutes at the 625 a second that `round_gap_us` allows a busy shard. Beyond that the shard stalls as before, and may wait behind four others
+- A replica evicts at most 1,048,576 entries. That was 28 minutes at the 625 a second that `round_gap_us` allows a busy shard, and is [now about two hours](#each-change-built). Beyond that the shard stalls as before, and may wait behind four others
   (`and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`). Some limit is needed. Storage takes 24 bytes of memory for each write that is live,
   a log that fills the disk stops every shard of its server, and a copy that is slower than the load ends only once the load stops. An index with one item for each segment would allow a higher limit, and was not built.
 - If the leader dies meanwhile, its successor must copy and apply all of that log. At 4 MiB for each round trip of 30 ms, 10 s carry 1.3 GiB (`a_successor_commits_within_10_s_however_much_has_been_evicted`).
-  Without eviction such a shard would have stopped much earlier, and for longer. For the same reason a leader copies no more than 256 MiB to put before a fetched snapshot (`a_copy_ends_however_long_it_is`).
+  Without eviction such a shard would have stopped much earlier, and for longer.
 
 **Cost.** A replica keeps some more log on disk between a fetch and the next rise of the complete index. A donor may send four more snapshots at a time. The protocol has a third urgency, within version 13.
 While a shard depends on a log-only replica, its log grows on every disk. A start reads all of a server's log, so it then takes longer for every shard of that server.
@@ -128,3 +128,28 @@ One change was weighed for each expected failure, by reading. Each would pass it
 | No limit on the copies of stalled shards | They share a link and a disk, so all would end when the last does now |
 | Several chunks in flight to a successor | It already takes 1.1 Gbit/s at 30 ms. That would pass the test's 2 GiB, and fail at a few times as much |
 | No limit on the copy before a fetched snapshot | That copy is in memory, so a wait that ends would become a server that is killed |
+
+## Each change built
+
+A later attempt built a change for each expected failure. One is fixed, one comes much later, and two are unchanged. Three expected failures remain.
+
+**The copy before a fetched snapshot. Fixed.** Beyond 256 MiB the leader keeps only the positions of the entries that it copies, as for evicted ones. When a follower needs them, a peer answers the read in place of the disk (`consensus/borrowing.rs`).
+No message or format is new. The leader lets go of those entries when it stops leading or no peer answers for 16 election timeouts, and the follower then fetches a snapshot as before.
+The cost is that they cross the network once more, so the time still grows with the log. A first version kept only the replica's share of memory. Short copies from slow disks then came twice too, and `nor_does_it_if_the_leader_has_no_lineage_to_tell_that_by` missed its deadline.
+
+The tests are `a_copy_ends_however_long_it_is`, which was an expected failure, `a_leader_feeds_a_follower_more_of_a_peers_log_than_fits_in_its_memory` and the two after it. With a limit of 100 bytes, 600 seeds of the other random tests of log-only replicas never made such a read. It has not been staged with real processes.
+
+**The limit on evicted entries. Put off.** A copy that is slower than the load could end only by a stall. A log-only replica now evicts the second half of its entries at eight in each 100 ms, so the shard slows down instead, and the copy has 109 minutes to gain.
+Its copy counts as that of a stalled shard meanwhile. The bounds on disk and memory are the same. The cost is that a busy shard slows down after 14 minutes, where it ran at full speed for 28.
+A replica that is catching up must not hold back, or its shard would wait for that. So each election spends up to half a memory of entries at full speed, and by reading, two log-only replicas of five that can stand in for each other may not slow their shard at all.
+
+The tests are `a_shard_slows_down_so_that_a_long_copy_ends_before_it_would_stop` and `but_a_log_only_replica_takes_what_it_has_missed_at_full_speed`.
+Three real servers ran two shards, in a build with limits of 3,000 entries and 1 MB that held the copy back. Without the change they went from 50,000 safe payments a second to none within 10 s. With it they made about 10,000 a second for nearly 20 s, each within 0.22 s. Both audits balanced.
+
+These were built and taken out:
+
+| change | what it showed |
+|---|---|
+| The slow pace goes on beyond the limit | The expected failure passes, and so do 100 seeds. But nothing then bounds the log or its index. By arithmetic the index alone grows by 170 MB a day for each busy replica, so one shard's wait would end as a whole server's failure |
+| Every stalled shard copies at once | The expected failure passes. On real servers with 32 stalled shards and 8 million wallets, the first, middle and last copies ended after 1.4, 1.8 and 2.2 s, against 0.7, 1.9 and 2.9 s, in one run each. The wait only moves between shards, and the bound on memory is lost |
+| A successor gets larger chunks | For 2 GiB at 30 ms it takes 17.2 s with chunks of 4 MiB, 8.8 s with 8 and 4.6 s with 16. For 8 GiB it takes 68, 34 and 17 s. So the expected failure passes and the bug stays. A real server also drops a replica's messages once 8 MiB are unsent, which one such chunk would reach |

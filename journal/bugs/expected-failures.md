@@ -10,7 +10,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
 | [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
 | [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
-| [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted`, `a_copy_ends_however_long_it_is` |
+| [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted` |
 | [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | no fix | `or_although_the_third_has_never_started` |
 | [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | open, [bug 131](bug-131-first-start-waits-for-all.md) | `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` |
 | [A removed machine can still be believed](../../docs/known-issues.md#a-removed-machine-can-still-be-believed) | open, [bug 31](bug-31-cluster-file-believed-and-unbounded.md) | `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard`, `a_deceived_machine_that_is_admitted_with_its_folder_passes_no_lie_on` |

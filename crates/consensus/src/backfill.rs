@@ -5,6 +5,7 @@
 //! A peer may know a higher one than it does, so it asks until its own term has raised that index.
 //! If its log begins beyond the index, at a snapshot that it fetched, it can offer neither. So it
 //! copies the entries in between too, and puts them in front of its log, in memory only.
+//! Of those that do not fit it keeps the positions, and asks for them again (see `borrowing`).
 //!
 //! **The invariant.** A leader takes nothing from a peer but what lies at or before a position that
 //! both logs hold. Two logs that share a position share all before it. So each answer names such a
@@ -36,6 +37,8 @@ pub(crate) struct Backfill {
     /// The peer that sent the last chunk, until it has been asked for the next.
     sender: Option<Seat>,
     copy: Option<Log>,
+    /// Beyond this, the oldest entries of the copy are evicted.
+    pub memory_bytes: usize,
 }
 
 impl Backfill {
@@ -43,7 +46,8 @@ impl Backfill {
     pub fn new(now: Instant, config: &Config, first: u64) -> Self {
         let (peers, patience) = (config.peers().collect(), config.election_timeout);
         let ask_at = now + patience;
-        Self { peers, first, turn: 0, patience, ask_at, sender: None, copy: None }
+        let memory_bytes = Limits::default().log_only_bytes;
+        Self { peers, first, turn: 0, patience, ask_at, sender: None, copy: None, memory_bytes }
     }
 
     /// The peer to ask now, and the position after which entries are wanted. Our log begins after
@@ -59,7 +63,6 @@ impl Backfill {
             return None;
         }
         let after = match &self.copy {
-            _ if self.is_full() => base,
             Some(copy) => copy.last(),
             // We do not know the term at the complete index, and the peer needs only the index.
             None => Position { index: complete.min(base.index), ..base },
@@ -72,11 +75,6 @@ impl Backfill {
         Some((peer, after))
     }
 
-    /// The copy is not on our disk, so it cannot be evicted.
-    fn is_full(&self) -> bool {
-        self.copy.as_ref().is_some_and(|copy| copy.bytes() >= Limits::default().log_only_bytes)
-    }
-
     /// Takes an answer whose anchor our log holds, and returns the copy once it reaches `base`.
     pub fn accept(&mut self, from: Seat, chunk: LogChunk, base: Position) -> Option<Log> {
         let LogChunk { previous, entries, .. } = chunk;
@@ -84,12 +82,15 @@ impl Backfill {
             return None;
         }
         self.copy.take_if(|copy| copy.last().index < previous.index);
-        if self.is_full() || self.copy.as_ref().is_some_and(|copy| copy.last() != previous) {
+        if self.copy.as_ref().is_some_and(|copy| copy.last() != previous) {
             return None;
         }
         let mut copy = self.copy.take().unwrap_or_else(|| Log::new(previous));
         let entries = entries.into_iter().filter(|it| it.position.index <= base.index);
         entries.for_each(|entry| copy.put(entry));
+        while copy.bytes() > self.memory_bytes {
+            copy.evict(..);
+        }
         if copy.last().index < base.index {
             (self.sender, self.copy) = (Some(from), Some(copy));
             return None;
@@ -157,9 +158,8 @@ mod tests {
         assert_eq!(answer(8, 9).map(|copy| copy.base()), Some(at(8)));
     }
 
-    /// What is left of bug 42. Each entry counts for 1 MiB, although they all share one buffer.
+    /// Each entry counts for 1 MiB, although they all share one buffer.
     #[test]
-    #[should_panic(expected = "the copy has stopped")]
     fn a_copy_ends_however_long_it_is() {
         let (config, mut now) = (Config::new(0, 5), Instant::now());
         let mut backfill = Backfill::new(now, &config, u64::MAX);

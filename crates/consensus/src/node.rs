@@ -385,6 +385,13 @@ impl Node {
         self.raft.mut_store().prepend(prefix);
     }
 
+    /// Lets go of such entries again, up to `index`.
+    pub fn drop_prefix(&mut self, index: u64) {
+        if let Some(last) = self.log().position(index).filter(|it| *it != self.log().base()) {
+            self.raft.mut_store().cut(last);
+        }
+    }
+
     /// Takes a peer's word that `position` is committed, if it is in our log.
     pub fn learn_commit(&mut self, position: Position) {
         if self.log().position(position.index) == Some(position) {

@@ -13,7 +13,7 @@ pub enum Urgency {
     Routine,
     /// Its shard has no leader, or has no majority with the history but for it.
     Needed,
-    /// It is needed and its log is full, so its shard commits nothing until the copy ends.
+    /// It is needed and its log is full, so its shard commits little or nothing until the copy ends.
     Stalled,
 }
 

@@ -53,7 +53,8 @@ pub(crate) struct Snapshots {
 pub(crate) struct Fork(pub Seat);
 
 pub(crate) fn urgency(consensus: &Consensus) -> Urgency {
-    match (consensus.is_snapshot_needed(), consensus.is_log_full()) {
+    match (consensus.is_snapshot_needed(), consensus.is_log_full() || consensus.is_slowing_shard())
+    {
         (false, _) => Urgency::Routine,
         (true, false) => Urgency::Needed,
         (true, true) => Urgency::Stalled,
@@ -348,7 +349,8 @@ impl Snapshots {
         Some(Trouble::CopyingHistory {
             events_left,
             books_percent,
-            takes_entries: consensus.is_log_only() && !consensus.is_log_full(),
+            takes_entries: consensus.is_slowing_shard()
+                || (consensus.is_log_only() && !consensus.is_log_full()),
         })
     }
 }

@@ -1,15 +1,20 @@
 //! When entries are [evicted](crate::evicted), and how they are read back.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::receive::APPENDS_PER_CHUNK;
 use super::{Consensus, Output};
 use crate::leadership::COMMIT_STALL;
-use crate::{Entry, Read};
+use crate::{Entry, Limits, Read};
 
 /// A read is kept for each seat, so it takes at most this fraction of the memory for the log. It is
 /// never less than [`Limits::replay_bytes`](crate::Limits::replay_bytes), or a slow disk would give too little.
 const READS_PER_LOG: usize = 16;
+
+/// How often a log-only replica makes room once it has evicted half of what it may, and for how many
+/// entries. The other half then lasts for nearly two hours.
+const SLOW_PACE: Duration = Duration::from_millis(100);
+const SLOW_STEP_ENTRIES: u64 = 8;
 
 impl Consensus {
     /// Takes the answer to [`Output::read`]. If it is empty, the read is asked for again while needed.
@@ -49,8 +54,34 @@ impl Consensus {
     pub(super) fn evict(&mut self, out: &mut Output) {
         let dropped = std::mem::take(&mut self.node.dropped).into_iter();
         out.evicted.extend(dropped.filter(|entry| entry.position.index > self.applied));
-        let most = self.node.log().base().index.saturating_add(self.limits.evicted_entries);
-        while self.node.log().bytes() > self.limits.log_only_bytes / 2
+        let Limits { log_only_bytes, evicted_entries, .. } = self.limits;
+        if !self.is_log_only() || self.has_backlog || self.election.is_leaderless(self.now) {
+            return self.evict_down_to(log_only_bytes / 2, evicted_entries, out);
+        }
+        // A copy that has taken this long may be slower than the load. So the rest is made to last,
+        // which slows the shard down and lets the copy gain on it.
+        self.evict_down_to(log_only_bytes / 2, evicted_entries / 2, out);
+        if self.is_log_full() && self.now >= self.make_room_at {
+            self.make_room_at = self.now + SLOW_PACE;
+            let step = evicted_entries.min(self.evicted_count() + SLOW_STEP_ENTRIES);
+            self.evict_down_to(log_only_bytes / 2, step, out);
+            self.evict_down_to(log_only_bytes.saturating_sub(1), evicted_entries, out);
+        }
+    }
+
+    /// Whether it is log-only, and takes entries only at a slow pace.
+    pub fn is_slowing_shard(&self) -> bool {
+        let most = self.limits.evicted_entries;
+        self.is_log_only() && (most / 2 + 1..most).contains(&self.evicted_count())
+    }
+
+    fn evicted_count(&self) -> u64 {
+        self.node.log().memory_base().index - self.node.log().base().index
+    }
+
+    fn evict_down_to(&mut self, bytes: usize, most_entries: u64, out: &mut Output) {
+        let most = self.node.log().base().index.saturating_add(most_entries);
+        while self.node.log().bytes() > bytes
             && let Some(last) = self.last_evictable()
             && let Some(entry) = self.node.evict(self.last_trimmable() + 1..=last.min(most))
         {
@@ -78,7 +109,11 @@ impl Consensus {
 
     pub(super) fn begin_read(&mut self, out: &mut Output) {
         let bytes = self.read_bytes();
-        if let Some(read) = self.node.evicted().begin_read(bytes) {
+        let Some(read) = self.node.evicted().begin_read(bytes) else { return };
+        if read.first.index <= self.borrowing.through {
+            self.ask_lender(read.first);
+            self.flush(out);
+        } else {
             (out.read, self.read_since) = (Some(read), Some(self.now));
         }
     }

@@ -189,8 +189,14 @@ impl Consensus {
             self.node.learn_commit(position);
         }
         self.raise_complete_index(complete);
+        self.take_loan(from, &chunk);
         let leadership = self.role.leadership_mut().filter(|_| self.skipping.complete < base.index);
-        if let Some(prefix) = leadership.and_then(|it| it.backfill.accept(from, chunk, base)) {
+        let Some(backfill) = leadership.map(|it| &mut it.backfill) else { return };
+        backfill.memory_bytes = self.limits.backfill_bytes;
+        if let Some(prefix) = backfill.accept(from, chunk, base) {
+            if let Some(last) = prefix.evicted.last() {
+                self.borrowing.begin(from, last.index);
+            }
             self.node.prepend(prefix);
         }
     }
