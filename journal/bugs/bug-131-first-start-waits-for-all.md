@@ -34,4 +34,17 @@ The liveness test still heals the other replicas if a majority waits for a first
 
 **Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.
 
-**A fourth attempt** gave up the second wait for a founder that had been heard, and had then been silent for three graces. The test still failed. So that staging is not held up by the second wait alone, and no timeout on it can be the fix. It was taken out.
+**A fourth attempt** gave up the second wait for a founder that had been heard, and had then been silent for three graces. The test still failed, because its third replica is deaf and never falls silent. It was taken out.
+
+**A fifth attempt** gave up the second wait after three graces, silent or not. **A sixth** added that a late founder counts without a mark or a claim, if its present process has seen every peer with a blank log.
+The test passed with each. A probe then made one replica deaf at each of 60 moments under `strict`. If the other two began the shard, it healed that one and killed another.
+
+| | the first start waits | the shard begins, and later stops | the same, if the late founder restarts |
+|---|--:|--:|--:|
+| unchanged | 21 | 0 | 0 |
+| fifth | 15 | 5 | 6 |
+| sixth | 15 | 0 | 6 |
+
+So each of the six moments that they gain is one of bug 94, and both failed seven seeds of `a_first_start_ends_whatever_has_interrupted_it`. Both were taken out. What is missing is still a mark for a disk that has not joined.
+
+Liveness seed 2476 also misses the 10 s, in the first term of a shard that has a replica with syncs of 2.5 s. That looks like this bug, and was not traced.

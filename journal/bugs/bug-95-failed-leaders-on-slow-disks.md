@@ -29,6 +29,9 @@ The skip cannot be left out, since such a replica may have voted against that ve
 
 **A sixth attempt** halved the delay before a slow sync, since leaving it out had been worse. The expected failure took 10.09 s. That is a gain of about 0.1 s, where the worst seed missed by 3.3 s. It was taken out.
 
+**A seventh attempt** left out the delay only before a sync that begins with no entry, such as a vote's, so that proposals still share theirs. It was made in the tests' model of a disk. The expected failure then passed, in 9.97 s.
+But of 3,620 liveness runs, from seeds 1,000 to 2,999, 48 took over 6 s, against 42. It would have hidden the bug from its test without making it rarer, and was taken out.
+
 Of the liveness seeds 1,000 to 12,999, only 12716 showed this bug after the fourth attempt. A leader whose disk hung lasted 3.5 s, a faulty replica won the next term, and the third term was wasted too. That seed has since taken another course.
 So have 8116 and 9540, which pass at `9e4e05c` although nothing was fixed for them.
 
