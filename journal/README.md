@@ -583,5 +583,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
 | [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
-| [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history (open) |
+| [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history |
 | [439](bugs/bug-439-bench-resent-to-the-hung-gateway.md) | `bench` resent a transfer to the gateway that hung |

@@ -191,7 +191,10 @@ Any other pair is *in doubt*, whether it is from two histories or only far apart
 - It answers through a leader that may serve, and so already fits every shard that serves.
 
 If T has lost nothing, its longest log has them all, though it cannot tell that of [an old record](#old-records). If it has gone back, S waits, and names T in `awaits_shards` or `books_disagree`.
-The two rounds held at one moment, so a record that conflicts with S's can appear later only on a disk that returns, whose shard must then ask S. A shard without a leader names no records. Its promise to ask does not undo what it has paid out, so that is [an open bug](bugs/bug-438-leaderless-payee-hid-a-second-history.md).
+The two rounds held at one moment, so a record that conflicts with S's can appear later only on a disk that returns, whose shard must then ask S.
+
+A promise to ask [does not undo what W has paid out](bugs/bug-438-leaderless-payee-hid-a-second-history.md). So if W answers through all its replicas, each names the records in its books and in the rest of its log.
+One that cannot read its log, or follows the leader of its last entry, says that it omits them. S then needs them from a log that holds all of that one, unless its disk is doubted. Replicas that run `288e0d4b` omit them silently.
 
 ## A disk that is put back
 

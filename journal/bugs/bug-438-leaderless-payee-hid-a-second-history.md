@@ -1,4 +1,4 @@
-# Bug 438: a payee's shard without a leader hid a second history (open)
+# Bug 438: a payee's shard without a leader hid a second history
 
 **Found by** an independent tester of the core (a model), on real processes.
 
@@ -6,4 +6,9 @@
 
 **Cause.** In the fix of [bug 305](bug-305-two-histories-pay-two-shards.md), only a leader names what it records of third shards. A shard without one promises to reconcile later, but that does not undo what it has paid out. The second fix of [bug 303](bug-303-lineage-through-a-third-shard.md) widened the case, and was undone.
 
-**Test.** `even_if_the_fourth_has_no_leader` is expected to fail.
+**Fix.** Every replica names those records, from its books and from the unapplied end of its log. A follower leaves that to its leader and says so, and the asker checks that a log which did name them holds all of the follower's.
+That only adds doubts and a condition, so every answer that counts now would have counted before. To have followers name them too was simpler, but would multiply bytes that grow with the cube of the shards.
+
+**Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. The hole remains while such a shard runs `288e0d4b`.
+
+**Test.** `even_if_the_fourth_has_no_leader`, which was expected to fail.

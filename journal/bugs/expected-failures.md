@@ -17,7 +17,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Two shards cannot find each other](../../docs/known-issues.md#two-shards-cannot-find-each-other) | no fix, [bug 43](bug-43-shards-lose-each-other.md) | `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead` |
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 278](bug-278-rollback-past-the-lineage.md) | `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` |
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 303](bug-303-lineage-through-a-third-shard.md) | `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` |
-| [Open bugs that break promises](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 438](bug-438-leaderless-payee-hid-a-second-history.md) | `even_if_the_fourth_has_no_leader` |
 | [A shard has missed thousands of elections](../../docs/known-issues.md#a-shard-has-missed-thousands-of-elections) | open, [bug 431](bug-431-record-older-than-the-listed-terms.md) | `a_shard_may_miss_any_number_of_elections_of_another` |
 | [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |

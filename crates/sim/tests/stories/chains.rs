@@ -335,9 +335,8 @@ fn pay_a_fourth_that_then_has_no_leader(election: &str) {
     ));
 }
 
-/// Bug 438, which is open. Dave's shard promises to reconcile, but it has paid the money out already.
+/// Bug 438. Dave's shard promises to reconcile, but it has paid the money out already.
 #[test]
-#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
 fn even_if_the_fourth_has_no_leader() {
     pay_a_fourth_that_then_has_no_leader("");
 }

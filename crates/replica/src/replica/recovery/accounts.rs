@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Batch, Books, Channel, Head, Nonce, Op, ShardId};
+use tollgate_ledger::{Archive, Batch, Books, Channel, Head, Nonce, Op, ShardId, Stretch};
 pub(crate) use tollgate_shard::Record;
 
 use super::rehearsal;
@@ -115,6 +115,7 @@ struct Additions {
     received: Option<Head>,
     reported: u64,
     recorded: Record,
+    lineage: Option<Vec<Stretch>>,
     /// Refunds are left out, since only applying shows them. The heads after one then match none of
     /// the peer's, which calls for a rehearsal.
     written: Vec<Head>,
@@ -156,6 +157,11 @@ impl Tail {
         })
     }
 
+    /// What the entries behind the last account record of `peer`, and any lineage that they have of it.
+    pub fn record_of(&self, peer: ShardId) -> (Record, Option<&[Stretch]>) {
+        self.channels.get(&peer).map(|it| (it.recorded, it.lineage.as_deref())).unwrap_or_default()
+    }
+
     /// Gives none unless all those entries are in memory.
     fn read(span: (Position, Position), books: &Books, consensus: &Consensus) -> Option<Self> {
         let (mut channels, mut index) = (BTreeMap::<_, Additions>::new(), span.0.index);
@@ -177,9 +183,11 @@ impl Tail {
                 } else if let Op::Lineage(peer, lineage) = &op
                     && let Some(latest) = lineage.first()
                 {
-                    let recorded = &mut channels.entry(*peer).or_default().recorded;
+                    let added = channels.entry(*peer).or_default();
                     let leader = (latest.term, latest.nonce);
-                    *recorded = recorded.followed_by(Record { leader, ..*recorded });
+                    added.recorded =
+                        added.recorded.followed_by(Record { leader, ..added.recorded });
+                    added.lineage = Some(lineage.clone());
                 } else if let Op::Post(transfer, _) = op {
                     for part in transfer.parts() {
                         let Some(peer) = part.payee().and_then(|it| books.remote(it)) else {

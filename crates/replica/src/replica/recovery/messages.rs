@@ -22,19 +22,26 @@ pub(crate) struct Question {
     pub leaderless: Vec<(ShardId, u64)>,
     /// Records of that shard, of which one log must hold all.
     pub doubted: Vec<Record>,
-    /// Whether a leader is to name its records of third shards. A first round's would only be thrown away.
+    /// Whether it is to name its records of third shards. A first round's would only be thrown away.
     pub wants_sources: bool,
     /// Whether it has been asked in vain before. Only then is the leader also sought through its followers.
     pub is_repeat: bool,
 }
 
-/// What a leader records of a third shard.
+/// What a witness records of a third shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Source {
     pub shard: ShardId,
     pub record: Record,
     /// It is left out unless that shard had no leader, and so may have gone back.
     pub lineage: Vec<Stretch>,
+}
+
+impl Source {
+    /// Says that the log may record more than is listed. It names the asker's own shard, so version 17 ignores it.
+    pub(super) fn omission(asker: ShardId) -> Self {
+        Self { shard: asker, record: Record::default(), lineage: Vec::new() }
+    }
 }
 
 /// The records that are in doubt, by shard. Of each term and leader it keeps the last index.
@@ -128,11 +135,20 @@ pub(crate) struct Testimony {
     pub last: Position,
     /// For a reconciliation, unless it has yet to apply or to fetch what is committed.
     pub account: Option<Account>,
-    /// For a reconciliation, if it leads.
+    /// For a reconciliation. It may end with an [omission](Source::omission).
     pub sources: Vec<Source>,
 }
 
 impl Testimony {
+    pub(super) fn omits_sources(&self) -> bool {
+        self.sources.last().is_some_and(|it| it.shard == self.asker.shard)
+    }
+
+    /// Whether its log is sure to hold all of the `other`'s.
+    pub(super) fn covers(&self, other: &Self) -> bool {
+        self.last.has_leader_of(other.last) && self.last.index >= other.last.index
+    }
+
     pub(super) fn vacancy_count(&self) -> usize {
         self.vacancies.iter().filter(|&&is_vacant| is_vacant).count()
     }

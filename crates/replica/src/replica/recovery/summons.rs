@@ -108,6 +108,7 @@ impl<A: Archive> Replica<A> {
                 |it: &Record| accounts::is_held(it, (self.applied, self.books()), &self.consensus);
             account.lacks_doubted = !inquiry.doubted.iter().all(is_held);
         }
+        let sources = inquiry.map(|it| self.sources(asker.shard, it, account.is_some()));
         let testimony = Box::new(Testimony {
             asker,
             inquiry: inquiry.map(|it| it.name),
@@ -125,27 +126,37 @@ impl<A: Archive> Replica<A> {
             will_reconcile: self.consensus.will_reconcile(),
             last: self.consensus.last_position(),
             account,
-            sources: inquiry.map_or_else(Vec::new, |it| self.sources(asker.shard, it)),
+            sources: sources.unwrap_or_default(),
         });
         // A leader that needs no reconciliation must not pass for a follower, so it answers one only after a commit.
         (received.is_none() || testimony.leads || !self.consensus.may_serve()).then_some(testimony)
     }
 
-    /// What it records of third shards, if it leads and the `asker` reconciles.
-    fn sources(&self, asker: ShardId, question: &Question) -> Vec<Source> {
-        if !question.wants_sources || !self.consensus.leads_with_commit() {
+    /// What it records of third shards, if the `asker` reconciles. Unless it `has_account`, it can read only its books.
+    fn sources(&self, asker: ShardId, question: &Question, has_account: bool) -> Vec<Source> {
+        let consensus = &self.consensus;
+        let follows = consensus.leader().is_some_and(|it| it != self.node.seat);
+        if !question.wants_sources {
             return Vec::new();
+        } else if follows && Some(consensus.last_position().term) == consensus.sure_term() {
+            // Its leader names the same, and the bytes of these lists grow with the cube of the shards.
+            return vec![Source::omission(asker)];
         }
         let books = self.books();
         let source = |shard| {
+            let (added, lineage) = match &self.leader {
+                Some(leader) => (leader.peers().proposed_record(shard), None),
+                None if has_account => self.recovery.tail.record_of(shard),
+                None => (Record::default(), None),
+            };
             let is_leaderless = question.leaderless.iter().any(|it| it.0 == shard);
-            let lineage = if is_leaderless { books.lineage_of(shard).to_vec() } else { Vec::new() };
-            let proposed = self.leader.as_ref().map(|it| it.peers().proposed_record(shard));
-            let record = Record::of(books, shard).followed_by(proposed.unwrap_or_default());
-            Source { shard, record, lineage }
+            let lineage = lineage.unwrap_or(books.lineage_of(shard));
+            let lineage = if is_leaderless { lineage.to_vec() } else { Vec::new() };
+            Source { shard, record: Record::of(books, shard).followed_by(added), lineage }
         };
         let thirds = (0..books.shards()).filter(|&it| it != asker && it != books.shard());
-        thirds.map(source).filter(|it| it.record.commit.0 > 0).collect()
+        let omission = (!has_account).then(|| Source::omission(asker));
+        thirds.map(source).filter(|it| it.record.commit.0 > 0).chain(omission).collect()
     }
 
     /// Its side of the channel with `peer`, which has applied our receipts up to `theirs`.

@@ -35,7 +35,7 @@
 //! is a double collect: it asks all the shards in *rounds*, until each has answered two in a row through the same
 //! leader or the same processes.
 //!
-//! Two shards may also hold the same money from two histories of a third. So leaders tell what they record of third
+//! Two shards may also hold the same money from two histories of a third. So witnesses tell what they record of third
 //! shards. A record that is not known to share a history with ours is *in doubt*, and a further round asks that shard for both.
 
 use std::time::{Duration, Instant};
@@ -173,7 +173,8 @@ impl Witnesses {
             account.has_parted |= is_of_later_term || account.recorded.contradicts(books);
             account.has_parted &= !planted::bug("only-receipts-are-compared");
         }
-        let sources = std::mem::take(&mut testimony.sources);
+        let omission = testimony.omits_sources().then(|| Source::omission(books.shard()));
+        let sources = std::mem::replace(&mut testimony.sources, Vec::from_iter(omission));
         let Some(witness) = inquiry.keep(from, testimony, place.0) else { return };
         let is_third = |it: &Source| it.shard < books.shards() && it.shard != books.shard();
         for source in sources.into_iter().filter(is_third) {
@@ -191,13 +192,11 @@ impl Witnesses {
             > usize::from(cluster.seat_count() / 2);
         // A disk that has no account counts as an empty one if it is doubted. Nor does it matter if a log
         // that has one holds all of its log.
-        let is_covered = |last: Position| {
-            let mut compared = answers().filter(|it| it.account.is_some());
-            compared.any(|it| it.last.has_leader_of(last) && it.last.index >= last.index)
-        };
+        let is_covered =
+            |log: &Testimony| answers().any(|it| it.account.is_some() && it.covers(log));
         let rests_on_ours = |it: &Testimony| match it.account {
             Some(account) => account.fits_or_lags(ours),
-            None => it.is_doubted || is_covered(it.last),
+            None => it.is_doubted || is_covered(it),
         };
         // A log that has gone on in a term below the lost one shows no gap, but it ends too soon.
         let reaches_record =
@@ -230,7 +229,14 @@ impl Witnesses {
         });
         // That promise binds only later leaders. One that is in place may serve on, so it must fit.
         let is_bound = |it: &Testimony| !it.leads || it.account.is_some_and(|it| it.fits(ours));
+        // Nor does it undo what the shard has paid out, perhaps from another history of a third.
+        let are_sources_named = |log: &Testimony| {
+            !log.omits_sources()
+                || log.is_doubted
+                || answers().any(|it| !it.omits_sources() && it.covers(log))
+        };
         let is_enough = will_reconcile
+            && answers().all(are_sources_named)
             && answers().all(is_bound)
             && (do_all_fit || lack_a_commit)
             && (!is_in_doubt || answers().any(ends_doubts))
