@@ -585,3 +585,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
 | [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history |
 | [439](bugs/bug-439-bench-resent-to-the-hung-gateway.md) | `bench` resent a transfer to the gateway that hung |
+| [444](bugs/bug-444-retention-check-reached-one-gateway.md) | The check of a retention reached one gateway of ten |

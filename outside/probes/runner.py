@@ -66,8 +66,7 @@ def run_alone(options, name):
         caller = Caller(cluster)
         caller.other_releases = [path.resolve() for path in options.other_release]
         caller.heal()
-        # A retention makes it a dev cluster, whose gateways all show the first machine's certificate.
-        for via in range(1, len(cluster.gateways) if setup.retention_s is None else 1):
+        for via in range(1, len(cluster.gateways)):
             caller.wait_for_gateway(via)
         verdict = judge(test, caller, setup.open_bug)
     except Exception:

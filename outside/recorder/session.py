@@ -64,6 +64,9 @@ async def record(api, seconds, pace, patience_s, trouble=None, disaster=None, gr
 
 
 async def set_up(api):
+    # Later a gateway that never answers would pass for one that a fault has hit.
+    for gateway in api.usable:
+        await insist(partial(api.through([gateway]).exchange, "GET", "/v1/cluster"))
     cluster = (await insist(lambda: api.exchange("GET", "/v1/cluster")))["body"]
     cursor = (await insist(api.status, is_healthy))["body"]["cursor"]
     issued = (await insist(lambda: api.exchange("POST", "/v1/checkpoints")))["body"]["issued"]

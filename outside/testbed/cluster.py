@@ -102,6 +102,9 @@ class Cluster:
             every = server.folder.rename(server.folder.with_name("every"))
             (every / server.machine).rename(server.folder)
             shutil.rmtree(every)
+        # Its gateways would all show the first machine's certificate, which callers refuse at any other address.
+        for gateway in self.gateways:
+            gateway.command.append(f"--gateway-cert={self.folder}/secrets/machines/{gateway.machine}/gateway.pem")
 
     def found(self):
         supervisors = [self._up(machine, "--found") for machine in self.file["machines"]]
