@@ -10,12 +10,15 @@ use std::{
 };
 
 use tollgate_consensus::MAX_SEATS;
+use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
 use crate::{Output, message::Body};
 
 const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(250);
+/// Short enough for a command that is refused a move, and asks again for 5 s.
+const HALTED_PAUSE: Duration = Duration::from_millis(500);
 /// A peer is silent after this long. One that has four peers tells each its digest every 8 s.
 const SILENT_AFTER: Duration = Duration::from_secs(12);
 /// The least time between two rounds of digests that requests for the status bring about.
@@ -34,6 +37,7 @@ pub(crate) struct Gossip {
     /// When each seat of this shard was last heard, whatever it said.
     heard_at: [Option<Instant>; MAX_SEATS],
     reminded_at: Option<Instant>,
+    halted_told_at: Option<Instant>,
     /// A revision, and the machines that have been sent our copy to compare its settings.
     compared: (u64, BTreeSet<String>),
 }
@@ -50,6 +54,7 @@ impl Gossip {
             asked: None,
             heard_at: Default::default(),
             reminded_at: None,
+            halted_told_at: None,
             compared: Default::default(),
         }
     }
@@ -167,6 +172,27 @@ impl Gossip {
         for group in [self.own_shard().collect(), neighbours] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
             (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
+        }
+    }
+
+    /// Keeps in touch with the shards whose channel has `halted`. Their links acknowledge no moves, and
+    /// do not follow their leaders, so every seat is told.
+    pub fn tell_halted(
+        &mut self,
+        now: Instant,
+        halted: impl Iterator<Item = ShardId>,
+        out: &mut Output,
+    ) {
+        if self.halted_told_at.is_some_and(|at| now < at + HALTED_PAUSE) {
+            return;
+        }
+        self.halted_told_at = Some(now);
+        for shard in halted {
+            for to in (0..self.cluster.seat_count()).map(|seat| Node { shard, seat }) {
+                let generations = self.cluster.shards[usize::from(shard)].generations();
+                out.peers.push((to, Body::HeardOf(generations).into()));
+                self.tell(to, out);
+            }
         }
     }
 

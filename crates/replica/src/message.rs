@@ -66,6 +66,9 @@ pub(crate) enum Body {
     Refused(Position),
     /// Among the replicas of two shards, from version 18: a question or an answer that takes every route.
     Flood(Box<Flood>),
+    /// From a leader to a shard whose channel with it has halted, from version 18: the generations of
+    /// that shard's seats that it has heard of.
+    HeardOf(Vec<u32>),
 }
 
 impl PeerMessage {

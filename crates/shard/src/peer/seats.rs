@@ -23,7 +23,7 @@ impl Seats {
     pub fn take(&mut self, books: &Books, from: Node, item: SeatItem) -> Option<Op> {
         match item {
             SeatItem::Strain(strain) => self.strain = strain.zip(Some(from.seat)),
-            SeatItem::Generations(ours) => self.ours = Some(ours),
+            SeatItem::Generations(ours) => self.take_generations(ours),
             SeatItem::SealKey(key) if books.channel(from.shard).seal_key == Some(key) => {}
             SeatItem::SealKey(key) => return Some(Op::SealKey(from.shard, key)),
         }
@@ -44,6 +44,10 @@ impl Seats {
         }
         self.theirs = Some(generations.clone());
         Some(SeatItem::Generations(generations))
+    }
+
+    pub fn take_generations(&mut self, ours: Vec<u32>) {
+        self.ours = Some(ours);
     }
 
     pub fn generation_known(&self, seat: Seat) -> u32 {

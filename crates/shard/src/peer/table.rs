@@ -306,7 +306,7 @@ impl Peers {
 
     /// A status that describes only the escrow and the links.
     pub(crate) fn status(&self, books: &Books, wall_ms: u64) -> LeaderStatus {
-        let mut status = LeaderStatus::default();
+        let mut status = LeaderStatus { halted: self.halted().collect(), ..Default::default() };
         for peer in self.iter() {
             let mut count = 0;
             for escrowed in books.channel(peer.shard).after(peer.channel.reported()) {
@@ -318,7 +318,6 @@ impl Peers {
             status.escrow_count += count;
             status.escrow_count_max = status.escrow_count_max.max(count);
             status.links_down.extend((!peer.link.is_live()).then_some(peer.shard));
-            status.halted.extend(peer.link.is_halted().then_some(peer.shard));
         }
         status
     }
@@ -391,6 +390,11 @@ impl Peers {
         }
     }
 
+    /// Takes such an acknowledgment from a shard that cannot give it on the link.
+    pub fn take_generations_known_to(&mut self, shard: ShardId, generations: Vec<u32>) {
+        self.get_mut(shard).seats.take_generations(generations);
+    }
+
     /// The generation of one of our seats that `shard` has said, in this term, that it has heard of.
     pub fn generation_known_to(&self, shard: ShardId, seat: Seat) -> u32 {
         self.get(shard).seats.generation_known(seat)
@@ -436,6 +440,11 @@ impl Peers {
         let mut peer = self.get_mut(shard);
         peer.link.halt();
         peer.offers.set_allowance(Amount::ZERO);
+    }
+
+    /// The shards whose channel either end has halted.
+    pub fn halted(&self) -> impl Iterator<Item = ShardId> {
+        self.ids().filter(|&shard| self.is_halted(shard))
     }
 
     /// Whether either end has halted the channel with `shard`.

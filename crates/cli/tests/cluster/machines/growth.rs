@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::{TcpListener, TcpStream},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
@@ -17,7 +17,7 @@ use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble}
 
 use super::{MACHINES, NONE, SETTINGS, Shared, Site};
 use crate::harness::{
-    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, patiently, payment,
+    Daemon, Load, PATIENCE, copy_folder, has_balanced_leaders, in_both_layouts, patiently, payment,
     processes_in, until,
 };
 
@@ -730,4 +730,49 @@ async fn a_seat_that_reaches_a_removed_machine_does_not_bring_it_back(shared: Sh
     assert_eq!(site.cluster().machine("d"), None);
     site.healthy().await;
     load.finish().await;
+}
+
+/// Shard 0 loses a debit that shard 1 has credited, and an operator overrides the evidence.
+#[tokio::test]
+async fn shards_whose_channel_has_halted_can_leave_all_their_machines() {
+    let mut site = Site::init_with(NONE, 2).await;
+    MACHINES.into_iter().for_each(|name| site.up(name, "--found"));
+    site.healthy().await;
+    let on = |shard| (1..).filter_map(WalletId::new).find(|it| it.shard(2) == shard).unwrap();
+    let (alice, bob) = (on(0), on(1));
+    site.run(&format!("wallet open {alice} {bob}")).await.says(0, "");
+    site.run(&format!("issue --to {alice} --amount 9 --key funds")).await.says(0, "");
+
+    let restart = async |site: &mut Site, meanwhile: fn(&Path, &Path)| {
+        for name in MACHINES {
+            site.stop(name, Signal::KILL).await;
+        }
+        for node in site.cluster().nodes().filter(|node| node.shard == 0) {
+            let dir = site.scratch.path().join(&site.cluster().placement(node).unwrap().machine);
+            meanwhile(&dir.join(format!("replicas/{node}")), &dir.with_extension("copy"));
+        }
+        MACHINES.into_iter().for_each(|name| site.up(name, ""));
+    };
+    restart(&mut site, copy_folder).await;
+    site.healthy().await;
+    let pay = format!("transfer --from {alice} --to {bob} --amount 5 --tier safe --key lost");
+    site.run(&pay).await.says(0, "completed");
+    restart(&mut site, |dir, copy| {
+        fs::remove_dir_all(dir).unwrap();
+        copy_folder(copy, dir);
+    })
+    .await;
+    let has_halted = async || {
+        for name in MACHINES {
+            site.run(&format!("trust-disk --yes --dir {name}")).await;
+        }
+        let statuses = site.client().status().await.into_iter();
+        statuses.filter_map(|(_, it)| it.ok()?.leader).any(|it| !it.halted.is_empty())
+    };
+    until(has_halted, |&it| it).await;
+
+    site.begin_expanding("").await.prints("Done").await;
+    site.run("shrink a b c").await.says(0, "Done");
+    assert!(MACHINES.iter().all(|name| nodes_on(&site.cluster(), name).is_empty()));
+    until(async || site.run("status").await, |status| status.stdout.contains("halted")).await;
 }
