@@ -29,4 +29,8 @@ Another tester showed that the first two fixes did more harm than their faults, 
 
 **Tests.** `payroll::corrections` in `crates/cli/tests/cluster`.
 
-**Still open.** A paid row is paid again if its payer has left the file, with either kind of key. The command of `288e0d4b` cannot finish a payroll that this release began. Two runs with different kinds of key both pay if each has surveyed before the other's first payment, and no fix of that has been tried.
+**Runs at once.** Two runs with different kinds of key both paid if each had surveyed before the other's first payment. A run that has its hold now reads its payer's history since the survey. It waits for any earlier hold that is keyed the other way, and surveys again. If that hold is idle, the run exits with 3, since its owner may only be paused. That costs one more page of history for each payer, and a killed payroll holds up one of the other kind.
+
+**A corrected payer.** Before the question to the payees was undone, we tried matching any amount if the payroll had paid another row, and asking 256 payees at once. That caught such corrections and was quick, but would still refuse an unrelated firm. If no other row is paid, no rule can do both: `two_firms_may_pay_one_payee_under_one_name` and `a_row_whose_payer_and_amount_are_both_corrected_pays_once` run the same commands, and want opposite results.
+
+**Still open.** A paid row is paid again if its payer has left the file, with either kind of key. The command of `288e0d4b` cannot finish a payroll that this release began. A run of `288e0d4b` looks for no other hold, and its own does not say how it is keyed. So it can still pay beside a run with the other kind of key, if it comes second or stalls for about 2 s.

@@ -47,6 +47,7 @@ impl Payroll {
                 recent =
                     Recent::read(client, payer.wallet, &due, rows.len(), seeks_ambiguous).await?;
             }
+            payer.rivals.note_survey(&recent);
             find_later_tries(client, &mut rows, &recent, terms.tier).await?;
             if payer.active_hold().is_none() {
                 find_renamed_hold(client, payer, &rows, &recent).await?;

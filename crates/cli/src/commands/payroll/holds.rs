@@ -48,10 +48,15 @@ impl Payroll {
             for_each("holding", payers, &secure).await?;
         }
         let Some(failure) = failure.into_inner() else { return Ok(secured.get()) };
+        self.release_unused(client).await;
+        Err(failure)
+    }
+
+    /// For a run that stops. If it has sent no row, it voids its holds that took over none.
+    pub(super) async fn release_unused(&mut self, client: &Client) {
         if !self.rows.iter().any(Row::is_sent) {
             self.release(client, Payer::has_first_hold).await;
         }
-        Err(failure)
     }
 
     /// Voids what is left of each hold that the next run does not need.

@@ -9,6 +9,7 @@
 //!
 //! Each run pays from a hold of its own, which takes over that of the run before in one step (`payer`).
 //! So the money is never free in between, and no run takes another's payment for its own.
+//! Runs with different kinds of key share no keys or holds, and take turns instead (`rivals`).
 
 mod ambiguity;
 mod file;
@@ -20,6 +21,7 @@ mod pay;
 mod payer;
 mod recent;
 mod report;
+mod rivals;
 mod survey;
 mod totals;
 
@@ -125,6 +127,7 @@ impl Payroll {
         loop {
             let began = Instant::now();
             if !self.survey(client, terms).await? {
+                self.release_unused(client).await;
                 return Ok(());
             }
             let paid = self.rows.iter().filter(|row| row.is_paid()).count();
@@ -135,7 +138,10 @@ impl Payroll {
             }
             // Another run pays nothing while it surveys, which takes it about as long as it took this one.
             let quiet = QUIET + 2 * began.elapsed();
-            if self.secure(client, terms.hold_for, quiet).await? == Secured::Held {
+            if self.secure(client, terms.hold_for, quiet).await? == Secured::Held
+                && (terms.pays_ambiguous
+                    || self.await_rivals(client, quiet).await? == Secured::Held)
+            {
                 self.pay(client, terms.tier).await?;
                 if !self.resume() {
                     self.release_finished(client).await;

@@ -11,7 +11,7 @@ use tollgate_client::{Client, Outcome, authorization};
 use tollgate_ledger::{Amount, Hold, Key, Kind, Reason, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
-use super::{file::NamedAsset, keys, label::Label, patiently, survey::look_up};
+use super::{file::NamedAsset, keys, label::Label, patiently, rivals::Rivals, survey::look_up};
 use crate::exit::Declined;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -38,6 +38,7 @@ pub struct Payer {
     pub keeps_rest: bool,
     /// The active holds of what seem to be its other payrolls.
     pub other_holds: Vec<TransferId>,
+    pub rivals: Rivals,
     /// Set once the rest of its rows would only fail as the last one did.
     pub is_halted: Cell<bool>,
 }
@@ -64,6 +65,7 @@ impl Payer {
             at_rest: None,
             keeps_rest: false,
             other_holds: Vec::new(),
+            rivals: Rivals::default(),
             is_halted: Cell::new(false),
         }
     }
@@ -235,7 +237,11 @@ fn time_left(hold: &Outcome) -> Duration {
 }
 
 /// Waits for as long as another run keeps paying from this hold.
-async fn await_other_run(client: &Client, hold: TransferId, quiet: Duration) -> Result<Secured> {
+pub async fn await_other_run(
+    client: &Client,
+    hold: TransferId,
+    quiet: Duration,
+) -> Result<Secured> {
     let (mut last, mut changed_at) = (Amount::ZERO, Instant::now());
     while changed_at.elapsed() < quiet {
         let left = look_up(client, hold.clone()).await?.as_ref().map_or(Amount::ZERO, remaining);

@@ -29,6 +29,8 @@ pub struct Recent {
     /// The holds of payrolls, and those of them that are active, newest first.
     pub labels: HashMap<Key, Label>,
     pub active: Vec<Key>,
+    /// The number of the latest event that was read.
+    pub last_event: u64,
     /// Those whose refund or release has been read, but not yet their beginning.
     ended: HashSet<Key>,
 }
@@ -84,6 +86,7 @@ impl Recent {
             };
             events_left = events_left.saturating_sub(page.lines.len());
             for line in page.lines {
+                self.last_event = self.last_event.max(line.number);
                 let Fact::Transfer { transfer, step, .. } = line.event.fact else { continue };
                 if transfer.id.wallet != payer || transfer.leg().is_some() {
                     continue;
@@ -154,7 +157,7 @@ impl Recent {
 }
 
 /// A wallet's events, newest first. They end early if the shard forgets the rest meanwhile.
-fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
+pub fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
     let all = Period { from_ms: None, to_ms: None };
     until_forgotten(client.statement_pages(StatementQuery::new(wallet, all, Order::Newest)))
 }

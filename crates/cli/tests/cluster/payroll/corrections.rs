@@ -1,7 +1,9 @@
 //! Files that could pay something else than they mean.
 
+use std::time::Duration;
+
 use futures::{StreamExt, stream};
-use tollgate_client::new_key;
+use tollgate_client::{authorization, new_key};
 use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
 
 use super::{File, finals, wallets};
@@ -16,6 +18,10 @@ impl Firm {
         dev.run("wallet open 90 900001-900003 --asset EUR").await.says(0, "");
         dev.run("issue --to 90 --amount 10000 --asset EUR --key funds").await.says(0, "");
         Self(dev, File::new())
+    }
+
+    async fn held(&self) -> u64 {
+        self.0.balance(WalletId::new(90).unwrap()).await.held.0
     }
 
     async fn pay(&self, text: &str, flags: &str) -> Ran {
@@ -182,9 +188,7 @@ async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
     pay([12, 12], "--key feb").await.says(0, "paid now: 2 rows");
 }
 
-/// A known issue (bug 353).
 #[tokio::test]
-#[should_panic(expected = "both have paid")]
 async fn a_file_that_is_run_with_a_name_and_with_keys_at_once_pays_once() {
     let (firm, other) = (Firm::new().await, File::new());
     for amount in 1..=90 {
@@ -194,16 +198,40 @@ async fn a_file_that_is_run_with_a_name_and_with_keys_at_once_pays_once() {
             other.pay(&format!("key,to,amount\nrow{amount},900001,{amount}\n"), "--from 90");
         let (one, two) = tokio::join!(firm.pay(&named, &flags), firm.0.run(&keyed));
         assert!(one.code != Some(0) || two.code != Some(0), "both have paid");
+        assert_eq!(finals(&firm.0, 1).await, [amount * (amount + 1) / 2]);
     }
+    assert_eq!(firm.held().await, 0);
+}
+
+#[tokio::test]
+async fn a_stalled_run_with_the_other_kind_of_key_stops_a_payroll() {
+    let firm = Firm::new().await;
+    let hold =
+        authorization("90:jan.hold1".parse().unwrap(), Amount(30), Duration::from_secs(3_600));
+    firm.0.client.authorize(hold.with_reference("payroll run 1".parse().ok())).await.unwrap();
+    firm.pay(KEYED, "").await.says(3, "holds money under 90:jan.hold1");
+    assert_eq!((finals(&firm.0, 2).await, firm.held().await), (vec![0, 0], 30));
+    firm.pay(NAMED, "--key feb").await.says(0, "paid now: 2 rows");
+    firm.pay(KEYED, "--pay-ambiguous").await.says(0, "paid now: 2 rows");
+}
+
+/// The ledger and the command get just the same from the next test, which wants the opposite.
+#[tokio::test]
+async fn two_firms_may_pay_one_payee_under_one_name() {
+    assert_eq!(paid_by_two_payers_under_one_name().await, [21]);
+}
+
+async fn paid_by_two_payers_under_one_name() -> Vec<u64> {
+    let firm = Firm::new().await;
+    firm.0.run("issue --to 900003 --amount 99 --asset EUR --key funds").await.says(0, "");
+    firm.pay(NAMED, "--key jan").await.says(0, "");
+    firm.0.run(&firm.1.pay("to,amount\n900001,11\n", "--from 900003 --key jan")).await;
+    finals(&firm.0, 1).await
 }
 
 /// A known issue (bug 353).
 #[tokio::test]
 #[should_panic(expected = "both have paid")]
 async fn a_row_whose_payer_and_amount_are_both_corrected_pays_once() {
-    let firm = Firm::new().await;
-    firm.0.run("issue --to 900003 --amount 99 --asset EUR --key funds").await.says(0, "");
-    firm.pay(NAMED, "--key jan").await.says(0, "");
-    firm.0.run(&firm.1.pay("to,amount\n900001,11\n", "--from 900003 --key jan")).await;
-    assert_eq!(finals(&firm.0, 1).await, [10], "both have paid");
+    assert_eq!(paid_by_two_payers_under_one_name().await, [10], "both have paid");
 }
