@@ -6,10 +6,14 @@
 
 **Cause.** The books kept 1,024 such IDs by name. The next one dated all later history instead.
 
-**Partial fix.** From version 18 the books keep 16,384 by name. Beyond that the bug remains, and a shard that had passed the old limit stays as it is.
+**Fix.** From version 18 the books keep 16,384 by name, and the rest stay in the history. The books know the range of events that has them, and forget none of it until a leader has searched it. That leader logs what it finds in `Op::Keep`, and each ID becomes a new event, which the index finds. This repeats in every retention until the ID's date. A shard that had passed the old limit has its whole history searched after the upgrade.
+
+The index drops no ID before its date, so a mark for each round would have grown without bound. Rounds take turns with two.
+
+**Cost.** Only such a shard pays. It writes one event for each such ID in every retention, and makes two more lookups for each new key. It searches at most 65,000 events and keeps 8,000 IDs a second, and forgets that much later. Native feeds and backups have those events, while streams, webhooks and exports skip their numbers.
 
 **What failed.** We first refused further such keys. A tester (a model) showed that one in 16 hashes in a UUID's shape looks like one, so valid keys were refused for good on clusters without a retention. Keeping every name would take those clusters' memory without bound. Barring ranges of dates would refuse right keys when those dates came.
 
-A second look built nothing. An ID whose event is forgotten must be kept by name, or else some right key is refused, so no summary of a fixed size will do. The names could stay on disk, if a leader wrote each such decision again as a new event before it forgot the old one. That takes a scan of the history in every retention, and a new kind of event that feeds, statements and exports must skip.
+An ID whose event is forgotten must be kept by name, or else some right key is refused, so no summary of a fixed size will do.
 
-**Tests.** `thousands_of_keys_from_the_future_do_not_date_the_history`, and `nor_does_any_number_of_them`, which is expected to fail.
+**Tests.** `more_keys_from_the_future_than_the_books_name_never_pay_again_while_the_shard_forgets` uses real processes, a wiped disk and a restore. `shard/src/retention/search.rs` has two more. No seed of the simulator has so many keys.

@@ -31,6 +31,5 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payment of money that a hold has just released can name a false cause](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 434](bug-434-released-money-names-a-stranger.md) | `a_payment_of_released_money_names_no_stranger` |
 | [A freeze is delayed across the upgrade](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 340](bug-340-late-unfreeze.md) | `a_freeze_from_before_the_upgrade_undoes_no_unfreeze` |
 | [Only the leader checks the limit of a refund](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left` |
-| [A shard stops forgetting](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 388](bug-388-future-keys-stopped-forgetting.md) | `nor_does_any_number_of_them` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A tie drops a retention that has begun](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 341](bug-341-replicas-on-different-settings.md) | `a_tie_drops_no_retention` |

@@ -56,6 +56,8 @@ pub enum Fact {
     Term(Term, Nonce, Vec<TermStart>),
     /// A wallet was frozen, or unfrozen. It has the number of that wallet's previous event.
     Freeze(WalletId, bool, u64),
+    /// Nothing has happened. The shard keeps a used ID that is dated far ahead, in an odd or an even round.
+    Kept(TransferId, bool),
 }
 
 /// A step in a transfer's life.
@@ -99,7 +101,7 @@ impl Fact {
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
             Self::Freeze(..) => true,
-            Self::Term(..) => false,
+            Self::Term(..) | Self::Kept(..) => false,
         }
     }
 }
@@ -178,8 +180,12 @@ impl Step {
 }
 
 impl Event {
-    /// Under what an archive must be able to find this event. No two events share a mark and ID.
+    /// Under what an archive must be able to find this event. No two events share a mark and ID,
+    /// but for [`Mark::Kept`].
     pub fn mark(&self) -> Option<(Mark, &TransferId)> {
+        if let Fact::Kept(id, is_odd) = &self.fact {
+            return Some((Mark::Kept(*is_odd), id));
+        }
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,

@@ -7,15 +7,15 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Books, TransferId, VERSION_18, period::CLOCK_SKEW_MS};
+use crate::{Books, TransferId, VERSION_18, kept::Unnamed, period::CLOCK_SKEW_MS};
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
 const MILESTONES_MAX: usize = 128;
 /// A key that is dated further ahead than this is an outlier.
 const OUTLIER_LEAD_MS: u64 = 86_400_000;
-/// Beyond this many, an outlier keeps all later events until its date.
+/// Beyond this many, outliers are [kept in the history](crate::kept).
 const OUTLIERS_MAX: usize = 16_384;
-/// The same before version 18.
+/// Before version 18, an outlier beyond this many keeps all later events until its date.
 const OLD_OUTLIERS_MAX: usize = 1_024;
 
 /// How far back a shard's books remember. It is the same on all of its replicas.
@@ -29,6 +29,7 @@ pub struct Horizon {
     /// IDs dated far ahead, which nothing refuses until a retention is set. They are remembered by
     /// name, so that one client's wrong clock does not keep everybody's history for centuries.
     pub(crate) outliers: BTreeSet<TransferId>,
+    pub(crate) unnamed: Unnamed,
     pub(crate) paced_ms: u64,
     /// Every event that was forgotten before version 18 has an earlier time than this.
     pub(crate) skewed_until_ms: u64,
@@ -46,13 +47,28 @@ fn is_outlier(id: &TransferId, now_ms: u64) -> bool {
 }
 
 impl Books {
+    /// The next event decides `id`, or counts a refund of it.
     #[inline]
     pub(crate) fn note_decided(&mut self, id: &TransferId) {
         let most = if self.version() >= VERSION_18 { OUTLIERS_MAX } else { OLD_OUTLIERS_MAX };
-        if is_outlier(id, self.clock_ms()) && self.horizon().outliers.len() < most {
+        let is_outlier = is_outlier(id, self.clock_ms());
+        if is_outlier && self.horizon().outliers.len() < most {
             self.front.horizon.outliers.insert(id.clone());
+        } else if is_outlier && self.version() >= VERSION_18 {
+            self.front.horizon.unnamed.note(self.front.last_event + 1);
         } else {
             self.front.horizon.youngest_ms = self.horizon().youngest_ms.max(id.key.date_ms());
+        }
+    }
+
+    /// Version 18 begins. If outliers have dated the history, all of it is searched for them instead.
+    pub(crate) fn undate_history(&mut self) {
+        let latest_ms = self.clock_ms().saturating_add(OUTLIER_LEAD_MS);
+        let horizon = &mut self.front.horizon;
+        if horizon.youngest_ms > latest_ms {
+            horizon.unnamed.next = horizon.forgotten + 1..self.front.last_event + 1;
+            horizon.youngest_ms = 0;
+            horizon.milestones.retain(|it| it.at_ms <= latest_ms);
         }
     }
 
@@ -135,7 +151,7 @@ impl Horizon {
         event > self.forgotten || date_ms > self.unindexed_before_ms()
     }
 
-    /// Whether `id` may have been decided and forgotten. If so, it can never be decided again.
+    /// As much of [`Books::bars`] as needs no archive.
     pub fn bars(&self, id: &TransferId) -> bool {
         self.at_ms > 0 && (id.key.date_ms() < self.at_ms || self.outliers.contains(id))
     }
@@ -161,8 +177,9 @@ impl Horizon {
         let youngest_ms = if planted::bug("forget-by-event-time") { 0 } else { self.youngest_ms };
         self.add(Milestone { event: last_event, at_ms: now_ms.max(youngest_ms) });
         self.outliers.retain(|id| id.key.date_ms() >= at_ms);
+        let first_kept = self.unnamed.unsearched().map_or(last_event, |it| it.start);
         let passed =
-            self.milestones.partition_point(|it| it.at_ms < at_ms && it.event < last_event);
+            self.milestones.partition_point(|it| it.at_ms < at_ms && it.event < first_kept);
         if let Some(last) = self.milestones.drain(..passed).next_back() {
             self.forgotten = last.event;
         }

@@ -25,6 +25,7 @@ mod format;
 mod hold;
 mod horizon;
 mod journal;
+mod kept;
 mod legs;
 mod marker;
 mod money;

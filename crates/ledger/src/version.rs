@@ -93,6 +93,7 @@ impl Books {
         }
         if self.version() < VERSION_18 && to.active >= VERSION_18 {
             self.front.horizon.absorb_skew();
+            self.undate_history();
         }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));

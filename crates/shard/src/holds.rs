@@ -166,7 +166,10 @@ fn answer_idle_void(
         if transfers.contains(id) {
             return Err(Refusal::Undecided);
         }
-        return transfers.key_rules().check_unexpired(cx.books, id).and(Err(Refusal::NotFound));
+        return transfers
+            .key_rules()
+            .check_unexpired(cx.books, cx.archive, id)
+            .and(Err(Refusal::NotFound));
     };
     let state = (transfer.is_hold() && !transfer.is_unseen_hold())
         .then(|| cx.books.hold_state(id, cx.archive));

@@ -414,7 +414,7 @@ impl InFlightTable {
                     transfer.is_superseded_by(&decided, &status)
                         && !cx.books.has_recorded_superseded(transfer, cx.archive)
                 }
-                None => !cx.books.horizon().bars(&transfer.id),
+                None => !cx.books.bars(&transfer.id, cx.archive),
             }
     }
 
@@ -458,9 +458,9 @@ impl InFlightTable {
         mut watcher: Watcher,
     ) -> Need {
         let verdict = match watcher.interest() {
-            Interest::Resender(..) => keys.check_new(cx.books, &id),
+            Interest::Resender(..) => keys.check_new(cx.books, cx.archive, &id),
             Interest::Sender | Interest::Ticket(_) | Interest::None => {
-                keys.check_unexpired(cx.books, &id)
+                keys.check_unexpired(cx.books, cx.archive, &id)
             }
         };
         match verdict.map(|()| watcher.interest()) {
@@ -575,6 +575,6 @@ fn is_lost(cx: &Context, id: &TransferId) -> bool {
             | Status::PartlyRefunded(_),
             _,
         )) => false,
-        None => !cx.books.horizon().bars(id),
+        None => !cx.books.bars(id, cx.archive),
     }
 }

@@ -709,6 +709,7 @@ impl Leader {
             | Op::Begin(..)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::Keep(..)
             | Op::Configure(_)
             | Op::Succeed(_)
             | Op::SealKey(..) => {}

@@ -13,6 +13,7 @@
 //!   still be waiting for its answer.
 
 mod readers;
+mod search;
 
 use std::{
     collections::VecDeque,
@@ -20,7 +21,8 @@ use std::{
 };
 
 use readers::Readers;
-use tollgate_ledger::{Books, Op, TransferId, VERSION_18};
+use search::Search;
+use tollgate_ledger::{Archive, Books, Op, TransferId, VERSION_18};
 use tollgate_wire::{Refusal, Settings};
 
 /// A horizon that bars undated keys, and no date yet.
@@ -47,6 +49,7 @@ pub(crate) struct Retention {
     /// The date of the last key that another shard paid us with. We may have none of our own.
     credited_ms: u64,
     readers: Readers,
+    pub search: Search,
     /// The oldest date that was accepted since the last tick, and that of each tick within the grace.
     oldest_accepted_ms: u64,
     graces: VecDeque<(Instant, u64)>,
@@ -63,7 +66,8 @@ impl Retention {
     pub fn reconfigure(&mut self, now: Instant, settings: &Settings) {
         if settings.retention() != self.period {
             let fresh = Self::starting(now, settings.retention(), self.proposed_ms, self.paced_ms);
-            *self = Self { readers: std::mem::take(&mut self.readers), ..fresh };
+            let search = std::mem::take(&mut self.search);
+            *self = Self { readers: std::mem::take(&mut self.readers), search, ..fresh };
         }
     }
 
@@ -79,6 +83,7 @@ impl Retention {
             proposed_pace_ms: paced_ms,
             credited_ms: 0,
             readers: Readers::default(),
+            search: Search::default(),
             oldest_accepted_ms: u64::MAX,
             graces: VecDeque::new(),
         }
@@ -202,8 +207,13 @@ pub(crate) struct KeyRules {
 
 impl KeyRules {
     /// Whether an ID that is neither in the books nor in the in-flight table is surely new.
-    pub fn check_unexpired(&self, books: &Books, id: &TransferId) -> Result<(), Refusal> {
-        if books.horizon().bars(id) {
+    pub fn check_unexpired(
+        &self,
+        books: &Books,
+        archive: &dyn Archive,
+        id: &TransferId,
+    ) -> Result<(), Refusal> {
+        if books.bars(id, archive) {
             Err(Refusal::Expired)
         } else if id.key.date_ms() < self.floor_ms {
             // Expiry is for good, so it is committed before it is told.
@@ -214,12 +224,17 @@ impl KeyRules {
     }
 
     /// Whether such an ID may be given to a transfer.
-    pub fn check_new(&self, books: &Books, id: &TransferId) -> Result<(), Refusal> {
+    pub fn check_new(
+        &self,
+        books: &Books,
+        archive: &dyn Archive,
+        id: &TransferId,
+    ) -> Result<(), Refusal> {
         if self.floor_ms == 0 {
             return Ok(());
         }
         let date_ms = id.key.date_ms();
-        match self.check_unexpired(books, id) {
+        match self.check_unexpired(books, archive, id) {
             Err(Refusal::Expired) if date_ms == 0 => return Err(Refusal::UndatedKey),
             result => result?,
         }
@@ -290,9 +305,7 @@ mod tests {
         assert_can_forget_after_future_keys(16_384);
     }
 
-    /// What remains of bug 388.
     #[test]
-    #[should_panic(expected = "they date the history")]
     fn nor_does_any_number_of_them() {
         assert_can_forget_after_future_keys(16_385);
     }

@@ -135,6 +135,7 @@ impl Transfers {
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace(cx.books));
+        commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));
         commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
     }
 }
@@ -166,7 +167,7 @@ impl Transfers {
         if self.inflight.contains(id) || cx.books.knows(id, cx.archive) {
             return self.resend(cx, commons, submission);
         }
-        self.key_rules().check_new(cx.books, id)?;
+        self.key_rules().check_new(cx.books, cx.archive, id)?;
         self.check_load(cx, commons)?;
         self.admit(cx, commons, submission);
         Ok(())
@@ -381,7 +382,7 @@ impl Transfers {
             return Ok(());
         }
         if !self.inflight.contains(&id) || self.inflight.is_unaccepted(&id) {
-            self.key_rules().check_new(cx.books, &id)?;
+            self.key_rules().check_new(cx.books, cx.archive, &id)?;
             if cx.books.is_recovering() {
                 return Err(Refusal::Recovering(Reason::Cancelled));
             }

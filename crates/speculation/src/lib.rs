@@ -430,6 +430,7 @@ impl Speculation {
             | Op::Cut(_)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::Keep(..)
             | Op::Witness(..)
             | Op::WitnessAll(_)
             | Op::Lineage(..)

@@ -100,6 +100,7 @@ impl Composer {
                 let is_wanted = self.types.includes(EventType::Reverted);
                 is_wanted.then_some(Data::Term(NewTerm { term, place }))
             }
+            Fact::Kept(..) => None,
             Fact::Freeze(wallet, frozen, _) => {
                 let freeze = Freeze::new(place, wallet, frozen);
                 self.types.includes(freeze.r#type).then_some(Data::Freeze(freeze))
@@ -154,6 +155,7 @@ impl Composer {
 fn hash_of(fact: &Fact) -> Nonce {
     let subject = match fact {
         Fact::Term(term, nonce, _) => format!("{term} {nonce}"),
+        Fact::Kept(id, _) => id.to_string(),
         Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
         Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
     };

@@ -102,7 +102,7 @@ impl Books {
     }
 
     #[inline(always)]
-    pub(super) fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
+    pub(crate) fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         let (last, horizon) = (self.last_event(), self.horizon());
         archive.find(mark, id).filter(|&number| number <= last && horizon.keeps(id, number))
     }

@@ -72,6 +72,9 @@ struct StoredHorizon {
     paced_ms: u64,
     #[serde(skip)]
     skewed_until_ms: u64,
+    /// So has this.
+    #[serde(skip)]
+    unnamed: crate::kept::Unnamed,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -34,6 +34,7 @@ enum StoredFact<T, S, C, Inner> {
     Freeze(WalletId, bool, u64),
     /// Any other variant, behind the token whose request caused it.
     By(TokenId, Inner),
+    Kept(TransferId, bool),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,6 +74,7 @@ impl Fact {
             Self::Term(term, 0, ref children) if children.is_empty() => StoredFact::BareTerm(term),
             Self::Term(term, nonce, ref children) => StoredFact::Term(term, nonce, children),
             Self::Freeze(wallet, frozen, earlier) => StoredFact::Freeze(wallet, frozen, earlier),
+            Self::Kept(ref id, is_odd) => StoredFact::Kept(id.clone(), is_odd),
         }
     }
 }
@@ -88,6 +90,7 @@ impl<Inner> StoredFact<Transfer, Step, Vec<TermStart>, Inner> {
             Self::BareTerm(term) => Fact::Term(term, 0, Vec::new()),
             Self::Term(term, nonce, children) => Fact::Term(term, nonce, children),
             Self::Freeze(wallet, frozen, earlier) => Fact::Freeze(wallet, frozen, earlier),
+            Self::Kept(id, is_odd) => Fact::Kept(id, is_odd),
             Self::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

@@ -59,6 +59,7 @@ enum StoredOp {
     Configure(FileSettings),
     Setbacks(Vec<(u64, u64)>),
     Pace(u64),
+    Keep(std::ops::Range<u64>, Vec<TransferId>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Books, Escrowed, Hold, ShardId, Wallet, WalletId,
     books::Front,
+    kept::Unnamed,
     restraints::Restraints,
     sums::WalletSums,
     wallets::{BUCKETS, Wallets},
@@ -48,6 +49,7 @@ mod tag {
     pub const ASSETS: Tag = 11;
     pub const SETBACKS: Tag = 12;
     pub const HORIZON_TIMES: Tag = 13;
+    pub const UNNAMED_IDS: Tag = 14;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -175,6 +177,8 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::CHANNELS, channels);
     page.put(tag::HORIZON, horizon);
     page.put(tag::HORIZON_TIMES, &(horizon.paced_ms, horizon.skewed_until_ms));
+    let Unnamed { now, next, is_odd } = horizon.unnamed.clone();
+    page.put(tag::UNNAMED_IDS, &(now, next, is_odd));
     page.put(tag::SECRET, secret);
     page.put(tag::GRANTS, grants);
     page.put(tag::TOKEN_LIMITS, token_limits);
@@ -197,6 +201,8 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
     let StoredCounters { shard, issued, last_event, clock_ms, checkpoint, term } =
         page.take(tag::COUNTERS)?;
     let (paced_ms, skewed_until_ms) = page.take(tag::HORIZON_TIMES)?;
+    let (now, next, is_odd) = page.take(tag::UNNAMED_IDS)?;
+    let unnamed = Unnamed { now, next, is_odd };
     let front = Front {
         shard,
         issued,
@@ -205,7 +211,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         checkpoint,
         term,
         channels: page.take(tag::CHANNELS)?,
-        horizon: crate::Horizon { paced_ms, skewed_until_ms, ..page.take(tag::HORIZON)? },
+        horizon: crate::Horizon { paced_ms, skewed_until_ms, unnamed, ..page.take(tag::HORIZON)? },
         secret: page.take(tag::SECRET)?,
         grants: page.take(tag::GRANTS)?,
         token_limits: page.take(tag::TOKEN_LIMITS)?,

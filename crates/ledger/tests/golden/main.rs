@@ -174,3 +174,15 @@ fn nor_is_an_op_or_an_event_of_a_later_release() {
         assert_eq!(postcard::from_bytes::<Event>(&event), Err(postcard::Error::SerdeDeCustom));
     }
 }
+
+/// The log cannot have these, since they take over 16,384 transfers.
+#[test]
+fn a_kept_id_keeps_its_bytes() {
+    let id: tollgate_ledger::TransferId = "1:a".parse().unwrap();
+    let bytes = postcard::to_stdvec(&id).unwrap();
+    let batch = Batch { at_ms: 5, ops: vec![tollgate_ledger::Op::Keep(2..4, vec![id.clone()])] };
+    assert!(batch.encode().ends_with(&[&[30, 2, 4, 1][..], &bytes].concat()));
+    let event =
+        Event { at_ms: 5, fact: tollgate_ledger::Fact::Kept(id, true), by: Default::default() };
+    assert_eq!(postcard::to_stdvec(&event).unwrap(), [&[5, 6][..], &bytes, &[1]].concat());
+}

@@ -76,7 +76,7 @@ impl Refunds {
         since: Instant,
     ) -> Option<Result<Tally, Reason>> {
         let payment = refund.refund_of().expect("it is a refund");
-        if cx.books.bars_refunds(&payment.transfer) {
+        if has_expired(cx, &payment.transfer) {
             return Some(Err(Reason::PaymentExpired));
         }
         let paid = self.paid(cx, peers, (payment, refund.id.wallet), since)?;
@@ -196,6 +196,10 @@ impl Refunds {
     }
 }
 
+fn has_expired(cx: &Context, payment: &TransferId) -> bool {
+    cx.books.bars_refunds(payment) || cx.books.has_kept(payment, cx.archive)
+}
+
 /// What one of this shard's payments has paid, unless it is still under way. A wallet that it does not
 /// pay is told the same as of an ID that was never used.
 fn look_up(
@@ -205,7 +209,7 @@ fn look_up(
     PaymentQuery { payment, payee, .. }: &PaymentQuery,
 ) -> Option<Paid> {
     let (id, index) = (&payment.transfer, usize::from(payment.index()));
-    if cx.books.bars_refunds(id) {
+    if has_expired(cx, id) {
         return Some(Err(Reason::PaymentExpired));
     }
     let Some((transfer, _, parts)) = cx.books.outcome(id, cx.archive) else {

@@ -173,7 +173,10 @@ impl Oracle {
     fn compare_hold(&mut self, shard: ShardId, id: &TransferId) -> Check {
         let (books, ours) = (self.truth.books(shard), self.truth.holds.state(id));
         let theirs = books.hold_state(id, self.truth.archive(shard));
-        if theirs.is_none() && ours.is_some_and(|it| it.end.is_some()) && books.horizon().bars(id) {
+        if theirs.is_none()
+            && ours.is_some_and(|it| it.end.is_some())
+            && books.bars(id, self.truth.archive(shard))
+        {
             self.paths.hit(Path::HoldOutlastedItsId);
         } else {
             ensure!(theirs == ours, "hold", "the books have {id} as {theirs:?}, and not {ours:?}");

@@ -37,7 +37,11 @@ impl Truth {
     fn is_beyond_retention(&self, refund: &Transfer, payment: &PartId) -> bool {
         [refund.id.wallet, payment.transfer.wallet]
             .into_iter()
-            .any(|wallet| self.books_of(wallet).bars_refunds(&payment.transfer))
+            .map(|wallet| self.books_of(wallet))
+            .any(|books| {
+                books.bars_refunds(&payment.transfer)
+                    || books.has_kept(&payment.transfer, self.archive(books.shard()))
+            })
     }
 }
 

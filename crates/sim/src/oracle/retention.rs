@@ -15,19 +15,20 @@ impl Oracle {
         refusal: &Refusal,
     ) -> Check {
         let horizon = self.truth.books(shard).horizon();
+        let bars = |id| self.truth.books(shard).bars(id, self.truth.archive(shard));
         let was_paid = |id| self.truth.fate(id).is_some_and(|it| it.status == Status::Completed);
         let (deserved, path) = match (refusal, request) {
             (Refusal::Expired | Refusal::UndatedKey, Request::Submit { transfer, .. }) => {
-                (horizon.bars(&transfer.id), was_paid(&transfer.id).then_some(Path::ResendExpired))
+                (bars(&transfer.id), was_paid(&transfer.id).then_some(Path::ResendExpired))
             }
             (Refusal::Expired | Refusal::UndatedKey, Request::Cancel(transfer)) => {
-                (horizon.bars(&transfer.id), None)
+                (bars(&transfer.id), None)
             }
             (Refusal::Expired, Request::Void(id)) => {
-                (horizon.bars(id) && self.truth.books(shard).hold(id).is_none(), None)
+                (bars(id) && self.truth.books(shard).hold(id).is_none(), None)
             }
             (Refusal::Expired, Request::Lookup { id, ticket, .. }) => {
-                (horizon.bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
+                (bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
             }
             (
                 &Refusal::Forgotten(through, term, nonce),

@@ -158,7 +158,7 @@ impl Oracle {
         exposed.push((new.clone(), answer.depends_on.is_empty().then_some(now)));
         // One that was barred while still exposed would break the books' rules when it commits.
         let (books, archive) = (replica.books(), replica.archive());
-        exposed.retain(|(it, _)| !books.knows(&it.id, archive) && !books.horizon().bars(&it.id));
+        exposed.retain(|(it, _)| !books.knows(&it.id, archive) && !books.bars(&it.id, archive));
 
         let undrained = exposed.iter().find(|(it, _)| draining.contains(&it.id));
         ensure!(undrained.is_none(), "handover", "{holder} is handing over, and took {new:?}");

@@ -226,7 +226,7 @@ pub enum News {
     Term(Term),
     /// A transfer took a step.
     Step(Step, #[serde(with = "spelling::transfer")] Transfer),
-    /// A hold has ended, a refund was counted, or a wallet was frozen or unfrozen. None moves money.
+    /// A hold has ended, a refund was counted, an ID was kept, or a wallet was frozen or unfrozen. None moves money.
     Restraint,
 }
 
@@ -249,7 +249,7 @@ impl From<&ledger::Event> for News {
     fn from(event: &ledger::Event) -> Self {
         let (transfer, step) = match &event.fact {
             Fact::Term(term, ..) => return Self::Term(*term),
-            Fact::Freeze(..) => return Self::Restraint,
+            Fact::Freeze(..) | Fact::Kept(..) => return Self::Restraint,
             Fact::Transfer { transfer, step, .. } => (transfer, step),
         };
         let step = match step {

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollgate_client::{Error, new_key};
@@ -438,4 +439,60 @@ async fn a_payment_with_an_undated_key_can_be_refunded_after_a_retention_is_set(
         let send = async || http.post("/v1/transfers", &body).await;
         has(&until(send, |answer| answer.status != 503).await.ok(), expected.clone());
     }
+}
+
+#[tokio::test]
+async fn more_keys_from_the_future_than_the_books_name_never_pay_again_while_the_shard_forgets() {
+    const KEYS: u64 = 17_000;
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(1, 3, |config| {
+            (config.dir, config.settings.retention_hours) = (kept.path().join("dev"), hours);
+            config.settings.snapshot_bytes =
+                hours.map_or(config.settings.snapshot_bytes, |_| 1_024);
+        })
+        .await
+    };
+    let dev = start(None).await;
+    let (alice, bob) = (dev.wallet(0, 2 * KEYS).await, dev.wallet(0, 0).await);
+    let (carol, dave) = (dev.wallet(0, 1 << 30).await, dev.wallet(0, 0).await);
+    let send = async |dev: &Dev, number: u64| {
+        let mut payment = payment(alice, bob, 1);
+        payment.id.key =
+            Builder::from_unix_timestamp_millis((1 << 42) + number, &[0; 10]).into_uuid().into();
+        dev.client.submit_for_acknowledgment(payment, Tier::Safe, false, Vec::new()).await
+    };
+    let pay = async |number| _ = until(async || send(&dev, number).await, Result::is_ok).await;
+    stream::iter(0..KEYS).for_each_concurrent(512, pay).await;
+    dev.stop().await;
+
+    let assert_all_have_expired = async |dev: &Dev| {
+        let refusal =
+            async |number| send(dev, number).await.expect_err("it has paid").refusal().cloned();
+        let resend = async |number| {
+            _ = until(async || refusal(number).await, |it| *it == Some(Refusal::Expired)).await
+        };
+        stream::iter(0..KEYS).for_each_concurrent(512, resend).await;
+        assert_eq!(dev.finals([alice, bob]).await, [KEYS; 2]);
+    };
+    let (dev, mut last_event) = (start(Some(0.001)).await, KEYS + 10);
+    for round in 0..4 {
+        let oldest = async || {
+            let traffic = payment(carol, dave, 1);
+            _ = dev.client.submit_for_acknowledgment(traffic, Tier::Safe, false, Vec::new()).await;
+            Http::new(&dev).events("shard=0&cursor=start").await.message().await?["number"].as_u64()
+        };
+        // Each round writes the keys again that the books do not name.
+        last_event = until(oldest, |&it| it > Some(last_event)).await.unwrap() + KEYS - 16_384;
+        if round == 2 {
+            dev.kill(ABSENTEE).await;
+            dev.wipe(ABSENTEE).await.unwrap();
+            dev.resume(ABSENTEE).await;
+            until(async || dev.leader(0).await.ok(), |&leader| leader == Some(ABSENTEE)).await;
+        }
+        assert_all_have_expired(&dev).await;
+    }
+    let backup = kept.path().join("backup");
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    assert_all_have_expired(&replace(dev, &backup).await).await;
 }
