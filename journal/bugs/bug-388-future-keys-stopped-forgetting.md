@@ -17,3 +17,5 @@ The index drops no ID before its date, so a mark for each round would have grown
 An ID whose event is forgotten must be kept by name, or else some right key is refused, so no summary of a fixed size will do.
 
 **Tests.** `more_keys_from_the_future_than_the_books_name_never_pay_again_while_the_shard_forgets` uses real processes, a wiped disk and a restore. `shard/src/retention/search.rs` has two more. No seed of the simulator has so many keys.
+
+So we also ran 1,500 seeds on a build whose books name no ID. Fourteen never ended their last reads, which wait for an empty page of the feed: under a retention of a fraction of a second, kept IDs keep coming. All passed once a page of only those ended that wait too. That was before the search of older history was added.
