@@ -19,3 +19,7 @@ An ID whose event is forgotten must be kept by name, or else some right key is r
 **Tests.** `more_keys_from_the_future_than_the_books_name_never_pay_again_while_the_shard_forgets` uses real processes, a wiped disk and a restore. `shard/src/retention/search.rs` has two more. No seed of the simulator has so many keys.
 
 So we also ran 1,500 seeds on a build whose books name no ID. Fourteen never ended their last reads, which wait for an empty page of the feed: under a retention of a fraction of a second, kept IDs keep coming. All passed once a page of only those ended that wait too. That was before the search of older history was added.
+
+**A second reading** (by a model) found that the search read only the disk. A quiet shard, whose kept IDs were still in memory, forgot nothing more until its next snapshot. The search now reads memory too. `also_if_no_snapshot_has_taken_those_keys_to_the_disk` shows that.
+
+Paying once now needs the index to give the latest of several events under one key. A batch, a run and a merge each do so.

@@ -1,6 +1,6 @@
 //! Finds the IDs that must outlast their events, because they are dated far ahead.
 
-use std::sync::mpsc::TryRecvError;
+use std::{ops::Range, sync::mpsc::TryRecvError};
 
 use tollgate_ledger::{Archive, Books, Op, PendingRead, Query};
 
@@ -19,11 +19,15 @@ pub(crate) struct Search {
 impl Search {
     pub fn poll(&mut self, books: &Books, archive: &dyn Archive) -> Option<Op> {
         let mut left = books.events_to_search().filter(|it| it.start >= self.proposed_until)?;
-        let events = match self.reading.as_ref().map(PendingRead::try_recv) {
+        let mut events = match self.reading.as_ref().map(PendingRead::try_recv) {
             Some(Err(TryRecvError::Empty)) => return None,
             Some(Ok(mut events)) => events.remove(0),
             Some(Err(TryRecvError::Disconnected)) | None => Vec::new(),
         };
+        if events.is_empty() {
+            // A read in the background finds only what has been written to the disk.
+            events = archive.read_from_memory(&start_of(&left)).unwrap_or_default();
+        }
         let (first, mut ids) = (left.start, Vec::new());
         for event in &events {
             if ids.len() == IDS_MAX || left.next().is_none() {
@@ -32,11 +36,14 @@ impl Search {
             ids.extend(books.id_to_keep(event).cloned());
         }
         self.proposed_until = left.start;
-        let limit = EVENTS_MAX.min(left.end - left.start) as usize;
-        let query = Query::Events { from: left.start, limit };
-        self.reading = (limit > 0).then(|| archive.read_in_background(vec![query]));
+        self.reading =
+            (!left.is_empty()).then(|| archive.read_in_background(vec![start_of(&left)]));
         (first < left.start).then_some(Op::Keep(first..left.start, ids))
     }
+}
+
+fn start_of(events: &Range<u64>) -> Query {
+    Query::Events { from: events.start, limit: EVENTS_MAX.min(events.end - events.start) as usize }
 }
 
 #[cfg(test)]

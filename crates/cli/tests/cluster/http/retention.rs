@@ -443,13 +443,22 @@ async fn a_payment_with_an_undated_key_can_be_refunded_after_a_retention_is_set(
 
 #[tokio::test]
 async fn more_keys_from_the_future_than_the_books_name_never_pay_again_while_the_shard_forgets() {
+    assert_forgets_all_but_keys_from_the_future(1_024).await;
+}
+
+#[tokio::test]
+async fn also_if_no_snapshot_has_taken_those_keys_to_the_disk() {
+    assert_forgets_all_but_keys_from_the_future(1 << 30).await;
+}
+
+async fn assert_forgets_all_but_keys_from_the_future(snapshot_bytes: u64) {
     const KEYS: u64 = 17_000;
     let kept = TempDir::new().unwrap();
     let start = async |hours| {
         Dev::start_with(1, 3, |config| {
             (config.dir, config.settings.retention_hours) = (kept.path().join("dev"), hours);
             config.settings.snapshot_bytes =
-                hours.map_or(config.settings.snapshot_bytes, |_| 1_024);
+                hours.map_or(config.settings.snapshot_bytes, |_| snapshot_bytes);
         })
         .await
     };
