@@ -71,4 +71,4 @@ The last shows that a lost commit is found out over such paths. `even_if_that_re
 **Since version 18** the floods of [bug 335](bug-335-helper-cut-from-its-leader.md) find a route through any number of the two shards' replicas, and `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` passes.
 The slow search among many shards is still open, and no new fix for it was tried. Floods begin no sooner than the one-way paths, since they would bring back the connections of bug 104.
 
-**Also open.** An independent tester of the recovery (a model) found that the floods stopped for good in 9 of 12 power cuts if the witness returned 3 s late. By reading, an answer that came before its replica had claimed its seat counts in `lacks_answers`, and only a flood could renew it. No test shows that yet.
+The floods once [stopped too soon](bug-335-helper-cut-from-its-leader.md), which is fixed.

@@ -75,6 +75,6 @@ Generated stories ran with and without the fix, with three seats and five.
 | 600, in which any of those shards' disks are exchanged, some with stopped clocks | in none do the balances that are served show money created or destroyed | the same. The oracle reports a lost commit in the same 99 as without it |
 
 **Cost.** No format or message changes. In one of the 600, all of the payer's volumes went back, returned in time to confirm the credit, and were exchanged again. Both shards then showed `books_disagree`, where one had shown `superseded_log`, which an empty disk mends.
-The superseded replica must itself reach one replica of each shard that it asks.
+Until version 18, the superseded replica must itself reach one replica of each shard that it asks.
 
-**Open.** An independent tester of the recovery (a model) showed on real processes that both shards wait if the restored disk has no direct path to the payer's shard, since its question is never relayed. No test shows that yet.
+An independent tester of the core (a model) showed that without such a path every shard waited. So from version 18 its question is [flooded](bug-335-helper-cut-from-its-leader.md) too, once each seat has been asked. Only the route differs. The test is `a_superseded_disk_gets_its_confirmation_through_its_peers`.

@@ -16,6 +16,9 @@ This differs from [bug 136](bug-136-one-way-paths-to-a-witness.md), where the mi
 **Fix.** From version 18, an asker that has tried the direct paths *floods* its question in every third repeat, to one unheard shard at a time. Each replica of the two shards passes it on once, and each answer likewise.
 Only the route differs: a witness raises its fence and answers by the same code, and only the asker judges the answer, by the name that it bears. Passing on that the leader waits was weighed too, but a follower without the leader's entries cannot compare the books.
 
-**Cost.** A new message. By arithmetic a flood between shards of five takes up to about 450 messages, and connects every pair of their replicas. None is sent to a shard of which every replica has answered. Version 17 waits as before.
+**Cost.** A new message. By arithmetic a flood between shards of five takes up to about 450 messages, and connects every pair of their replicas. None is sent to a shard of which every replica keeps answering. Version 17 waits as before.
 
 **Tests.** `even_if_that_follower_is_cut_from_the_leader`, which was expected to fail, and `a_follower_that_has_never_heard_the_leader_still_carries_its_questions`.
+
+**Floods stopped too soon.** An independent tester of the core (a model) saw a shard wait for good after 9 power cuts of 12. A flood had reached a replica before that had met its peers. Its answer could never count, but it completed the set, so no flood followed.
+Now only the answers since the shard's last turn put a flood off. A shard that only floods reach gets one in every second turn. The test is `an_answer_that_cannot_count_does_not_end_the_floods`.

@@ -524,3 +524,26 @@ fn a_replica_may_restart_again_behind_a_broken_path() {
         ",
     );
 }
+
+#[test]
+fn a_superseded_disk_gets_its_confirmation_through_its_peers() {
+    only_a_superseded_disk_has_a_commit("reconnect; cut 0 of bob from 0,1,2 of alice");
+}
+
+/// Only floods reach seat 2 of his shard, and it gives its first answer before it has met its peers.
+#[test]
+fn an_answer_that_cannot_count_does_not_end_the_floods() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        separate bob from carol        # so that his shard elects nobody
+        cut 1,2 of alice from 0,1,2 of bob; cut 0 of alice from 1,2 of bob; cut 0 of bob from 2 of bob
+        slow disks 2 of bob by 5000ms
+        restart shard of alice; restart shard of bob
+        wait 4000ms
+        slow disks of bob by 0ms
+        wait 10000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
+}

@@ -64,12 +64,17 @@ impl Flood {
 }
 
 impl<A: Archive> Replica<A> {
-    /// Sends those that its inquiries want, if every shard can read them.
+    /// Sends those that its inquiries want.
     pub(super) fn begin_floods(&mut self) {
         while let Some(flood) = self.recovery.witnesses.take_flood() {
-            if self.books().stage().max(self.cluster().first_stage()).active >= VERSION_18 {
-                self.handle_flood(self.node, flood);
-            }
+            self.begin_flood(flood);
+        }
+    }
+
+    /// Does nothing unless every shard can read it.
+    pub(super) fn begin_flood(&mut self, flood: Flood) {
+        if self.books().stage().max(self.cluster().first_stage()).active >= VERSION_18 {
+            self.handle_flood(self.node, flood);
         }
     }
 

@@ -29,7 +29,7 @@ const QUESTIONS_IN_FLIGHT: usize = 4;
 /// How many more paths a repeat tries for each that has succeeded.
 const PATHS_PER_DETOUR: usize = 4;
 /// A flood takes hundreds of messages, so only one in so many repeats has one.
-const REPEATS_PER_FLOOD: usize = 3;
+pub(super) const REPEATS_PER_FLOOD: usize = 3;
 
 /// The machines that have been seen to have a vacant seat. They only decide which paths are tried first.
 #[derive(Clone, Default)]
@@ -106,6 +106,8 @@ pub(super) struct Answers {
     pub(super) latest: [Option<Box<Testimony>>; MAX_SEATS],
     /// Whether each has come since the last follow-up.
     pub(super) is_fresh: [bool; MAX_SEATS],
+    /// The same since the shard's last turn for a flood.
+    is_renewed: [bool; MAX_SEATS],
 }
 
 impl Inquiry {
@@ -203,20 +205,20 @@ impl Inquiry {
             out.peers.push((to, Body::Summons { asker, inquiry: Some(question(to)), via }.into()));
         }
         out.peers.extend(nodes.into_iter().map(|to| summons(own, to, question(to))));
-        let flood =
-            |shard| Flood::new(own, shard, self.repeats as u64, self.question(shard, books));
-        self.flood = self.shard_to_flood(cluster).map(flood);
+        let shard = self.shard_to_flood(cluster);
+        self.flood =
+            shard.map(|it| Flood::new(own, it, self.repeats as u64, self.question(it, books)));
     }
 
     /// Goes round the unheard shards, once the direct paths have been tried. Routes are not what is
-    /// lacking if all of a shard's replicas answer.
-    fn shard_to_flood(&self, cluster: &Cluster) -> Option<ShardId> {
+    /// lacking if all of a shard's replicas keep answering.
+    fn shard_to_flood(&mut self, cluster: &Cluster) -> Option<ShardId> {
         let turn =
             self.repeats_beyond_direct_paths(cluster).filter(|it| it % REPEATS_PER_FLOOD == 0)?;
         let place = (turn / REPEATS_PER_FLOOD).checked_rem(self.unheard.len())?;
-        let lacks_answers =
-            |&it: &ShardId| self.answers_of(it).count() < cluster.seat_count().into();
-        self.unheard.iter().copied().nth(place).filter(lacks_answers)
+        let shard = *self.unheard.iter().nth(place)?;
+        let renewed = self.answers.get_mut(&shard).map(|it| std::mem::take(&mut it.is_renewed));
+        renewed.unwrap_or_default()[..cluster.seat_count().into()].contains(&false).then_some(shard)
     }
 
     fn repeats_beyond_direct_paths(&self, cluster: &Cluster) -> Option<usize> {
@@ -385,6 +387,7 @@ impl Inquiry {
             (self.answers.entry(from.shard).or_default(), usize::from(witness.seat));
         self.has_news |= answers.latest[seat].replace(testimony).is_none();
         answers.is_fresh[seat] = true;
+        answers.is_renewed[seat] = true;
         if answers.latest.iter().flatten().count() > usize::from(cluster.seat_count() / 2) {
             self.in_flight.remove(&from.shard);
         }

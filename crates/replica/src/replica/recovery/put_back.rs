@@ -13,7 +13,8 @@ use tollgate_wire::{Node, Seat};
 use super::{
     Replica,
     accounts::Record,
-    inquiry::{Inquiry, inquiry_pause, other_shards, summons},
+    floods::Flood,
+    inquiry::{Inquiry, REPEATS_PER_FLOOD, inquiry_pause, other_shards, summons},
     messages::{Question, Testimony},
 };
 
@@ -21,8 +22,8 @@ pub(super) struct PutBack {
     superseded_by: Holder,
     /// The shards that have yet to confirm what this disk records of them.
     unconfirmed: BTreeMap<ShardId, Asked>,
-    /// The seat of each that is asked next, and when. It collects the answers of its peers.
-    next: (Seat, Instant),
+    /// How often they have been asked, and when they are next. Each seat in turn collects the answers of its peers.
+    next: (usize, Instant),
 }
 
 struct Asked {
@@ -54,16 +55,28 @@ impl<A: Archive> Replica<A> {
         let earlier = self.recovery.put_back.take().filter(|it| Some(it.superseded_by) == holder);
         let Some(holder) = holder else { return };
         let mut put_back = earlier.unwrap_or_else(|| self.list_records(holder));
-        let (seat, at) = put_back.next;
+        let ((repeats, at), seats) = (put_back.next, usize::from(self.cluster().seat_count()));
         if put_back.unconfirmed.is_empty() {
             self.consensus.handle_records_confirmed();
         } else if self.now >= at {
+            let seat = (repeats % seats) as Seat;
             for (&shard, asked) in &put_back.unconfirmed {
                 let summons = summons(self.node, Node { shard, seat }, asked.question.clone());
                 self.state.out.peers.push(summons);
             }
-            let cluster = self.cluster();
-            put_back.next = ((seat + 1) % cluster.seat_count(), self.now + inquiry_pause(cluster));
+            let place = repeats / REPEATS_PER_FLOOD % put_back.unconfirmed.len();
+            if repeats >= seats
+                && repeats.is_multiple_of(REPEATS_PER_FLOOD)
+                && let Some((&shard, asked)) = put_back.unconfirmed.iter().nth(place)
+            {
+                self.begin_flood(Flood::new(
+                    self.node,
+                    shard,
+                    repeats as u64,
+                    asked.question.clone(),
+                ));
+            }
+            put_back.next = (repeats + 1, self.now + inquiry_pause(self.cluster()));
         }
         self.recovery.put_back = Some(put_back);
     }

@@ -17,7 +17,6 @@ impl<A: Archive> Replica<A> {
                 self.handle_summons(from, asker, inquiry, via)
             }
             (Body::Testimony(testimony), false) if testimony.asker == self.node => {
-                self.note_confirmation(from, &testimony);
                 self.note_answer(from, testimony)
             }
             (Body::Flood(flood), _) => self.handle_flood(from, *flood),
@@ -36,6 +35,7 @@ impl<A: Archive> Replica<A> {
     }
 
     pub(super) fn note_answer(&mut self, from: Node, testimony: Box<Testimony>) {
+        self.note_confirmation(from, &testimony);
         let place = (&*self.gossip.cluster, self.node);
         let applied = (self.applied, &self.state.books);
         self.recovery.witnesses.note_answer(from, testimony, place, applied, &mut self.consensus);
