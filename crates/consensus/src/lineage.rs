@@ -47,6 +47,14 @@ impl Lineage {
         }
     }
 
+    /// Whether a log that has this lineage is sure to hold `position`, if it has `committed` that far.
+    pub fn joins(&self, position: Position, committed: Position) -> bool {
+        let is_listed = |it: Position| {
+            self.0[..self.begun_by(it.index)].last().is_some_and(|start| start.has_leader_of(it))
+        };
+        position.index <= committed.index && is_listed(position) && is_listed(committed)
+    }
+
     /// Whether the leader of the entry at `index` has been [left out](Self::thin).
     pub fn has_gap_at(&self, index: u64) -> bool {
         self.0[..self.begun_by(index)].last().is_some_and(|start| start.nonce == GAP)

@@ -940,9 +940,8 @@ fn nor_by_a_mark_that_the_next_leaders_commit_has_given() {
     );
 }
 
-/// What is open of bug 255. Nothing shows Alice's shard that the other logs hold all of seat 2's.
+/// Bug 255. Only their lineage shows that the other logs hold all of seat 2's.
 #[test]
-#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
 fn a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard() {
     tollgate_sim::tell(
         "

@@ -168,6 +168,17 @@ impl Consensus {
         self.recovery.rejoin.has_floor().then(|| self.term())
     }
 
+    /// An entry of the last leader in a peer's log, if all of our own log is known to lie on the way to it.
+    pub fn covering_position(&self) -> Option<Position> {
+        let (last, reports) = (self.node.log().last(), self.recovery.rejoin.reports());
+        let covering =
+            reports.filter(|it| it.committed <= it.last && it.lineage.joins(last, it.committed));
+        covering
+            .map(|it| if it.committed.has_leader_of(it.last) { it.committed } else { it.last })
+            .filter(|it| it.term > last.term)
+            .max()
+    }
+
     /// Whether its disk is empty, copied or old, or a peer may be about to show that it is.
     pub fn may_be_doubted(&self) -> bool {
         self.recovery.rejoin.may_be_doubted(&self.config, &self.roster)

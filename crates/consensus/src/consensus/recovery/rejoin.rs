@@ -618,7 +618,7 @@ impl Rejoin {
         !roster.is_lost() && self.reports().count() == roster.seated_peers(config).count()
     }
 
-    fn reports(&self) -> impl Iterator<Item = &RecoveryReport> {
+    pub fn reports(&self) -> impl Iterator<Item = &RecoveryReport> {
         self.reports.iter().flatten().map(|(_, report)| &**report)
     }
 

@@ -131,7 +131,7 @@ pub(crate) struct Testimony {
     pub may_serve: bool,
     /// If a majority says this, their shard will reconcile before a new leader serves.
     pub will_reconcile: bool,
-    /// Where its log ends.
+    /// Where its log ends. For want of an account, it may name a peer's entry that all of its log leads to.
     pub last: Position,
     /// For a reconciliation, unless it has yet to apply or to fetch what is committed.
     pub account: Option<Account>,

@@ -109,6 +109,8 @@ impl<A: Archive> Replica<A> {
             account.lacks_doubted = !inquiry.doubted.iter().all(is_held);
         }
         let sources = inquiry.map(|it| self.sources(asker.shard, it, account.is_some()));
+        let lacks_account = received.is_some() && account.is_none();
+        let covering = self.consensus.covering_position().filter(|_| lacks_account);
         let testimony = Box::new(Testimony {
             asker,
             inquiry: inquiry.map(|it| it.name),
@@ -124,7 +126,7 @@ impl<A: Archive> Replica<A> {
             leads: self.consensus.leads_with_commit(),
             may_serve: self.consensus.may_serve(),
             will_reconcile: self.consensus.will_reconcile(),
-            last: self.consensus.last_position(),
+            last: covering.unwrap_or(self.consensus.last_position()),
             account,
             sources: sources.unwrap_or_default(),
         });
