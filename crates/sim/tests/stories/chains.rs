@@ -7,9 +7,14 @@ fn all(verb: &str, names: &[&str]) -> String {
 }
 
 fn after_alice_has_paid_bob(rest: &str) {
+    after_she_has_paid_him_in("", rest);
+}
+
+fn after_she_has_paid_him_in(version: &str, rest: &str) {
     let save = all("save", &["alice", "bob", "carol"]);
     tollgate_sim::tell(&format!(
         "
+        {version}
         fund alice 100; fund bob 1; fund carol 1; fund dave 1
         wait 200ms
         {save}
@@ -390,8 +395,10 @@ fn a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for() {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
     let elections = String::from_iter((1..=4_200).map(hand_over));
     let vouch = all("vouch for", &["carol"]);
-    after_alice_has_paid_bob(&format!(
-        "
+    after_she_has_paid_him_in(
+        "version 17",
+        &format!(
+            "
         pay bob carol 80 safe          => completed
         separate alice from carol
         {elections}
@@ -401,7 +408,8 @@ fn a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for() {
         restart shard of alice; restart shard of carol; wait 3000ms
         balances                       => alice 20, bob 1, carol 81, dave 1
         "
-    ));
+        ),
+    );
 }
 
 /// Payments and elections elsewhere cause no third round.
@@ -550,8 +558,10 @@ fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
     let elections = String::from_iter((1..=4_200).map(hand_over));
     let vouch = all("vouch for", &["alice"]);
-    after_alice_has_paid_bob(&format!(
-        "
+    after_she_has_paid_him_in(
+        "version 17",
+        &format!(
+            "
         pay bob carol 10 safe          => completed
         separate alice from carol
         {elections}
@@ -563,5 +573,6 @@ fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
         {vouch}; wait 3000ms
         balances                       => alice 20, bob 70, carol 11, dave 1
         "
-    ));
+        ),
+    );
 }
