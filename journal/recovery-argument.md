@@ -149,6 +149,7 @@ A disk that returns to W later cannot add to that log while a majority remembers
 4. One of their logs holds all that S rests on, and one reaches the commit of W that S's books record. Or else they have all only gone back, as below.
 
 A log cannot be compared while its replica has commits left to apply or to fetch. S passes over such a replica if its disk is doubted, or if a log that has been compared ends with the same leader and no earlier, and so holds all of it.
+If a peer's lineage shows that the peer's log holds all of its own, such a replica names an entry of that log as its end.
 Otherwise S waits for W's leader, which is [an open bug](bugs/bug-255-logs-that-cannot-be-compared.md). Only applying shows a refund, so a replica that cannot find the receipt which S names applies the end of its log to a copy of its books.
 
 **Logs that have only gone back need not hold what S rests on.** If each of them ends before the commit of W that S's books record, W elects nobody, and S would wait in vain.
@@ -177,7 +178,8 @@ Payments cause at most [one further round](#records-of-a-third-shard). Any other
 
 Books list their last 4,096 terms, so they cannot tell whether they have a commit from before those. Such a record counts as lost, unless it is from before a restore.
 So a shard renews its record of another once that is 64 terms old, however quiet their channel.
-If it has missed some 4,000 elections of the other, a reboot of either ends in a wait, although nothing may be lost. Use `vouch` if you know that no volume has gone back.
+From version 18, books also [keep](bugs/bug-431-record-older-than-the-listed-terms.md) the leader and end of 256 terms from the one that each other shard has said it records, and judge those as they do the listed ones.
+If a record is among neither, a reboot of either ends in a wait, although nothing may be lost. Use `vouch` if you know that no volume has gone back.
 While the shard whose term was forgotten waits so, a third that has rebooted may wait for it.
 
 ### Records of a third shard

@@ -1,6 +1,6 @@
 # Bug 255: a shard whose logs cannot be compared holds up a reconciliation (open)
 
-**This is open** for a log-only replica that has missed an election. It is fixed for [other log-only replicas](#a-fix-for-a-log-that-another-one-holds), and for [refunds](#a-fix-for-refunds). It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+**This is open** for a log-only replica whose last entry its peers have replaced. It is fixed for [other log-only replicas](#a-fix-for-a-log-that-another-one-holds), and for [refunds](#a-fix-for-refunds). It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 **How it shows.** After a power cut, a shard that cannot reach some other one elects nobody. If one of its sound replicas is log-only, or a refund lies only in the unapplied end of its logs, a third shard cannot compare its books with them.
 That one then waits in `awaits_shards` too, until the path is mended or an operator vouches. The simulator does not excuse this wait, so a new seed may run into it.
@@ -53,5 +53,13 @@ The changed test is as strict as before. It passes with and without the fix, and
 
 **Cost.** One copy of the books and one more application of those entries, in that case only. No format changes.
 
-**Tests.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` passes. The case of seed 1588000241 is now `a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard`, which is expected to fail.
-For that, the log-only replica could name the end of a peer's log whose reported lineage holds all of its own. There was no time to build it.
+**Tests.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` passes. The case of seed 1588000241 is now `a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard`.
+
+## A fix for a missed election
+
+**Fix.** A replica that can give no account looks at the lineages in its peers' reports. If one lists the leader of its last entry at that index, below that peer's commit, its whole log is a prefix of the peer's. It then names an entry of the peer's last leader in place of its own end.
+The asker's rule is unchanged: a log that was compared must hold that entry, and so holds all of this one.
+
+**Cost.** No format changes.
+
+**What is left.** If its last entry has been replaced, no compared log holds it. That entry may be a commit which the peers have forgotten, so the asker waits. `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` is expected to fail.

@@ -6,7 +6,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 |---|---|---|
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
-| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_missed_an_election_holds_up_no_other_shard` |
+| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
 | [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
 | [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
@@ -17,7 +17,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Two shards cannot find each other](../../docs/known-issues.md#two-shards-cannot-find-each-other) | no fix, [bug 43](bug-43-shards-lose-each-other.md) | `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead` |
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 278](bug-278-rollback-past-the-lineage.md) | `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` |
 | [A shard that was rolled back holds up another](../../docs/known-issues.md#a-shard-that-was-rolled-back-holds-up-another) | open, [bug 303](bug-303-lineage-through-a-third-shard.md) | `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` |
-| [A shard has missed thousands of elections](../../docs/known-issues.md#a-shard-has-missed-thousands-of-elections) | open, [bug 431](bug-431-record-older-than-the-listed-terms.md) | `a_shard_may_miss_any_number_of_elections_of_another` |
+| [A shard has missed thousands of elections](../../docs/known-issues.md#a-shard-has-missed-thousands-of-elections) | open, [bug 431](bug-431-record-older-than-the-listed-terms.md) | `or_if_it_was_paid_through_a_third_shard_meanwhile` |
 | [Committed payments are missing](../../docs/known-issues.md#committed-payments-are-missing) | no fix | `the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see` |
 | [Two shards have stopped exchanging money](../../docs/known-issues.md#two-shards-have-stopped-exchanging-money) | no fix | `a_channel_that_has_halted_can_be_repaired` |
 | [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |

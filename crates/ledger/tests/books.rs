@@ -401,3 +401,28 @@ fn a_split_is_put_together_again_from_the_events_of_its_legs() {
     assert_eq!(statuses, ["refunded", "completed", "completed", "refunded"]);
     assert_eq!([ours.balance(ALICE), ours.balance(BOB), theirs.balance(CAROL)], [94, 4, 2]);
 }
+
+/// Bug 431.
+#[test]
+fn an_old_term_is_judged_exactly_while_another_shard_records_it_and_counts_as_lost_after() {
+    use tollgate_ledger::{Stage, Stretch, VERSION_18};
+    let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+    let mut apply = |books: &mut Books, op| books.apply(&op, 0, archive).unwrap();
+    let succeed = |term| Op::Succeed(Stretch { term, nonce: 7, end: Some(10 * term) });
+    apply(&mut books, Op::Upgrade(Stage::at(VERSION_18)));
+    for term in 1..5_000 {
+        apply(&mut books, Op::Begin(term, [1; 32], 7));
+        if term == 500 {
+            apply(&mut books, Op::RecordedBy(1, 100));
+        }
+        apply(&mut books, succeed(term));
+    }
+    let commits = [(99, 990), (100, 1_000), (100, 1_001), (355, 3_550), (356, 3_560)];
+    assert_eq!(commits.map(|it| books.have_gone_on_without(it)), [true, false, true, false, true]);
+    let renewed = [499, 500, 755, 756].map(|term| books.have_gone_on_without((term, 10 * term)));
+    assert_eq!(renewed, [true, false, false, true]);
+    assert_eq!([7, 8].map(|nonce| books.had_another_leader((100, nonce))), [false, true]);
+    apply(&mut books, Op::RecordedBy(1, 4_999));
+    apply(&mut books, succeed(5_000));
+    assert!(books.have_gone_on_without((100, 1_000)));
+}

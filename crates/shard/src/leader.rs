@@ -616,10 +616,11 @@ impl Leader {
             Item::Payee(PayeeItem::Reply(payee, is_opened)) => {
                 self.transfers.payees().take_reply(now, payee, is_opened)
             }
-            Item::Witness(item) => self
-                .commons
-                .peers
-                .take_witness_item(books, peer, item, |op| self.commons.proposer.extend([op])),
+            Item::Witness(item) => {
+                self.commons.peers.take_witness_item((now, books), peer, item, |op| {
+                    self.commons.proposer.extend([op])
+                })
+            }
             Item::Seat(item) => self
                 .commons
                 .proposer
@@ -710,6 +711,7 @@ impl Leader {
             | Op::Forget(_)
             | Op::Pace(_)
             | Op::Keep(..)
+            | Op::RecordedBy(..)
             | Op::Configure(_)
             | Op::Succeed(_)
             | Op::SealKey(..) => {}

@@ -431,6 +431,7 @@ impl Speculation {
             | Op::Forget(_)
             | Op::Pace(_)
             | Op::Keep(..)
+            | Op::RecordedBy(..)
             | Op::Witness(..)
             | Op::WitnessAll(_)
             | Op::Lineage(..)

@@ -60,6 +60,7 @@ enum StoredOp {
     Setbacks(Vec<(u64, u64)>),
     Pace(u64),
     Keep(std::ops::Range<u64>, Vec<TransferId>),
+    RecordedBy(u16, u64),
 }
 
 #[derive(Serialize, Deserialize)]

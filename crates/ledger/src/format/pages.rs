@@ -50,6 +50,7 @@ mod tag {
     pub const SETBACKS: Tag = 12;
     pub const HORIZON_TIMES: Tag = 13;
     pub const UNNAMED_IDS: Tag = 14;
+    pub const RECORDED_BY: Tag = 15;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -165,6 +166,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref shared_chains,
         ref term_starts,
         ref lineages,
+        ref recorded_by,
         ref terms,
         ref assets,
         ref setbacks,
@@ -190,6 +192,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::SHARED_CHAINS, shared_chains);
     page.put(tag::TERM_STARTS, term_starts);
     page.put(tag::LINEAGES, lineages);
+    page.put(tag::RECORDED_BY, recorded_by);
     page.put(tag::TERMS, terms);
     page.put(tag::ASSETS, assets);
     page.put(tag::SETBACKS, setbacks);
@@ -223,6 +226,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         shared_chains: page.take(tag::SHARED_CHAINS)?,
         term_starts: page.take(tag::TERM_STARTS)?,
         lineages: page.take(tag::LINEAGES)?,
+        recorded_by: page.take(tag::RECORDED_BY)?,
         terms: page.take(tag::TERMS)?,
         assets: page.take(tag::ASSETS)?,
         setbacks: page.take(tag::SETBACKS)?,

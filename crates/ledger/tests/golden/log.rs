@@ -213,6 +213,7 @@ pub fn log() -> Vec<Batch> {
         })],
         vec![Op::Setbacks(vec![(3, START_MS + DAY_MS)])],
         vec![Op::Pace(START_MS + DAY_MS)],
+        vec![Op::RecordedBy(1, 1)],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

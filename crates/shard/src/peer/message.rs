@@ -132,6 +132,8 @@ pub(crate) enum WitnessItem {
     /// A record of the sender's shard from before this term is due to be renewed. Every link opens
     /// with it, once that shard has had enough leaders.
     RenewBefore(Term),
+    /// From version 18, the answer to that: the term of the receiver's that the sender's books record.
+    Recorded(Term),
 }
 
 /// What leader balancing and the moving of seats need to know.

@@ -182,7 +182,9 @@ mod tests {
                             assert!(commit > known[usize::from(shard)].0);
                             known[usize::from(shard)].0 = commit;
                         }),
-                        WitnessItem::Lineage(_) | WitnessItem::RenewBefore(_) => panic!("{item:?}"),
+                        WitnessItem::Lineage(_)
+                        | WitnessItem::RenewBefore(_)
+                        | WitnessItem::Recorded(_) => panic!("{item:?}"),
                     }
                 }
                 for third in (1..SHARDS).filter(|&third| third != to) {

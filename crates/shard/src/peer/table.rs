@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term, Transfer};
+use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term, Transfer, VERSION_18};
 use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
@@ -186,7 +186,7 @@ impl Peers {
     /// Proposes the ops that record the commits of third shards, whose money `from` may be passing on.
     pub(crate) fn take_witness_item(
         &mut self,
-        books: &Books,
+        (now, books): (Instant, &Books),
         from: ShardId,
         item: WitnessItem,
         mut propose: impl FnMut(Op),
@@ -194,7 +194,16 @@ impl Peers {
         let witness = &mut self.all[usize::from(from)].witness;
         match item {
             WitnessItem::Lineage(lineage) => witness.take_lineage(lineage),
-            WitnessItem::RenewBefore(term) => witness.renew_before(term),
+            WitnessItem::RenewBefore(term) => {
+                witness.renew_before(term);
+                if books.version() >= VERSION_18 {
+                    let recorded = WitnessItem::Recorded(books.channel(from).peer_term);
+                    self.get_mut(from).link.send(now, Priority::Awaited, recorded);
+                }
+            }
+            WitnessItem::Recorded(term) => {
+                books.note_recorded_by(from, term).into_iter().for_each(propose)
+            }
             WitnessItem::Advances(commits) => {
                 self.sources.take_all(&commits).into_iter().for_each(propose)
             }

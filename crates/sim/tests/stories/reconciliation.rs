@@ -983,9 +983,102 @@ fn a_shard_may_miss_a_hundred_elections_of_another() {
     bob_reboots_after_missing(100);
 }
 
-/// Bug 431, which is open.
+/// Bug 431.
 #[test]
-#[should_panic(expected = "left: \"books_disagree\"")]
 fn a_shard_may_miss_any_number_of_elections_of_another() {
     bob_reboots_after_missing(4_200);
+}
+
+/// Her books then keep that term only because his shard has said that it records it.
+#[test]
+fn even_if_it_has_seen_hundreds_before() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let [seen, missed] = [399, 4_200].map(|count| String::from_iter((1..=count).map(hand_over)));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1
+        {seen}
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of bob
+        {missed}
+        restart shard of bob; wait 3000ms
+        balance bob                    => final 81
+        "
+    ));
+}
+
+/// Bob's shard returns for a while between two such absences, and renews its record.
+fn bob_misses_thousands_twice(between_ms: u32) {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let missed = String::from_iter((1..=4_200).map(hand_over));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1
+        pay alice bob 80 safe          => completed
+        stop shard of bob
+        {missed}
+        restart shard of bob; wait {between_ms}ms; stop shard of bob
+        {missed}
+        restart shard of bob; wait 3000ms
+        trouble of seat 0 of bob       => none
+        "
+    ));
+}
+
+#[test]
+fn or_if_it_misses_as_many_again() {
+    bob_misses_thousands_twice(15_000);
+}
+
+#[test]
+fn however_briefly_it_has_returned() {
+    bob_misses_thousands_twice(3_000);
+}
+
+/// What is open of bug 431. His shard cannot tell hers of the term that it has learned through Carol's.
+#[test]
+#[should_panic(expected = "left: \"books_disagree\"")]
+fn or_if_it_was_paid_through_a_third_shard_meanwhile() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let [some, more] = [399, 4_200].map(|count| String::from_iter((1..=count).map(hand_over)));
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        separate alice from bob
+        {some}
+        pay alice carol 80 safe        => completed
+        pay carol bob 80 safe          => completed
+        {more}
+        stop shard of bob; reconnect
+        restart shard of bob; wait 3000ms
+        trouble of seat 0 of bob       => none
+        "
+    ));
+}
+
+/// What is open of bug 255. Seat 2's log ends with an entry that the next leader has replaced.
+#[test]
+#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
+fn a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard() {
+    tollgate_sim::tell(
+        "
+        five seats
+        keep a short log
+        fund alice 100; fund bob 100; fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        cut 0,2 of bob from 1,3,4 of bob
+        send bob carol 1 safe; wait for an entry at seat 2 of bob; wait 100ms
+        restart the client
+        stop seat 2 of bob; wait 2000ms; reconnect; wait 1000ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
 }
