@@ -69,6 +69,15 @@ The last shows that a lost commit is found out over such paths. `even_if_that_re
 - Each replica sends at most one more question at each repeat, and only after it has gone round the direct paths. The answers use only pairs of replicas between two shards of which one is still unheard.
 
 **Since version 18** the floods of [bug 335](bug-335-helper-cut-from-its-leader.md) find a route through any number of the two shards' replicas, and `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` passes.
-The slow search among many shards is still open, and no new fix for it was tried. Floods begin no sooner than the one-way paths, since they would bring back the connections of bug 104.
+The slow search among many shards is still open. Floods begin no sooner than the one-way paths, since they would bring back the connections of bug 104.
+
+**Asking back was built, and not kept.** A replica that got a repeated question straight from a shard that it had not heard asked that very replica at once. The times are simulated, for a first start of 64 shards of which one replica each has paths.
+
+| attempt | the search, against 15 s | connections of 32 shards whose messages take 1 s | other tests of the inquiry |
+|---|---|---|---|
+| ask back | 10.2 s | 1,126 | two fail, since each answer puts off the repeats |
+| and such an answer puts off no repeat | 7.8 s | 1,270 | pass |
+
+The second lets the expected failure pass, but does not end the bug. A reboot searches twice, which was not timed, and no question comes back over a one-way path. It also widens the search on a host that is merely slow, and was not tried on the real start of bug 104.
 
 The floods once [stopped too soon](bug-335-helper-cut-from-its-leader.md), which is fixed.

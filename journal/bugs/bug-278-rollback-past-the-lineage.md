@@ -16,3 +16,6 @@ That story is now `no_credit_comes_back_although_the_clocks_have_gone_back_past_
 
 **A digest was weighed, and not built.** A log that has gone back holds nothing of the leaders after it, so it cannot help to prove that it lies on the way to a digest. At each depth, only the nonce tells the true leader from that of a fork.
 So the witness must keep some bits for each leader that it is to recognise, and any bounded record has such a limit.
+
+**A list of 256 leaders was built, and not kept.** The story then passed with 8 and with 255 elections, and failed with 256. The stories of returning credits and of two histories that were run with it passed.
+So it only moves the limit, while each link opens with, and each witness logs, up to 32 times the bytes. And the like gain for [bug 303](bug-303-lineage-through-a-third-shard.md) had just uncovered [bug 438](bug-438-leaderless-payee-hid-a-second-history.md), which created money.
