@@ -1,4 +1,4 @@
-# Bug 433: a restore refunds a payment that had completed (open)
+# Bug 433: a restore refunds a payment that had completed
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -6,6 +6,16 @@
 
 **Cause.** Cuts are ordered only by the frames between shards, and not by what clients have seen.
 
-**No fix has been tried.** Holding the credit back during a recovery would block its whole channel if the payee really never existed. It looks better to answer an opening only once the other shards have made the last cut, or to have `backup` cut again if its escrow pays a wallet that has been opened since.
+**Fix.** `backup` reads the payee of each payment in its escrow from the running cluster. If that wallet has been opened or closed since its cut, it looks up how the payment ended. A wallet that was paid is added to the backup's books, which changes no format. If any payment would still end differently, as when its payee was closed between the cuts, it takes a new checkpoint.
 
-**Test.** `escrow_for_a_wallet_that_the_backup_lacks_is_not_sent_back_during_a_recovery` is expected to fail.
+| Option not taken | Why |
+|---|---|
+| Hold the credit back during a recovery | A payee that never existed would block its whole channel |
+| Answer an opening only once all shards have made the last cut | One shard that is down would stop all openings |
+| Always cut again | With steady openings and a slow path, 3 of 3 first backups showed the case |
+
+**Cost.** The books of shards with escrow are read up to twice more. A backup fails if five checkpoints in a row cannot be amended.
+
+**Not covered.** Backups that an earlier release took. And a payment that was sent before its payee was opened or closed, and was still in escrow when `backup` looked: that opening is after the backup, which cannot know of it.
+
+**Tests.** `crates/cli/tests/cluster/backup_escrow.rs`. They replace an expected failure that asked the books alone for the first option above.

@@ -27,7 +27,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [A period differs from leader to leader until the upgrade is finalized](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
 | [A payroll pays twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_paid_rows_corrected_payer_pays_only_when_told_to`, `until_finalizing_a_payrolls_hold_has_the_reference_of_version_17` |
-| [A restore can refund a payment to a wallet that was opened during the backup](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `escrow_for_a_wallet_that_the_backup_lacks_is_not_sent_back_during_a_recovery` |
 | [A payment of money that a hold has just released can name a false cause](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 434](bug-434-released-money-names-a-stranger.md) | `a_payment_of_released_money_names_no_stranger` |
 | [A freeze is delayed across the upgrade](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 340](bug-340-late-unfreeze.md) | `a_freeze_from_before_the_upgrade_undoes_no_unfreeze` |
 | [Only the leader checks the limit of a refund](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left` |

@@ -16,6 +16,7 @@
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod chain;
+mod escrow;
 mod export;
 mod file;
 mod folder;
@@ -91,8 +92,7 @@ impl Backup {
     ) -> Result<(Checkpoint, Option<ShardId>)> {
         let (mut cuts, mut misfit) = (Vec::new(), None);
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
-            let (books, digest) = self.bind(shard, Binder::finish_with_digest)?;
-            ensure!(digest.hash == listed.digest, "shard {shard}'s books are not those it cut");
+            let books = checked_books(&self.dir, shard, listed)?;
             let differs = |end: &Cursor| (end.term, end.nonce) != books.last_leader();
             if !self.events_lead_to(&books, base)?
                 || ends.get(usize::from(shard)).is_some_and(differs)
@@ -105,18 +105,29 @@ impl Backup {
     }
 
     fn books(&self, shard: ShardId) -> Result<Books> {
-        self.bind(shard, Binder::finish)
+        bind(&self.dir, shard, &self.manifest.shards[usize::from(shard)], Binder::finish)
     }
+}
 
-    fn bind<T>(&self, shard: ShardId, finish: fn(Binder) -> Result<T, BadPage>) -> Result<T> {
-        let unreadable = || format!("cannot read shard {shard}'s books");
-        let hash = &self.manifest.shards[usize::from(shard)].books_hash;
-        let mut binder = Binder::default();
-        for page in Reader::<bytes::Bytes>::open(Part::Books.path(&self.dir, shard), hash)? {
-            binder.add(&page?).with_context(unreadable)?;
-        }
-        finish(binder).with_context(unreadable)
+/// A shard's books, provided that they have the listed digest.
+fn checked_books(dir: &Path, shard: ShardId, listed: &ShardManifest) -> Result<Books> {
+    let (books, digest) = bind(dir, shard, listed, Binder::finish_with_digest)?;
+    ensure!(digest.hash == listed.digest, "shard {shard}'s books are not those it cut");
+    Ok(books)
+}
+
+fn bind<T>(
+    dir: &Path,
+    shard: ShardId,
+    listed: &ShardManifest,
+    finish: fn(Binder) -> Result<T, BadPage>,
+) -> Result<T> {
+    let unreadable = || format!("cannot read shard {shard}'s books");
+    let mut binder = Binder::default();
+    for page in Reader::<bytes::Bytes>::open(Part::Books.path(dir, shard), &listed.books_hash)? {
+        binder.add(&page?).with_context(unreadable)?;
     }
+    finish(binder).with_context(unreadable)
 }
 
 /// Why the cuts of a checkpoint do not add up, if they do not.

@@ -21,6 +21,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Base, Manifest, ShardManifest,
     chain::WITHOUT_BASE,
+    escrow,
     file::{Part, Writer},
     flaw, folder, history,
     reminder::{Bookmark, Reminder, announce_backup},
@@ -98,6 +99,7 @@ async fn fetch(
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
+    let mut failure = "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention";
     for tried in 0..TRIES_MAX {
         Bookmark::remove_all(bookmarks).await;
         if tried > 0 || client.cluster().settings.retention().is_some() {
@@ -133,24 +135,26 @@ async fn fetch(
                 .during(fetch_books(patient, dir, shard, cut))
         });
         let Some(books) = books.await? else { continue };
+        let describe = |(cut, books_hash): (&Cut, _)| {
+            let (digest, events, term) =
+                (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
+            ShardManifest { digest, events, term, books_hash, events_hash: String::new() }
+        };
+        let mut shards = Vec::from_iter(checkpoint.cuts.iter().zip(books).map(describe));
+        if !escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await? {
+            failure = "wallets keep being closed or opened as they are paid; take the backup nearer to the cluster";
+            continue;
+        }
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
             let bookmark = &bookmarks[usize::from(shard)];
             fetch_events(patient, dir, shard, cut, (start, end), bookmark)
         });
         let Some(events) = events.await? else { continue };
-        let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
-            let (digest, events, term) =
-                (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
-            ShardManifest { digest, events, term, books_hash, events_hash }
-        };
-        let shards =
-            checkpoint.cuts.iter().zip(books.into_iter().zip(events)).map(describe).collect();
+        shards.iter_mut().zip(events).for_each(|(listed, hash)| listed.events_hash = hash);
         return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
     }
-    bail!(
-        "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"
-    )
+    bail!(failure)
 }
 
 /// Gives none if any shard does. It calls `fetch` for all shards at once and in order, but awaits only some at a time.

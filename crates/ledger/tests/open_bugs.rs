@@ -36,18 +36,3 @@ fn a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left() {
     refund("2:all", 1).unwrap();
     assert!(refund("2:more", 2).is_err(), "the books take it");
 }
-
-/// Bug 433.
-#[test]
-#[should_panic(expected = "the payment is sent back")]
-fn escrow_for_a_wallet_that_the_backup_lacks_is_not_sent_back_during_a_recovery() {
-    let (mut payers, mut archive) = funded();
-    payers.apply(&Op::Post(payment("2:rent"), Acceptance::Durable), 0, &mut archive).unwrap();
-    let receipt = payers.channel(1).outbox[0].receipt.clone();
-    let (mut payees, mut archive) = (Books::new(1, 2), MemoryArchive::default());
-    payees.begin_recovery();
-    for op in [Op::Upgrade(Stage::at(VERSION_18)), Op::Credit { source: 0, term: 1, receipt }] {
-        payees.apply(&op, 0, &mut archive).unwrap();
-    }
-    assert!(payees.channel(0).sent.sequence == 0, "the payment is sent back");
-}

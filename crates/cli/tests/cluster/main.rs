@@ -6,6 +6,7 @@
 mod abuse;
 mod backup;
 mod backup_chains;
+mod backup_escrow;
 mod bad_input;
 mod bench;
 mod caps;

@@ -1,0 +1,110 @@
+//! Makes sure that a backup's escrow will end as it has in the cluster.
+//!
+//! Cuts are ordered only by the frames between shards. So a client can open a wallet after its shard's
+//! cut, and pay it before the payer's. A restored cluster would send that money back before anybody could
+//! open the wallet again. An opening is no event and moves no money, so it is added to the backup's books.
+//! Any other difference takes a new checkpoint.
+
+use std::{path::Path, time::Duration};
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use tokio::{task::spawn_blocking, time::timeout};
+use tollgate_client::Client;
+use tollgate_ledger::{Books, Cut, MemoryArchive, Op, PAGES, ShardId, Status, Tier, Transfer};
+
+use crate::{
+    ShardManifest, checked_books,
+    file::{Part, Writer},
+};
+
+const LOOKUPS_AT_ONCE_MAX: usize = 32;
+/// How long a payment may take to leave escrow.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Amends the books in `dir` and what `shards` say of them. Says whether that was enough.
+pub(crate) async fn align(
+    client: &Client,
+    dir: &Path,
+    cuts: &[Cut],
+    shards: &mut [ShardManifest],
+) -> Result<bool> {
+    let incoming = undelivered(dir, cuts, shards).await?;
+    for ((shard, listed), payments) in (0..).zip(shards).zip(incoming) {
+        if payments.is_empty() {
+            continue;
+        }
+        let mut books = read(dir, shard, listed).await?;
+        let wallets = books.wallet_count();
+        if !amend(client, &mut books, payments).await? {
+            return Ok(false);
+        }
+        if books.wallet_count() > wallets {
+            let mut file = Writer::create(Part::Books.path(dir, shard)).await?;
+            for number in 0..PAGES {
+                file.append(&[books.page(number)]).await?;
+            }
+            (listed.books_hash, listed.digest) = (file.finish().await?, books.cut().digest.hash);
+        }
+    }
+    Ok(true)
+}
+
+/// By shard: the payments that it had yet to credit or send back.
+async fn undelivered(
+    dir: &Path,
+    cuts: &[Cut],
+    shards: &[ShardManifest],
+) -> Result<Vec<Vec<Transfer>>> {
+    let mut incoming = vec![Vec::new(); cuts.len()];
+    for ((source, cut), listed) in (0..).zip(cuts).zip(shards) {
+        if cut.channels.iter().all(|it| it.outbox.is_empty()) {
+            continue;
+        }
+        let books = read(dir, source, listed).await?;
+        for ((peer, theirs), payments) in (0..).zip(cuts).zip(&mut incoming) {
+            let escrow = books.channel(peer).after(theirs.channels[usize::from(source)].received);
+            let outbound = escrow.map(|it| &it.receipt).filter(|it| it.returned.is_none());
+            payments.extend(outbound.map(|it| it.transfer.clone()));
+        }
+    }
+    Ok(incoming)
+}
+
+/// Opens the wallets that `payments` have paid since. Says whether `books` then end each as the cluster has.
+async fn amend(client: &Client, books: &mut Books, payments: Vec<Transfer>) -> Result<bool> {
+    let payee = |it: &Transfer| it.payee().expect("escrow is for a wallet");
+    let wallets = client.balances(Vec::from_iter(payments.iter().map(payee))).await?;
+    let changed = payments.into_iter().zip(wallets).filter_map(|(payment, now)| {
+        let was_closed = books.wallet(payee(&payment)).map(|it| it.closed);
+        (was_closed != now.map(|it| it.closed)).then_some(payment)
+    });
+    let lookups = Vec::from_iter(
+        changed.map(|payment| async move { (end_of(client, &payment).await, payment) }),
+    );
+    let mut lookups = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE_MAX);
+    let mut ends = Vec::new();
+    while let Some((end, payment)) = lookups.next().await {
+        let Some(end) = end else { return Ok(false) };
+        if end == Status::Completed {
+            let open = Op::OpenAs(vec![payee(&payment)], payment.asset());
+            books.apply(&open, books.clock_ms(), &mut MemoryArchive::default())?;
+        }
+        ends.push((end, payment));
+    }
+    Ok(ends.iter().all(|(end, it)| {
+        *end == books.unpayable(payee(it), it.asset()).map_or(Status::Completed, Status::Refunded)
+    }))
+}
+
+/// How a payment or a leg has ended, if the cluster tells that soon.
+async fn end_of(client: &Client, payment: &Transfer) -> Option<Status> {
+    let lookup = client.lookup(payment.id.clone(), None, Tier::Safe);
+    let whole = timeout(PATIENCE, lookup).await.ok()?.ok()?;
+    Some(whole.into_part(payment.leg().map(|it| it.index))?.status)
+}
+
+async fn read(dir: &Path, shard: ShardId, listed: &ShardManifest) -> Result<Books> {
+    let (dir, listed) = (dir.to_owned(), listed.clone());
+    spawn_blocking(move || checked_books(&dir, shard, &listed)).await?
+}

@@ -1,0 +1,99 @@
+//! Payments whose payees are opened or closed between two shards' cuts (bug 433).
+
+use std::{sync::Arc, time::Duration};
+
+use tempfile::TempDir;
+use tokio::{
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::Mutex,
+    time::sleep,
+};
+use tollgate_backup::Backup;
+use tollgate_client::{Client, Options};
+use tollgate_ledger::{Reason, Status, Tier, WalletId};
+use tollgate_wire::Cluster;
+
+use crate::{
+    backup::replace,
+    harness::{Dev, PATIENCE, until},
+};
+
+/// Passes each request on to `port` after a delay, and once `gate` is free.
+async fn relay(port: u16, gate: Arc<Mutex<()>>) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own_port = listener.local_addr().unwrap().port();
+    let pass_on = move |near: TcpStream, gate: Arc<Mutex<()>>| async move {
+        let (mut requests, mut back) = near.into_split();
+        let (mut replies, mut on) = TcpStream::connect(("127.0.0.1", port)).await?.into_split();
+        tokio::spawn(async move { io::copy(&mut replies, &mut back).await });
+        let mut bytes = Vec::new();
+        while requests.read_buf(&mut bytes).await? > 0 {
+            sleep(Duration::from_millis(100)).await;
+            drop(gate.lock().await);
+            on.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(pass_on(near, gate.clone()));
+        }
+    });
+    own_port
+}
+
+/// Shard 0 pays the wallet that `prepare` gives after shard 1's cut, and before its own.
+async fn ends_alike_after_a_restore(
+    prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
+    end: Status,
+) {
+    let (dev, gate) = (Dev::start(2, 1).await, Arc::new(Mutex::new(())));
+    let alice = dev.wallet(0, 1_000).await;
+    let mut cluster = Cluster::clone(&dev.client.cluster());
+    let port = &mut cluster.shards[0].seats[0].port;
+    *port = relay(*port, gate.clone()).await;
+    let far = Client::new(cluster, Options::default()).unwrap().with_deadline(PATIENCE);
+
+    let stage = async || {
+        let (kept, opened, mut paid) = (TempDir::new().unwrap(), dev.wallet(1, 0).await, None);
+        let dir = kept.path().join("backup");
+        let is_taken = std::cell::Cell::new(false);
+        let take = async {
+            let (_, checkpoint) = Backup::take(&far, &dir).await.unwrap();
+            is_taken.set(true);
+            checkpoint
+        };
+        let pay = async {
+            while paid.is_none() && !is_taken.get() {
+                sleep(Duration::from_millis(5)).await;
+                let _closed = gate.lock().await;
+                let leaders = dev.client.leaders().await.unwrap();
+                if leaders[0].checkpoint < leaders[1].checkpoint {
+                    paid = Some(dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0);
+                }
+            }
+        };
+        assert!(tokio::join!(take, pay).0.is_balanced());
+        paid.zip(Some(kept))
+    };
+    let (paid, kept) = until(stage, Option::is_some).await.unwrap();
+    assert_eq!(paid.status, end);
+
+    let dev = replace(dev, &kept.path().join("backup")).await;
+    let resent = dev.client.submit(paid.transfer, Tier::Safe, false);
+    assert_eq!(resent.acknowledged().await.unwrap().status, end);
+    dev.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn a_payment_to_a_wallet_that_is_opened_between_two_cuts_stays_completed() {
+    ends_alike_after_a_restore(async |dev, _| dev.wallet(1, 0).await, Status::Completed).await;
+}
+
+#[tokio::test]
+async fn and_one_to_a_wallet_that_is_closed_between_them_stays_refunded() {
+    let close = async |dev: &Dev, wallet| dev.client.close(wallet).await.map(|()| wallet).unwrap();
+    ends_alike_after_a_restore(close, Status::Refunded(Reason::PayeeClosed)).await;
+}
