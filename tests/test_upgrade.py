@@ -58,8 +58,11 @@ def counts_freezes(fleet):
     wallet = time.time_ns() // 1000
     with fleet.connect() as http:
         http.post("/v1/wallets", json={"id": wallet}).raise_for_status()
-        http.patch(f"/v1/wallets/{wallet}", json={"frozen": True}).raise_for_status()
-        return http.get(f"/v1/wallets/{wallet}").json().get("freeze_version", 0) > 0
+        path = f"/v1/wallets/{wallet}"
+        before = http.get(path).json().get("freeze_version", 0)
+        named = {"freeze_version": before} if before else {}
+        http.patch(path, json={"frozen": True} | named).raise_for_status()
+        return http.get(path).json().get("freeze_version", 0) > before
 
 
 def rounds_times(fleet):
