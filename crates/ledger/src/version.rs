@@ -94,6 +94,7 @@ impl Books {
         if self.version() < VERSION_18 && to.active >= VERSION_18 {
             self.front.horizon.absorb_skew();
             self.undate_history();
+            self.front.has_uncounted_freezes = self.wallet_count() > 0;
         }
         let Stage { accepted, active } = &mut self.front.stage;
         (*accepted, *active) = (to.accepted.max(*accepted), to.active.max(*active));

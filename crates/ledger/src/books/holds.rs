@@ -79,9 +79,8 @@ impl Books {
     /// A request names this number, so that a late one cannot undo those that came after it.
     #[inline]
     pub fn freeze_version(&self, id: WalletId) -> u64 {
-        // A freeze from before version 18 counts as one, since the unfreezes of that time name 0.
-        let least = self.version() >= VERSION_18 && self.is_frozen(id);
-        self.restraints.freeze_version(id).max(least.into())
+        // All those from before version 18 count as one, since the requests of that time name 0.
+        self.restraints.freeze_version(id).max(self.front.has_uncounted_freezes.into())
     }
 
     /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.

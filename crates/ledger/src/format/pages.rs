@@ -51,6 +51,7 @@ mod tag {
     pub const HORIZON_TIMES: Tag = 13;
     pub const UNNAMED_IDS: Tag = 14;
     pub const RECORDED_BY: Tag = 15;
+    pub const UNCOUNTED_FREEZES: Tag = 19;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -170,6 +171,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref terms,
         ref assets,
         ref setbacks,
+        ref has_uncounted_freezes,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -196,6 +198,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::TERMS, terms);
     page.put(tag::ASSETS, assets);
     page.put(tag::SETBACKS, setbacks);
+    page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -230,6 +233,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         terms: page.take(tag::TERMS)?,
         assets: page.take(tag::ASSETS)?,
         setbacks: page.take(tag::SETBACKS)?,
+        has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
     };
     page.finish().map(|()| front)
 }

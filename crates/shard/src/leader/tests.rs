@@ -854,12 +854,10 @@ fn no_payment_passes_the_refunds_that_found_no_room_to_wait() {
     });
 }
 
-/// A known issue (bug 340).
-#[test]
-#[should_panic(expected = "the late freeze is taken")]
-fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
+/// Bug 340. A freeze is held up while its resend and an unfreeze are answered under version 17.
+fn refuses_a_late_freeze_at(version: tollgate_ledger::Version) {
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(VERSION_18));
+    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(version));
     let [resend, unfreeze] = [true, false].map(|frozen| Op::Freeze(wallet, frozen));
     for op in
         [Op::Begin(1, [0; 32], 0), Op::Open(vec![wallet]), resend, unfreeze, Op::Upgrade(stage)]
@@ -872,4 +870,16 @@ fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
     let late = tollgate_wire::Freeze { frozen: true, version: 0 };
     let result = holds::prepare_freeze(&cx, &mut speculation, wallet, late);
     assert!(result.is_err(), "the late freeze is taken");
+}
+
+#[test]
+fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
+    refuses_a_late_freeze_at(VERSION_18);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the late freeze is taken")]
+fn a_late_freeze_undoes_no_unfreeze_before_version_18() {
+    refuses_a_late_freeze_at(tollgate_ledger::FIRST_VERSION);
 }
