@@ -20,6 +20,9 @@ So once that happens, the same token's later debits of that wallet get `overload
 
 **A third tester** (a model) found that this rule left out refunds and payments with `after`, and remembered only one token. It now covers them all, as `no_payment_passes_the_refunds_that_found_no_room_to_wait` shows.
 
+That tester also saw two cases in the code, which stories then showed. `Retry-After` asked for a second, but a place was kept for only 250 ms. It now lasts that second longer, as does the hope of those who name it in `after`. So a refused payment that is never sent again holds its money for 1.25 s. The test is `so_does_one_that_obeys_retry_after`.
+And a capture was rejected for good if its authorisation had only been told to try again. For 2 s after such a refusal, captures and takeovers of that hold now get `funds_pending`. The test is `and_is_not_rejected_if_that_is_told_to_try_again`.
+
 **Not fixed.** Places are in the leader's memory. After a change of leader, or a slow resend, payments are taken in the order in which they arrive again.
 
 **Tests.** The oracle now judges each debit when it commits. Random seeds catch the planted `no-claims` at seed 0, and with a new kind of life `newcomer-turned-away` at seed 62.

@@ -13,7 +13,7 @@ use tollgate_wire::{Refusal, Reply, Settings};
 
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Outlook, Review},
+    admission::{Admission, Decision, Delay, Outlook, RefusedHolds, Review},
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
@@ -39,6 +39,7 @@ pub(crate) struct Transfers {
     inflight: InFlightTable,
     refunds: Refunds,
     payees: Payees,
+    refused_holds: RefusedHolds,
     retention: Retention,
     /// As of the last poll.
     wall_ms: u64,
@@ -62,6 +63,7 @@ impl Transfers {
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
             refunds: Refunds::new(cx.now, term),
             payees: Payees::default(),
+            refused_holds: RefusedHolds::default(),
             retention,
             wall_ms,
             doubt_ms: 0,
@@ -132,6 +134,7 @@ impl Transfers {
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
         self.admission.trim(cx.now);
         self.payees.trim(cx.now);
+        self.refused_holds.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace(cx.books));
@@ -168,7 +171,8 @@ impl Transfers {
             return self.resend(cx, commons, submission);
         }
         self.key_rules().check_new(cx.books, cx.archive, id)?;
-        self.check_load(cx, commons)?;
+        self.check_load(cx, commons)
+            .inspect_err(|_| self.note_refused(cx, &submission.transfer))?;
         self.admit(cx, commons, submission);
         Ok(())
     }
@@ -241,6 +245,9 @@ impl Transfers {
         {
             return Ok(Decision::Refused(Refusal::Recovering(Reason::UnknownPayee)));
         }
+        if transfer.drawn_hold().is_some_and(|hold| self.awaits_resend_of(cx, &hold)) {
+            return Ok(Decision::Refused(Refusal::FundsPending(None)));
+        }
         let decision = commons.proposer.take_during(&mut commons.speculation, |speculation| {
             let decision = self.admission.decide(cx, speculation, &commons.peers, submission)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
@@ -253,6 +260,20 @@ impl Transfers {
             commons.collect(cx.now);
         }
         Ok(decision)
+    }
+
+    fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
+        if transfer.is_hold() && !cx.books.is_recovering() {
+            self.refused_holds.note(cx.now, &transfer.id);
+        }
+    }
+
+    /// Whether this hold's authorisation has just been told to try again, and has not done so.
+    fn awaits_resend_of(&self, cx: &Context, hold: &TransferId) -> bool {
+        self.refused_holds.may_contain(hold)
+            && !self.inflight.contains(hold)
+            && cx.books.hold(hold).is_none()
+            && !cx.books.knows(hold, cx.archive)
     }
 
     #[inline(always)]
@@ -313,6 +334,7 @@ impl Transfers {
         refusal: Refusal,
     ) {
         cx.counters.refused += 1;
+        self.note_refused(cx, &submission.transfer);
         cx.answer(submission.sender.caller, Err(refusal));
         let id = submission.transfer.id;
         let mut joined = self.inflight.abandon(&id);

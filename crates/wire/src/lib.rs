@@ -40,7 +40,7 @@ pub use outage::{Outage, Presence};
 pub use reach::limits_flaw;
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
-    Refusal, Reply, Response,
+    RETRY_AFTER, Refusal, Reply, Response,
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use reverts::RevertRuns;

@@ -11,6 +11,9 @@ use tollgate_ledger::{
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat, Statement};
 
+/// The `Retry-After` of a refusal over HTTP.
+pub const RETRY_AFTER: std::time::Duration = std::time::Duration::from_secs(1);
+
 /// The most lots in a list of them, or in a part of a cut that has several channels.
 pub const REPLY_LOTS_MAX: usize = 100_000;
 

@@ -282,7 +282,7 @@ impl IntoResponse for Problem {
         let mut response = (self.code.status(), kind, axum::Json(&self)).into_response();
         let headers = response.headers_mut();
         if self.is_transient() {
-            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            headers.insert(header::RETRY_AFTER, tollgate_wire::RETRY_AFTER.as_secs().into());
         } else if self.code == Code::Unauthenticated {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

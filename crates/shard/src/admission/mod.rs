@@ -13,11 +13,13 @@
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
 //! | `outlooks` | What is said of them to the transfers that name them |
 //! | `delayed` | The payments to this shard that only wait for their turn |
+//! | `refused_holds` | The authorisations that have just been told to try again |
 
 mod delayed;
 mod fundings;
 mod line;
 mod outlooks;
+mod refused_holds;
 mod reservations;
 mod waiter;
 
@@ -29,7 +31,7 @@ use std::{
 use foldhash::HashMap;
 use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
-use tollgate_wire::{Refusal, Settings};
+use tollgate_wire::{RETRY_AFTER, Refusal, Settings};
 
 use self::{
     delayed::Delayed,
@@ -38,7 +40,7 @@ use self::{
     outlooks::Outlooks,
     waiter::{Course, Waiter},
 };
-pub(crate) use self::{outlooks::Outlook, waiter::Delay};
+pub(crate) use self::{outlooks::Outlook, refused_holds::RefusedHolds, waiter::Delay};
 use crate::{
     Caller, Context,
     budgets::{Budgets, Permit},
@@ -429,8 +431,10 @@ impl Admission {
                         if delay != Delay::Blocked(Obstacle::Shortfall)
                             || prospect != Prospect::Live
                         {
-                            self.outlooks
-                                .refused(&waiter.submission.transfer.id, now + review.funds_wait);
+                            self.outlooks.refused(
+                                &waiter.submission.transfer.id,
+                                now + RETRY_AFTER + review.funds_wait,
+                            );
                         }
                         Decision::Refused(refusal)
                     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::ShardId;
 use tollgate_speculation::{Cap, Obstacle};
-use tollgate_wire::Refusal;
+use tollgate_wire::{RETRY_AFTER, Refusal};
 
 use super::{fundings::Prospect, line::Kept, outlooks::Outlook};
 use crate::{
@@ -133,7 +133,7 @@ impl Waiter {
                 self.placed_at + wait
             }
             Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
-            Delay::Blocked(_) => now + wait,
+            Delay::Blocked(_) => now + RETRY_AFTER + wait,
         };
         if until <= now {
             return None;

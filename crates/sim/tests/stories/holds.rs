@@ -107,6 +107,21 @@ stories! {
         begin to authorise bob 80 for 60000ms
         capture bob:1 alice 80 safe        => completed
     "
+    and_is_not_rejected_if_that_is_told_to_try_again: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        stop shard of carol
+        wait 1500ms
+        begin to authorise bob 90 for 60000ms
+        capture bob:1 alice 90 safe        => refused, FundsPending
+        wait 1000ms
+        capture bob:1 alice 90 safe        => refused, FundsPending
+        pay alice bob 90 safe              => completed
+        authorise bob 90 for 60000ms as 1  => active, 90 left
+        capture bob:1 alice 90 safe        => completed
+        capture bob:1 alice 90 safe        => rejected, hold_not_active
+    "
     of_two_uncommitted_captures_the_second_sees_the_first: "
         fund alice 100
         fund bob 1

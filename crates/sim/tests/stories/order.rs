@@ -87,6 +87,18 @@ stories! {
         pay bob carol 600 safe as 1             => completed
         status bob:2                            => rejected, insufficient_funds
     "
+    so_does_one_that_obeys_retry_after: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        slow disks of alice by 400ms
+        pay alice bob 100 instant               => tentative
+        pay bob carol 600 safe                  => refused, FundsPending
+        wait 1000ms
+        send bob carol 5 safe
+        pay bob carol 600 safe as 1             => completed
+        status bob:2                            => rejected, insufficient_funds
+    "
     a_payment_that_could_not_be_covered_holds_up_others_only_until_it_is_rejected: "
         fund alice 600
         fund bob 100
