@@ -9,10 +9,13 @@
 **Fix.** Each wallet keeps its balance modulo 127 in seven spare bits. A replica checks that before it admits a payment, moves money or answers a read. If it is wrong, the replica panics, and is opened again from its disk.
 A skipped op is counted, and shows as a warning in the status and as an alert. From version 18 the follower also tells its leader, which stops as diverged once most seats have refused the same entry. One follower stops nobody.
 
-**Cost.** A few multiplications for each balance that is used, which we have not measured.
+A second round closed three gaps. A balance is checked when a snapshot or a backup saves it. A hold's expiry is compared with its second copy, the key of the index, whenever it is used or saved. And from version 18 all books, the leader's too, refuse a refund that exceeds what the last one has left.
 
-**What remains.** A flip elsewhere, or one that a snapshot saves before the wallet is next used, still lets a leader confirm wrong payments until its followers have applied the first. To prevent that, they would have to apply each entry before they acknowledge it.
+**Cost.** A few multiplications for each balance that is used or saved, and a search of a tree for each hold. Every replica looks up a payment's last refund as it applies the next, which may wait for its disk. We have measured none of these.
 
-Followers do not check a refund's limit or a hold's expiry, and no fix has been tried. The first needs the payment's amount, which another shard has. The second needs the time at which a capture was accepted, and an entry has only that of its proposal. `a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left` is expected to fail.
+**What remains.** A flip elsewhere still lets a leader confirm wrong payments until its followers have applied the first. To prevent that, they would have to apply each entry before they acknowledge it.
 
-**Tests.** `a_balance_with_a_flipped_bit_is_neither_offered_nor_moved` and `a_leader_stops_if_most_replicas_refuse_its_op_but_not_if_one_does`.
+Followers still take two things on the leader's word. The limit of a payment's first refund needs the payment's amount, which another shard may have. `a_follower_refuses_a_first_refund_above_its_payment` is expected to fail.
+And a capture that was accepted just before its hold expired may be proposed any time later, so to compare the expiry with the entry's time would refuse right captures.
+
+**Tests.** `crates/ledger/tests/refunds.rs`, `nor_is_it_saved`, `an_expiry_with_a_flipped_bit_is_neither_used_nor_saved`, `a_balance_with_a_flipped_bit_is_neither_offered_nor_moved` and `a_leader_stops_if_most_replicas_refuse_its_op_but_not_if_one_does`.

@@ -5,7 +5,7 @@
 //! and is indexed under the payment's ID.
 //!
 //! The leader works the tally out, and puts it into the op. The books cannot, because one replica's archive
-//! may have dropped the earlier ones while another's has them.
+//! may have dropped the earlier ones while another's has them. They check it where they are sure to have those.
 
 use crate::{Amount, Kind, LEGS_MAX, Mark, PartId, Transfer};
 

@@ -27,6 +27,8 @@ const BUCKET_SHIFT: u32 = u64::BITS - BUCKETS.ilog2();
 /// A table with more holds than this is freed on another thread.
 const FREED_IN_PLACE_MAX: usize = 4_096;
 
+const CHANGED_EXPIRY: &str = "a hold's expiry has changed in memory; test this machine's memory";
+
 type Trie<K, V> = GenericHashMap<K, V, RandomState, DefaultSharedPtr>;
 
 /// What keeps one wallet from spending.
@@ -125,7 +127,13 @@ impl Restraints {
     }
 
     pub fn hold(&self, id: &TransferId) -> Option<&Hold> {
-        self.holds.get(&self.bucket_of(id))?.get_key_value(id).map(|(it, ())| &*it.0)
+        self.holds.get(&self.bucket_of(id))?.get_key_value(id).map(|(it, ())| self.checked(&it.0))
+    }
+
+    /// Panics if faulty memory has changed a hold's expiry, of which its key is a second copy.
+    fn checked<'a>(&self, hold: &'a Hold) -> &'a Hold {
+        assert!(self.expiries.contains_key(&hold.expiry()), "{CHANGED_EXPIRY}");
+        hold
     }
 
     pub fn hold_count(&self) -> usize {
@@ -134,13 +142,16 @@ impl Restraints {
 
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-        self.expiries.range(range).map(|(_, hold)| &**hold)
+        self.expiries.range(range).map(|(expiry, hold)| {
+            assert!(*expiry == hold.expiry(), "{CHANGED_EXPIRY}");
+            &**hold
+        })
     }
 
     /// The holds that share a page with this bucket of wallets, in the order of their hashes.
     pub fn holds_beside(&self, bucket: usize) -> Vec<&Hold> {
         let mut holds = Vec::from_iter(
-            self.holds.get(&bucket).into_iter().flat_map(Trie::keys).map(|it| &*it.0),
+            self.holds.get(&bucket).into_iter().flat_map(Trie::keys).map(|it| self.checked(&it.0)),
         );
         holds.sort_by_cached_key(|hold| (self.hash(&hold.authorization.id), hold.event));
         holds
@@ -242,4 +253,25 @@ fn wallet_keys(bucket: usize) -> RangeInclusive<(u64, u64)> {
     let first = (bucket as u64) << BUCKET_SHIFT;
     let last = first | ((1 << BUCKET_SHIFT) - 1);
     (first, 0)..=(last, u64::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn an_expiry_with_a_flipped_bit_is_neither_used_nor_saved() {
+        let (id, remaining) = ("1:a".parse::<TransferId>().unwrap(), Amount(5));
+        let authorization =
+            crate::Transfer::new(id.clone(), crate::Kind::Hold { expires_in_ms: 9 }, remaining);
+        let hold = Hold { authorization, event: 1, expires_at_ms: 9, remaining };
+        let mut all = Restraints::default();
+        all.insert(Hold { expires_at_ms: 9 ^ 1 << 40, ..hold.clone() });
+        all.expiries = all.expiries.values().map(|it| (hold.expiry(), it.clone())).collect();
+        assert!(catch_unwind(AssertUnwindSafe(|| all.hold(&id))).is_err());
+        assert!(catch_unwind(AssertUnwindSafe(|| all.holds_by_expiry(None).next())).is_err());
+        assert!(catch_unwind(AssertUnwindSafe(|| all.holds_beside(all.bucket_of(&id)))).is_err());
+    }
 }

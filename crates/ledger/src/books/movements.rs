@@ -35,6 +35,9 @@ impl Books {
             return self.authorize(transfer, expires_in_ms, archive);
         }
         let hold = self.check_restraints(transfer)?;
+        if let Acceptance::Refund { tally, .. } = acceptance {
+            self.check_tally(transfer, tally, archive)?;
+        }
         for payee in transfer.payees() {
             if self.remote(payee).is_none() && self.returns_leg(transfer, payee).is_none() {
                 let wallet = self.wallet(payee).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
@@ -249,5 +252,14 @@ mod tests {
             let apply = || books.apply(&post("2:b", kind), 0, &mut archive.clone());
             assert!(catch_unwind(AssertUnwindSafe(apply)).is_err());
         }
+    }
+
+    #[test]
+    fn nor_is_it_saved() {
+        let (mut books, id) = (Books::new(0, 1), WalletId::new(1).unwrap());
+        books.apply(&Op::Open(vec![id]), 0, &mut MemoryArchive::default()).unwrap();
+        books.wallets.get_mut(id).unwrap().balance.0 ^= 1;
+        let save = || Vec::from_iter((0..crate::PAGES).map(|it| books.page(it)));
+        assert!(catch_unwind(AssertUnwindSafe(save)).is_err());
     }
 }

@@ -1,6 +1,6 @@
 //! The count of each payment's [refunds](crate::refund).
 
-use super::Books;
+use super::{Books, Breach, require};
 use crate::{Archive, Fact, PartId, Step, Tally, Transfer, VERSION_18};
 
 impl Books {
@@ -13,6 +13,23 @@ impl Books {
             Some(Fact::Transfer { step: Step::Counted(tally), .. }) => Some(*tally),
             other => panic!("the archive's index leads from the refunds of {payment} to {other:?}"),
         }
+    }
+
+    /// Fails if a refund takes or leaves more than the last one has left. Where an archive may have dropped
+    /// that one, the leader's word is taken, so that a right op does the same on every replica.
+    #[cold]
+    pub(super) fn check_tally(
+        &self,
+        refund: &Transfer,
+        tally: Tally,
+        archive: &dyn Archive,
+    ) -> Result<(), Breach> {
+        let can_check = self.version() >= VERSION_18 && !archive.has_dropped_beyond(self.horizon());
+        let payment = refund.refund_of().filter(|it| can_check && !self.bars_refunds(&it.transfer));
+        let Some(last) = payment.and_then(|it| self.tally(it, archive)) else { return Ok(()) };
+        let allows =
+            |next: Tally| next.number <= tally.number && tally.refundable <= next.refundable;
+        require(last.then(refund.amount).is_some_and(allows), "a refund above its payment")
     }
 
     /// A refund comes back only from a closed wallet, so its payment takes no more.

@@ -42,7 +42,8 @@ pub(super) fn pack(wallets: &[(WalletId, &Wallet)]) -> Vec<u8> {
     for block in wallets.chunks(BLOCK) {
         for (place, &(id, wallet)) in block.iter().enumerate() {
             // Whether it is restrained follows from the holds and the frozen wallets.
-            let Wallet { balance, last_event, closed, flags: _, asset } = *wallet;
+            let Wallet { balance: _, last_event, closed, flags: _, asset } = *wallet;
+            let balance = wallet.checked_balance();
             let asset = place_of(asset, &assets).map_or(0, |it| it as u64 + 1);
             let row = [id.get() - last.get(), balance.0, last_event, closed.into(), asset];
             (0..COLUMNS).for_each(|column| columns[column][place] = row[column]);

@@ -1,0 +1,72 @@
+//! What the books themselves check of a refund.
+
+use tollgate_ledger::{
+    Acceptance, Amount, Books, Breach, Kind, MemoryArchive, Op, Stage, Tally, Transfer, VERSION_18,
+};
+
+fn transfer(id: &str, kind: Kind, amount: u64) -> Transfer {
+    Transfer::new(id.parse().unwrap(), kind, Amount(amount))
+}
+
+fn payment(id: &str) -> Transfer {
+    transfer(id, Kind::Payment("1".parse().unwrap()), 5)
+}
+
+/// Shard 0 of two, in which wallet 2 has 100.
+fn funded() -> (Books, MemoryArchive) {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let issue = Op::Post(transfer("2:funds", Kind::Issue, 100), Acceptance::Durable);
+    for op in [Op::Upgrade(Stage::at(VERSION_18)), Op::Open(vec!["2".parse().unwrap()]), issue] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    (books, archive)
+}
+
+fn refund(
+    books: &mut Books,
+    archive: &mut MemoryArchive,
+    id: &str,
+    (number, left): (u64, u64),
+) -> Result<(), Breach> {
+    let tally = Tally { number, refundable: Amount(left) };
+    let acceptance = Acceptance::Refund { tally, attempt: None, downgraded: None };
+    let refund = payment(id).with_refund_of(Some("1:paid".parse().unwrap()));
+    books.apply(&Op::Post(refund, acceptance), 0, archive)
+}
+
+/// Bug 351.
+#[test]
+fn a_follower_refuses_a_refund_of_a_payment_that_has_nothing_left() {
+    let (mut books, mut archive) = funded();
+    refund(&mut books, &mut archive, "2:all", (1, 0)).unwrap();
+    assert!(refund(&mut books, &mut archive, "2:more", (2, 0)).is_err(), "the books take it");
+}
+
+#[test]
+fn or_one_whose_tally_does_not_follow_from_the_last() {
+    let (mut books, mut archive) = funded();
+    refund(&mut books, &mut archive, "2:first", (1, 20)).unwrap();
+    let taken = [(2, 16), (1, 15), (2, 15)]
+        .map(|it| refund(&mut books, &mut archive, "2:next", it).is_ok());
+    assert_eq!(taken, [false, false, true]);
+    assert_eq!(books.unheld("2".parse().unwrap()), Amount(90));
+}
+
+/// A known issue (bug 351).
+#[test]
+#[should_panic(expected = "the books take it")]
+fn a_follower_refuses_a_first_refund_above_its_payment() {
+    let (mut payers, mut archive) = (Books::new(1, 2), MemoryArchive::default());
+    let posts = [
+        transfer("1:funds", Kind::Issue, 1),
+        transfer("1:paid", Kind::Payment("2".parse().unwrap()), 1),
+    ];
+    payers.apply(&Op::Open(vec!["1".parse().unwrap()]), 0, &mut archive).unwrap();
+    for post in posts {
+        payers.apply(&Op::Post(post, Acceptance::Durable), 0, &mut archive).unwrap();
+    }
+    let receipt = payers.channel(0).outbox[0].receipt.clone();
+    let (mut books, mut archive) = funded();
+    books.apply(&Op::Credit { source: 1, term: 1, receipt }, 0, &mut archive).unwrap();
+    assert!(refund(&mut books, &mut archive, "2:five", (1, 0)).is_err(), "the books take it");
+}
