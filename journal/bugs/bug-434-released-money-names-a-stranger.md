@@ -1,4 +1,4 @@
-# Bug 434: a payment of released money names a false cause (open)
+# Bug 434: a payment of released money names a false cause
 
 **Found by** an independent tester of the core (a model).
 
@@ -6,6 +6,8 @@
 
 **Cause.** Money that is being released is not final yet, so the leader takes the payment to need every uncommitted credit.
 
-**No fix has been tried.** The leader would have to remember which transfer releases each amount.
+**Fix.** The credits are named only if the released money is not enough. That money has been in the final balance all along, so it is no pending value and nothing is named for it. Its release is earlier in the same log, so the payment can be lost only with its leader, and then says `leader_lost`.
 
-**Test.** `a_payment_of_released_money_names_no_stranger` is expected to fail.
+**A failed attempt** also named the capture. Random seeds then failed in the checker, rightly: `depends_on` is documented to list pending value that was spent, and a capture never paid its own payer.
+
+**Tests.** `a_payment_of_released_money_names_no_stranger` and `a_payment_of_voided_money_depends_on_no_transfer_until_it_needs_one`.

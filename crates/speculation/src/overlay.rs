@@ -109,6 +109,12 @@ impl WalletOverlay {
     pub fn unpromised(&self, balance: Amount) -> Amount {
         balance.beyond(saturated(self.debiting.get() + u128::from(self.reserved.0)))
     }
+
+    /// The same with the money that is being released, which is final too.
+    #[inline]
+    pub fn unpromised_once_released(&self, balance: Amount) -> Amount {
+        self.unpromised(saturated(u128::from(balance.0) + self.releasing.get()))
+    }
 }
 
 /// Credits are numbered in log order, and the numbers wrap.

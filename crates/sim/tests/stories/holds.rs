@@ -122,6 +122,18 @@ stories! {
         capture bob:1 alice 90 safe        => completed
         capture bob:1 alice 90 safe        => rejected, hold_not_active
     "
+    a_payment_of_voided_money_depends_on_no_transfer_until_it_needs_one: "
+        fund alice 100
+        fund bob 1
+        open erin beside alice
+        fund erin 1
+        begin to authorise alice 100 for 9000ms
+        slow disks of alice by 200ms
+        begin to void alice:1
+        pay erin alice 1 instant       => tentative
+        pay alice bob 100 instant      => tentative
+        pay alice bob 1 instant        => tentative, depends on erin:1
+    "
     of_two_uncommitted_captures_the_second_sees_the_first: "
         fund alice 100
         fund bob 1
@@ -255,9 +267,8 @@ fn a_hold_that_is_briefer_than_its_commit_expires_amid_others() {
     ));
 }
 
-/// A known issue (bug 434).
+/// Bug 434.
 #[test]
-#[should_panic(expected = "depends on erin:1")]
 fn a_payment_of_released_money_names_no_stranger() {
     tollgate_sim::tell(
         "
@@ -269,7 +280,7 @@ fn a_payment_of_released_money_names_no_stranger() {
         isolate leader of alice
         capture alice:1 bob 10 instant => tentative
         pay erin alice 1 instant       => tentative
-        pay alice bob 50 instant       => tentative, depends on alice:2
+        pay alice bob 50 instant       => tentative
         ",
     );
 }
