@@ -50,9 +50,19 @@ pub struct Holds {
     freezes: HashMap<WalletId, Timeline<(u64, bool)>>,
     /// Since when each shard has gone by version 18.
     upgraded: HashMap<ShardId, Tick>,
+    /// The same for those that had wallets by then. All of their counts begin at 1.
+    upgraded_in_use: HashMap<ShardId, Tick>,
 }
 
 impl Holds {
+    fn freezes_of(&mut self, shard: ShardId, wallet: WalletId) -> &mut Timeline<(u64, bool)> {
+        self.freezes.entry(wallet).or_insert_with(|| {
+            let mut timeline = Timeline::default();
+            timeline.0.extend(self.upgraded_in_use.get(&shard).map(|&tick| (tick, (1, false))));
+            timeline
+        })
+    }
+
     pub fn restraint(&self, wallet: WalletId) -> Restraint {
         self.wallets.get(&wallet).map(Timeline::now).unwrap_or_default()
     }
@@ -111,11 +121,16 @@ impl Oracle {
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
         let books = self.truth.books(shard);
         let (counts_freezes, shards) = (books.version() >= VERSION_18, books.shards());
+        let books_are_in_use = books.wallet_count() > 0;
         let (tick, holds) = (self.tick, &mut self.truth.holds);
         if counts_freezes && !holds.upgraded.contains_key(&shard) {
             holds.upgraded.insert(shard, tick);
-            for (_, it) in holds.freezes.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
-                it.change(tick, |(count, frozen)| *count = u64::from(*frozen));
+            if books_are_in_use {
+                holds.upgraded_in_use.insert(shard, tick);
+                for (_, it) in holds.freezes.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
+                {
+                    it.change(tick, |(count, _)| *count = 1);
+                }
             }
         }
         match *op {
@@ -135,7 +150,7 @@ impl Oracle {
             }
             Op::Freeze(wallet, frozen) => {
                 holds.change_wallet(tick, wallet, |it| it.frozen = frozen);
-                let freezes = holds.freezes.entry(wallet).or_default();
+                let freezes = holds.freezes_of(shard, wallet);
                 freezes.change(tick, |it| *it = (it.0 + u64::from(counts_freezes), frozen));
                 self.compare_restraint(shard, wallet)
             }
@@ -225,12 +240,11 @@ impl Oracle {
                 pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))
             }
             (&Request::Freeze(id, freeze), &Err(Refusal::StaleFreeze(count))) => {
+                let shard = self.truth.books_of(id).shard();
                 let was_so = self
                     .truth
                     .holds
-                    .freezes
-                    .entry(id)
-                    .or_default()
+                    .freezes_of(shard, id)
                     .was_since(asked, (count, !freeze.frozen));
                 ensure!(was_so && count != freeze.version, "freeze", "{request:?} gave {result:?}");
                 Ok(())
