@@ -74,6 +74,12 @@ The client therefore holds the record, as a ticket, and is told whenever it show
 A firewall could once do the same, and [that had a fix](bugs/bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bugs/bug-58-roll-call-trusted-the-lease.md).
 The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
+## Until version 18 is finalized
+
+**A late freeze or unfreeze can undo a later one.** Let a wallet be unfrozen and then frozen, and let `{"frozen": false}` arrive. In one history it is a sending of the first call that TCP has held up, and in the other it is a new call. The cluster gets the same bytes at the same times.
+It must obey the second, since released clients can send nothing else, and any gateway or leader may be `288e0d4b` or go back to it. So it obeys the first.
+Calls whose client, gateway and leaders all happen to be new could be protected, but no caller could rely on that. This is [bug 340](bugs/bug-340-late-unfreeze.md), and `a_late_freeze_undoes_no_unfreeze_before_version_18` is expected to fail.
+
 ## Gateways
 
 **A gateway that has just started waits 2 s for a shard whose replicas are silent.** Let it start now, and get a request for shard S. In the first history all of S has been paused for a minute, and the request must get a 503 at once.

@@ -20,6 +20,7 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | A proxy's 500 or 408 ends a stream | 405, 358 |
 | A webhook hangs on an unusual 200 | 421 |
 | `after` ignores a funding that is itself waiting | 418 |
+| A refused payment keeps its place for less time than `Retry-After` says. A capture behind a refused authorisation is rejected for good | in 339 |
 | A closing lands after its resend was refused | 424 |
 | Any `TOLLGATE_LOG` lets callers fill the log | 429 |
 | Any local program can inject faults into `dev --secure` | 430 |
@@ -77,6 +78,6 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 - Runs whose records were not kept: two openings of wallets that hung, two probes' errors, and five seeds in which a leader stayed on a slow machine.
 - Stalls of 300 to 500 ms without a fault, elections during a rotation, and the drills' missed times.
 - `bench --via http` may hang while machines are killed. Bug 439 could explain that.
-- A refused payment keeps its place for less time than `Retry-After` says, and none across a failover. A capture behind a refused authorisation may be rejected for good. Both look real by reading.
+- A refused payment keeps no place across a failover.
 - A power cut just after a move may leave a shard of five waiting for its old replica, if the only disk with the new cluster file is lost.
 - Not examined: a spend that was twice rejected after an acknowledged funding, a wallet with thousands of stale lots, rejections that a wallet's history shows from before it was opened, and a replaced leader with a bad clock acknowledging a revoked token's payment.

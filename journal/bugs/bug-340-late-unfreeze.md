@@ -17,7 +17,6 @@ The leader no longer keeps a waiting freeze. It blocks the wallet's new debits f
 **Across the upgrade.** A tester showed that a delay can span the moment of finalizing. Such a request names 0, so every wallet of a shard that had wallets then starts at 1. Our first fix did that only for frozen wallets, which let a late freeze through.
 No smaller set of the old wallets will do, because an unfreeze that changed nothing has left no trace. Newer wallets are included because a wallet has no spare bit. So an upgraded cluster refuses even a first freeze that names no count, with an error that says what to send.
 
-**No fix before that moment.** Let a wallet be unfrozen and then frozen, and let `{"frozen": false}` arrive. In one history it is a sending of the first call that TCP has held up, and in the other it is a new call. The cluster gets the same bytes at the same times.
-Until the upgrade is finalized it must obey the second, since released clients can send nothing else, and any gateway or leader may go back to the released program. So it obeys the first. This does not rule out protecting calls whose client, gateway and leaders all happen to be new, but no caller could rely on that. `a_late_freeze_undoes_no_unfreeze_before_version_18` is expected to fail.
+**Before that moment** there is [no fix](../no-fix.md#until-version-18-is-finalized).
 
 **Tests.** `an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it` and `a_freeze_from_before_the_upgrade_undoes_no_unfreeze` in `crates/shard/src/leader/tests.rs`, `a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request` in `crates/cli/tests/cluster/http/holds.rs`, and `a_freeze_that_was_given_up_is_never_proposed` in `crates/speculation/tests/receipts.rs`.
