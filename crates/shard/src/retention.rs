@@ -443,6 +443,28 @@ mod tests {
         }
     }
 
+    /// Bug 440. The quicker retries are more than a leader keeps track of.
+    #[test]
+    fn backups_that_are_killed_and_retried_do_not_hold_it_for_good() {
+        for (gap_ms, has_slow_backup) in [(MINUTE, false), (1_000, false), (MINUTE, true)] {
+            let (mut books, start) = (books_with_one_id(), Instant::now());
+            lead(&mut books, Some(24.0), NOW);
+            books.apply(&Op::Forget(NOW), NOW, &mut MemoryArchive::default()).unwrap();
+            let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
+            let mut retention = Retention::new(start, &settings, &books);
+            let held_ms = (0..DAY).step_by(gap_ms as usize).find(|&ms| {
+                let now = start + Duration::from_millis(DAY + ms);
+                if has_slow_backup {
+                    retention.readers().note_backup(now, 0, 0);
+                }
+                retention.readers().note_backup(now, ms, 0);
+                retention.step(now, NOW + DAY + ms, &books);
+                retention.floor_ms > NOW
+            });
+            assert_eq!(held_ms, (!has_slow_backup).then_some(DAY / 2 + MINUTE));
+        }
+    }
+
     #[test]
     fn a_floor_vouches_for_the_time_only_by_the_period_that_set_it() {
         let (mut books, now) = (books_with_one_id(), Instant::now());
