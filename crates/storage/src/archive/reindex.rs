@@ -15,9 +15,9 @@ use std::{
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use super::{
-    disk::{self, DATED_FOLDER, Disk, EVENT_TABLES, RUN_TABLES, SETTLED_TABLES, UNDATED_FOLDER},
+    disk::{self, DATED_FOLDER, Disk, EVENT_TABLES, UNDATED_FOLDER},
     events::{Events, Head},
-    markers,
+    markers, room,
     store::{Store, Writer},
     write_chunks::Pacing,
 };
@@ -32,13 +32,13 @@ pub(super) fn was_interrupted(disk: &Disk) -> Result<bool> {
     Ok(disk.dir.join(MARKER).try_exists()?)
 }
 
-fn draft_folder(disk: &Disk) -> PathBuf {
-    disk.dir.with_extension("new-index")
+pub(super) fn draft_folder(archive: &Path) -> PathBuf {
+    archive.with_extension("new-index")
 }
 
 /// Removes a new index that was not finished, or makes an exchange durable and removes the old one.
 pub(super) fn remove_draft(disk: &Disk) -> Result<()> {
-    let draft = draft_folder(disk);
+    let draft = draft_folder(&disk.dir);
     if draft.try_exists()? {
         // A process that was killed may have left an exchange that a power cut would still take back.
         disk::sync_folder(disk.dir.parent().expect("it is in one"))?;
@@ -49,8 +49,8 @@ pub(super) fn remove_draft(disk: &Disk) -> Result<()> {
 
 /// Replaces the index, durably. Nobody else may be using the archive, and there must be no draft.
 pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> Result<Events> {
-    let draft = Disk { dir: draft_folder(disk), ..disk.clone() };
-    check_room(disk)?;
+    let draft = Disk { dir: draft_folder(&disk.dir), ..disk.clone() };
+    let _room = room::claim(&disk.dir)?;
     for part in [DATED_FOLDER, UNDATED_FOLDER] {
         fs::create_dir_all(draft.dir.join(part))?;
     }
@@ -69,19 +69,6 @@ pub(super) fn run(disk: &Disk, events: Events, pacing: &impl Fn() -> Pacing) -> 
     }
     remove_draft(disk)?;
     Events::open(disk.clone(), pacing())
-}
-
-/// A draft that filled the disk would stop the other replicas, and the earlier release too.
-fn check_room(disk: &Disk) -> io::Result<()> {
-    let folders = [RUN_TABLES, SETTLED_TABLES, UNDATED_FOLDER].map(|it| disk.dir.join(it));
-    let files = folders.iter().flat_map(fs::read_dir).flatten().flatten();
-    let needed: u64 = files.flat_map(|file| file.metadata()).map(|it| it.len()).sum();
-    let system = rustix::fs::statvfs(&disk.dir)?;
-    if system.f_bavail.saturating_mul(system.f_frsize) < needed {
-        let why = format!("indexing the history again needs {} MiB", needed.div_ceil(1 << 20));
-        return Err(io::Error::new(io::ErrorKind::StorageFull, why + " of free space"));
-    }
-    Ok(())
 }
 
 /// Gives `draft` all of the archive but its index, durably. That takes no room.

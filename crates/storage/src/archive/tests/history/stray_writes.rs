@@ -103,6 +103,22 @@ fn an_earlier_index_that_holds_a_stray_block_is_made_again_whenever_that_is_cut_
     }
 }
 
+/// A sparse file makes the index larger than the disk.
+#[test]
+fn a_new_indexing_does_not_begin_without_room() {
+    let root = folder_in_memory();
+    let dir = root.path().join("archive");
+    fill(&dir, ours);
+    fs::write(dir.join(RUN_TABLES).join("0-1"), as_released(&dir).concat()).unwrap();
+    let large = dir.join(disk::SETTLED_TABLES).join("large");
+    fs::File::create(&large).unwrap().set_len(1 << 43).unwrap();
+    let error = History::open(&dir, ours).map(drop).unwrap_err();
+    assert!(error.to_string().contains("MiB of free space"), "{error}");
+    assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+    fs::remove_file(large).unwrap();
+    find_all(&History::open(&dir, ours).unwrap()).unwrap();
+}
+
 /// Bug 338. `288e0d4b` knows no marker, and opens whatever index is there by the head that is there.
 #[test]
 fn the_earlier_release_can_take_over_whenever_the_new_indexing_is_cut_short() {
