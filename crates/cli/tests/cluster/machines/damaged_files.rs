@@ -45,3 +45,24 @@ async fn flipped_bits_in_a_machines_own_files_are_repaired() {
     site.healthy().await;
     load.finish().await;
 }
+
+/// Bug 442. A process that reads the unmapped start of its own memory gets EIO, as from a bad sector.
+#[tokio::test]
+async fn a_machine_without_seats_gives_up_an_unreadable_log_and_can_take_a_seat() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    site.add_spare("d").await;
+    site.stop("d", Signal::TERM).await;
+    let mut segments = crate::harness::files_in(&site.scratch.path().join("d/server"));
+    segments.retain(|it| it.file_name().unwrap().to_str().unwrap().starts_with("log-"));
+    segments.retain(|it| it.extension().is_none());
+    assert!(!segments.is_empty());
+    for file in &segments {
+        fs::remove_file(file).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", file).unwrap();
+    }
+    site.up("d", "");
+    until(async || segments.iter().any(|it| it.is_symlink()), |is_left| !is_left).await;
+    site.run("move 0.2 --to d").await.says(0, "Done");
+    site.healthy().await;
+}
