@@ -589,3 +589,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [440](bugs/bug-440-killed-backups-held-the-horizon.md) | Backups that were killed and retried stopped all forgetting |
 | [441](bugs/bug-441-new-indexes-filled-the-disk.md) | The first start after an upgrade could still fill the disk |
 | [442](bugs/bug-442-unreadable-log-without-seats.md) | An unreadable log kept a machine without seats down for good |
+| [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |

@@ -13,7 +13,7 @@ leading and applying, so a slow disk causes no election.
 **Test.** The story `a_strict_shard_returns_from_a_power_cut_just_after_a_move_has_committed`. The simulator could not show this before, since it saved the file at once (bug 49).
 
 **Cost.** A move, and the naming of a joiner, take effect two syncs later. Copies from a replica start again if it applies a move meanwhile.
-If the only disk that had saved the move is also lost in the power cut, the operator must hand out the old holder's cluster file.
+If the only disk that had saved the move is also lost in the power cut, see [bug 445](bug-445-power-cut-after-a-move.md).
 
 **A second reading.** The story fails if a replica goes by a move at once, and the reproduction with real processes passes.
 It followed a kill or a power cut between the commit, the save, the answer and the next snapshot, and found nothing new.

@@ -7,6 +7,7 @@
 //! A gateway is not trusted with the cluster file, and nor is the replica that it names. That replica
 //! is only asked to introduce itself, under its machine's certificate. Our servers then check its seal,
 //! as if it had called them. So they believe nothing that a caller could not have made them believe.
+//! If it does not answer, they get a rumour, which counts only for a replica that has the move in its log.
 
 use std::{fs, time::Duration};
 
@@ -56,6 +57,7 @@ async fn file_of_gateway(machine: &Machine, ours: &Cluster, options: &Options) -
 }
 
 /// One running replica that `hearsay` knows and `ours` does not, in that replica's own words.
+/// Failing that, a rumour of one, which may not have heard of its seat either.
 async fn find(hearsay: Cluster, ours: &Cluster, options: &Options) -> Option<Introduction> {
     let is_new = |it: &Introduction| ours.recognise(it) == Recognition::Newcomer;
     let moved = ours.nodes().filter(|&node| hearsay.generation(node) > ours.generation(node));
@@ -65,6 +67,7 @@ async fn find(hearsay: Cluster, ours: &Cluster, options: &Options) -> Option<Int
         return None;
     }
     moved.shuffle(&mut rand::rng());
+    let rumour = hearsay.introduction(moved[0]).map(Introduction::into_rumour);
     let scout = Client::new(hearsay.clone(), options.clone()).ok()?;
     let ask = async |node: Node| match scout.ask_node(node, Request::Describe).await {
         Ok(Reply::Cluster(theirs)) if is_copy(&theirs, ours) => {
@@ -73,9 +76,33 @@ async fn find(hearsay: Cluster, ours: &Cluster, options: &Options) -> Option<Int
         }
         _ => None,
     };
-    join_all(moved.into_iter().map(ask)).await.into_iter().flatten().find(is_new)
+    join_all(moved.into_iter().map(ask)).await.into_iter().flatten().find(is_new).or(rumour)
 }
 
 fn is_copy(theirs: &Cluster, ours: &Cluster) -> bool {
     theirs.check().is_ok() && ours.is_same_cluster(theirs)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tollgate_wire::{Placement, Shard};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_new_holder_that_does_not_answer_is_shown_as_a_rumour() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let [name, host, zone] = ["a", "127.0.0.1", "z"].map(String::from);
+        let seat = Placement { machine: name.clone(), port: 2, generation: 0, seal: None };
+        let machines = vec![Machine { name, host, zone, gateway_port: 1 }];
+        let ours =
+            crate::birth::cluster(machines, vec![Shard::new(vec![seat])], Default::default());
+        let (mut hearsay, node) = (ours.clone(), Node { shard: 0, seat: 0 });
+        hearsay.move_seat(node, "a", silent.local_addr().unwrap().port(), &[0; 32]);
+        let options = Options { deadline: Duration::from_millis(50), ..Options::default() };
+        let rumour = hearsay.introduction(node).unwrap().into_rumour();
+        assert_eq!(find(hearsay, &ours, &options).await, Some(rumour));
+    }
 }

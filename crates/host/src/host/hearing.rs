@@ -121,7 +121,8 @@ impl<A: Archive> Host<A> {
         if !self.believes(&newcomer.placement.machine) {
             return;
         }
-        let must_wait = self.hear(&newcomer.placement.machine);
+        // A rumour is no machine's word, and is believed only by a replica's own log.
+        let must_wait = !newcomer.is_rumour() && self.hear(&newcomer.placement.machine);
         match self.file_check.as_mut().filter(|_| must_wait) {
             Some(check) => _ = check.newcomers.insert(newcomer.node, newcomer.clone()),
             None => self.introduce(newcomer),

@@ -7,7 +7,7 @@ use std::{
 
 use tollgate_consensus::{Evidence, Position, Recovering};
 use tollgate_ledger::{Archive, Batch, Op};
-use tollgate_wire::{Cluster, CopyProgress, LogEnd, Node, Placement, Seat};
+use tollgate_wire::{Cluster, CopyProgress, Introduction, LogEnd, Node, Placement, Seat};
 
 use super::{Replica, State};
 use crate::{
@@ -57,16 +57,32 @@ impl<A: Archive> Replica<A> {
         }) && !self.has_diverged
     }
 
+    /// A seal leaves the logs only once its move has committed. After a power cut, the old holder's
+    /// gateway may be the last to know that, and no election could show it without the old holder.
+    /// So a rumour counts if the log has a move with its seal, and all else is taken from that entry.
+    pub(super) fn substantiate(&self, told: &Introduction) -> Option<Introduction> {
+        if !told.is_rumour() {
+            return Some(told.clone());
+        } else if told.node.shard != self.node.shard || self.consensus.leader().is_some() {
+            return None;
+        }
+        let mut logged = self.unapplied_moves().filter_map(|file| file.introduction(told.node));
+        logged.find(|it| it.placement.seal.is_some() && it.placement.seal == told.placement.seal)
+    }
+
+    fn unapplied_moves(&self) -> impl Iterator<Item = Cluster> {
+        let entries = self.consensus.unapplied_after(self.applied).take(UNAPPLIED_ENTRIES_MAX);
+        let ops = entries.filter_map(|entry| Batch::decode(&entry.data)).flat_map(|it| it.ops);
+        ops.filter_map(|op| match op {
+            Op::Move(file) => Cluster::from_stored(&file).ok(),
+            _ => None,
+        })
+    }
+
     /// A small shard is copied so quickly that a follower may hear of the move before it has applied
     /// the entry that named the joiner.
     fn joiner_in_log(&self) -> Option<Placement> {
-        let entries = self.consensus.unapplied_after(self.applied).take(UNAPPLIED_ENTRIES_MAX);
-        let ops = entries.filter_map(|entry| Batch::decode(&entry.data)).flat_map(|it| it.ops);
-        let files = ops.filter_map(|op| match op {
-            Op::Move(file) => Cluster::from_stored(&file).ok(),
-            _ => None,
-        });
-        match files.filter(|file| file.is_on(self.node, &self.machine)).last() {
+        match self.unapplied_moves().filter(|file| file.is_on(self.node, &self.machine)).last() {
             Some(file) => file.joiner_of(self.node).cloned(),
             None => self.logged_joiner.clone(),
         }

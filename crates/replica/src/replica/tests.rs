@@ -479,6 +479,38 @@ fn a_joiner_counts_once_it_is_in_the_log_and_until_it_is_called_off_there() {
     assert!(!is_replaced(&[]) && !is_replaced(&[&named, &called_off]));
 }
 
+/// Bug 445.
+#[test]
+fn a_rumour_of_a_move_counts_only_if_the_log_has_that_move() {
+    let [node, seat] = [1, 4].map(|seat| Node { shard: 0, seat });
+    let mut before = Cluster { dev: false, ..cluster(5) };
+    for [name, host, zone] in ["m", "n"].map(|it| [it; 3].map(String::from)) {
+        before.add_machine(tollgate_wire::Machine { name, host, zone, gateway_port: 1 });
+    }
+    before.shards[0].seats.iter_mut().zip(2..).for_each(|(it, port)| it.port = port);
+    let [moved, forged] = [[7; 32], [8; 32]].map(|secret| {
+        let mut file = before.clone();
+        file.move_seat(seat, "n", 2, &tollgate_shard::seal_key(&secret));
+        file
+    });
+    let believed = |logged: &Cluster, told: &Cluster| {
+        let (books, snapshot) = (Books::new(0, 1), Position::default());
+        let mut recovered = Recovered::new(Disk::Intact, snapshot);
+        let ops = vec![Op::Begin(1, [7; 32], 0), Op::Move(logged.to_stored())];
+        let data = Batch { at_ms: 0, ops }.encode().into();
+        let position = Position { term: 1, index: 1, nonce: 10 };
+        recovered.replay(Record::Entry(Entry { position, data }));
+        let cluster = before.clone().into();
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+        let mut replica = Replica::new(boot, MemoryArchive::default(), Instant::now());
+        replica.handle_newcomer(replica.now, &told.introduction(seat).unwrap().into_rumour());
+        replica.cluster().placement(seat).cloned()
+    };
+    assert_eq!(believed(&moved, &moved).as_ref(), moved.placement(seat));
+    assert_eq!(believed(&moved, &forged).as_ref(), before.placement(seat));
+    assert_eq!(believed(&before, &moved).as_ref(), before.placement(seat));
+}
+
 #[test]
 fn nor_is_a_folder_whose_history_reaches_further_than_its_books() {
     let mut replica = with_log(&[(1, 10)], 1);

@@ -37,6 +37,17 @@ impl Introduction {
     pub fn path_beside(cluster_file: &Path) -> PathBuf {
         cluster_file.with_extension("newcomer")
     }
+
+    /// Makes it a *rumour*, which only a gateway has told of. That has no port, since the seal does not cover one.
+    pub fn into_rumour(mut self) -> Self {
+        self.placement.port = 0;
+        self
+    }
+
+    /// Whether it is a [rumour](Self::into_rumour).
+    pub fn is_rumour(&self) -> bool {
+        self.placement.port == 0
+    }
 }
 
 impl fmt::Display for Introduction {
