@@ -98,6 +98,11 @@ is what it would be on that date, when the horizon has to move. The shard then t
 **Events are misdated while most of a shard's clocks are wrong.** Let two clocks of three say one date, and the third another. The messages and the disks are the same whether the two are wrong or the third is,
 and the shard must date its events in both cases. Asking other shards only takes more wrong clocks. This is [bug 213](bugs/bug-213-most-clocks-wrong.md).
 
+**No release can make a period agree while `288e0d4b` may lead** ([bug 350](bugs/bug-350-period-differs-by-leader.md)). Let the clocks have stepped back under `d3b4137`. Replica A replayed that step and has a record of it, and B started from a later snapshot and has none.
+`288e0d4b` answers by its own record, does not compare it with its peers', and has no operation that sets it. So A and B give two answers for one complete period while every machine of a later release is down, or before one is installed. Whatever that release then answers contradicts one of them, and a refusal takes neither back.
+
+The only remedy is to keep `288e0d4b` from leading, and that is what finalizing does. Until then any machine may go back to it. Upgraded replicas could agree among themselves sooner, but that would narrow the case and not end it.
+
 ## Backups
 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,

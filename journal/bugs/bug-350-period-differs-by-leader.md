@@ -12,6 +12,6 @@ Ignoring the old release's steps would need no new op, but nothing says which re
 
 **Cost.** Replicas that disagree go on doing so until the upgrade is finalized, and some of them then change their answer once.
 
-**Why nothing can be done before that.** Until then any machine may run `288e0d4b`, which answers by its own record and has no op that changes it. Two such replicas can already disagree, so whatever this release answers contradicts one of them. Once no machine runs it or needs to go back, finalizing is the fix.
+**Why nothing can be done before that.** Until then any machine may run `288e0d4b`, which answers by its own record and has no op that changes it. Two such replicas can already disagree, so whatever this release answers contradicts one of them. Once no machine runs it or needs to go back, finalizing is the fix. So the time before it counts among the [cases that no design can fix](../no-fix.md#clocks).
 
 **Test.** `replicas_that_differ_on_a_step_back_agree_from_version_18` in `ledger`.

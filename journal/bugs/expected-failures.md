@@ -26,7 +26,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 340](bug-340-late-unfreeze.md) | `a_late_freeze_undoes_no_unfreeze_before_version_18` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
-| [A period differs from leader to leader until the upgrade is finalized](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
+| [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
 | [A payroll pays twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_paid_rows_corrected_payer_pays_only_when_told_to`, `until_finalizing_a_payrolls_hold_has_the_reference_of_version_17` |
 | [Only the leader checks the limit of a first refund](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_first_refund_above_its_payment` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
