@@ -28,6 +28,17 @@ stories! {
         stream bob to alice for 3000ms
         leader of bob is seat 0         => no
     "
+    one_slow_sync_moves_no_leader_however_long_the_election_timeout: "
+        set election_timeout_ms 1500
+        fund alice 2000
+        keep busy alice for 20 payments
+        slow disks 0 of alice by 50ms
+        fund alice 1
+        slow disks 0 of alice by 0ms
+        wait 3000ms
+        leader of alice                 => seat 0
+        term of alice                   => 1
+    "
     a_slow_follower_is_no_refuge: "
         five seats
         fund alice 2000
