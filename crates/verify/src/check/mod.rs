@@ -3,14 +3,15 @@
 //! The checker never replays the ledger, and shares no logic with it. It has no need to search
 //! for an order of operations either: every transfer has a name and one fate, and sums of money
 //! commute. So it first learns each transfer's story, and then asks whether the stories agree with
-//! themselves (`outcomes`), with the balances that were read (`balances`) and with the feeds
-//! (`feeds`). What a client could not know always counts in the cluster's favour, so a violation
-//! is a proof and never a suspicion.
+//! themselves (`outcomes`, `refunds`), with the balances that were read (`balances`) and with the
+//! feeds (`feeds`). What a client could not know always counts in the cluster's favour, so a
+//! violation is a proof and never a suspicion.
 
 mod balances;
 mod command;
 mod feeds;
 mod outcomes;
+mod refunds;
 mod stories;
 #[cfg(test)]
 mod tests;
@@ -76,6 +77,7 @@ impl Checker {
         match header.filter(|header| header.shards > 0) {
             Some(header) => {
                 outcomes::check(&header, &stories, &feeds, &mut verdict);
+                refunds::check(&header, &stories, &mut verdict);
                 balances.check(&header, &stories, &mut verdict);
                 feeds.check(&header, &stories, &mut verdict);
             }

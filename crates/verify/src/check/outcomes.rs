@@ -121,9 +121,6 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     };
     let is_false_conflict =
         |call: &Call| call.conflict_us.is_some_and(|at_us| !rival_by(Some(call.whole), at_us));
-    let owns_id = |story: &Story| {
-        story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
-    };
     // A void names no amount or reference, so one decision answers every authorisation under its ID.
     // Histories record no voids, and no reader need have seen its event.
     let is_stopped = |it: &Story| {
@@ -132,10 +129,11 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
             && it.debited_us == NEVER
             && it.steps.is_empty()
     };
-    let is_decided_apart = |rival| owns_id(rival) && !(is_stopped(story) && is_stopped(rival));
+    let is_decided_apart =
+        |rival: &Story| rival.owns_id() && !(is_stopped(story) && is_stopped(rival));
     [
         (
-            owns_id(story) && rivals().any(is_decided_apart),
+            story.owns_id() && rivals().any(is_decided_apart),
             Rule::Once,
             "was decided, and so was another transfer under its ID",
         ),

@@ -104,6 +104,11 @@ impl Story {
         self.fate.as_ref().is_some_and(|fate| fate.reason.as_deref() == Some(reason))
     }
 
+    /// Whether its ID is known to have gone to it.
+    pub fn owns_id(&self) -> bool {
+        self.debited_us != NEVER || (self.fate.is_some() && !self.because("superseded"))
+    }
+
     /// Whether it was sent as a leg of two different splits.
     fn is_shared(&self) -> bool {
         self.calls.windows(2).any(|pair| pair[0].whole != pair[1].whole)

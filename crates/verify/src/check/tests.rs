@@ -3,7 +3,7 @@
 //! A history is written as steps between semicolons, a millisecond apart. There are two shards;
 //! wallet 1 starts with 100 and the others with nothing. Calls are numbered from 1.
 
-use tollgate_ledger::{Amount, Kind, Transfer};
+use tollgate_ledger::{Amount, Hold, Kind, Leg, Transfer};
 use tollgate_wire::{Caps, Settings};
 
 use super::{Rule, Verdict, check};
@@ -14,8 +14,17 @@ fn word<T: serde::de::DeserializeOwned>(text: &str) -> T {
 }
 
 fn transfer(id: &str, to: &str, amount: &str) -> Transfer {
-    let kind = if to == "issue" { Kind::Issue } else { Kind::Payment(to.parse().unwrap()) };
-    Transfer::new(id.parse().unwrap(), kind, Amount(amount.parse().unwrap()))
+    let (id, amount) = (id.parse().unwrap(), Amount(amount.parse().unwrap()));
+    let kind = match to {
+        "issue" => Kind::Issue,
+        "hold" => Kind::Hold { expires_in_ms: Hold::LIFETIME_MS_DEFAULT },
+        _ if to.contains(',') => {
+            let legs = to.split(',').map(|to| Leg { to: to.parse().unwrap(), amount });
+            return Transfer::split(id, legs.collect());
+        }
+        _ => Kind::Payment(to.parse().unwrap()),
+    };
+    Transfer::new(id, kind, amount)
 }
 
 fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
@@ -40,6 +49,7 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
         ["send", id, to, amount, tier] => {
             *calls += 1;
             let (transfer, downgrade) = (transfer(id, to, amount), option("downgrade").is_none());
+            let transfer = transfer.with_refund_of(option("of").map(|id| id.parse().unwrap()));
             let after = option("after").into_iter().map(|id| id.parse().unwrap()).collect();
             Record::Sent(Sent { at_us, call: *calls, transfer, tier: word(tier), downgrade, after })
         }
@@ -316,6 +326,68 @@ fn an_id_belongs_to_one_transfer() {
     sound(&format!("{TENTATIVE}; send 1:a 3 5 safe; told 2 completed; {superseded}; read 1 95"));
     breaks(Rule::Conflict, &format!("{TENTATIVE}; {superseded}"));
     sound(&format!("earlier 1:a 2 80 completed; {PAID}; read 1 100"));
+}
+
+#[test]
+fn one_void_may_stop_two_authorisations_but_nothing_else_decides_an_id_twice() {
+    let both = |to, first, second| {
+        format!("send 1:a {to} 5 safe; told 1 {first}; send 1:a {to} 6 safe; told 2 {second}")
+    };
+    let stopped = "rejected reason=cancelled";
+    let voided = format!("follow 1; {}", both("hold", stopped, stopped));
+    sound(&voided);
+    sound(&format!("{voided}; event 1 1 rejected 1:a hold 0; drained 1"));
+    // An event of its own shows that a cancel stopped the first, and no void.
+    breaks(Rule::Once, &format!("{voided}; event 1 1 rejected 1:a hold 5"));
+    breaks(Rule::Once, &both("hold", stopped, "completed"));
+    breaks(Rule::Once, &both("hold", stopped, "rejected reason=payer_frozen"));
+    breaks(Rule::Once, &both("2", stopped, stopped));
+}
+
+/// Wallets 2 and 3 get money of their own, and then 1 pays 40 to each of `payees`, as call 3.
+fn refundable(payees: &str, end: &str) -> String {
+    format!(
+        "send 2:i issue 99 safe; told 1 completed; send 3:i issue 99 safe; told 2 completed; \
+         send 1:a {payees} 40 safe; {end}"
+    )
+}
+
+#[test]
+fn refunds_take_all_of_a_payment_and_no_more() {
+    let twice = |first, amount, second| {
+        format!(
+            "{}; send 2:r 1 30 safe of=1:a; {first}; send 2:s 1 {amount} safe of=1:a; told 5 {second}",
+            refundable("2", "told 3 completed")
+        )
+    };
+    let (paid, unknown) = ("told 4 completed", "fail 4 deadline unknown");
+    let (frozen, excess) =
+        ("told 4 rejected reason=payer_frozen", "rejected reason=exceeds_payment");
+    sound(&twice(paid, 10, "completed"));
+    breaks(Rule::Refund, &twice(paid, 11, "completed"));
+    sound(&twice(paid, 11, excess));
+    breaks(Rule::Refund, &twice(paid, 10, excess));
+    sound(&twice(frozen, 40, "completed"));
+    breaks(Rule::Refund, &twice(frozen, 40, excess));
+    sound(&twice(unknown, 40, "completed"));
+    sound(&twice(unknown, 40, excess));
+}
+
+#[test]
+fn a_wallet_refunds_only_what_it_was_paid() {
+    let refund = |payees, end, of| {
+        format!("{}; send 2:r 1 40 safe of={of}; told 4 completed", refundable(payees, end))
+    };
+    let paid = "told 3 completed";
+    sound(&refund("2", "fail 3 deadline unknown", "1:a"));
+    sound(&refund("3", paid, "1:before-the-history"));
+    sound(&refund("3,2", paid, "1:a~1"));
+    breaks(Rule::Refund, &refund("3,2", paid, "1:a~0"));
+    breaks(Rule::Refund, &refund("3", paid, "1:a"));
+    breaks(Rule::Refund, &refund("2", "told 3 rejected reason=payer_frozen", "1:a"));
+    breaks(Rule::Refund, &refund("2", "told 3 refunded reason=asset_mismatch", "1:a"));
+    let of_a_refund = "send 1:b 2 40 safe of=2:r; told 5 completed";
+    breaks(Rule::Refund, &format!("{}; {of_a_refund}", refund("2", paid, "1:a")));
 }
 
 #[test]
