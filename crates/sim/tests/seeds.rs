@@ -19,6 +19,11 @@ fn every_promise_holds_while_clients_cancel() {
 }
 
 #[test]
+fn every_promise_holds_while_clients_take_over_holds() {
+    passes(Mode { takeovers: true, ..Mode::default() }, 0..60);
+}
+
+#[test]
 fn every_promise_holds_while_clients_follow_wallets() {
     passes(Mode { streams: true, ..Mode::default() }, 0..40);
 }

@@ -170,6 +170,7 @@ impl Speculation {
         let from_hold = if takeover.may_grow { Amount::ZERO } else { amount };
         match self.uncapturable(now, books, &takeover.hold, from_hold) {
             Some(reason) => Err(reason),
+            None if planted::bug("takeover-needs-it-all-free") => Ok(amount),
             None => Ok(amount.beyond(self.holds.remaining(books, &takeover.hold))),
         }
     }

@@ -3,13 +3,14 @@
 //! | rule | says |
 //! |---|---|
 //! | `hold` | Captures never take more than their hold has left, and nothing else takes held money. A hold ends once, and expires only after its time. The books agree with the model |
-//! | `freeze` | No debit of a frozen wallet commits |
+//! | `hold` | A takeover ends an active hold as it grants the new one, and adds free money only if it may |
+//! | `freeze` | No debit of a frozen wallet commits, but for a takeover that may add nothing |
 //! | `linearizable` | What is said of a hold or of a wallet's restraints was so at some time during the request |
 
 use foldhash::HashMap;
 use tollgate_ledger::{
-    Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Transfer, TransferId,
-    VERSION_18, WalletId,
+    Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Takeover, Transfer,
+    TransferId, VERSION_18, WalletId,
 };
 use tollgate_wire::{Answer, Balance, Refusal, Reply, Request};
 
@@ -34,6 +35,11 @@ impl<T: Copy + PartialEq> Timeline<T> {
         let mut value = self.now();
         change(&mut value);
         self.0.push((tick, value));
+    }
+
+    /// The last two changes were one step, so nobody may have seen the value between them.
+    fn join_last_changes(&mut self) {
+        self.0.remove(self.0.len() - 2);
     }
 
     fn was_since(&self, asked: Tick, value: T) -> bool {
@@ -75,14 +81,24 @@ impl Holds {
         self.state(id).map_or(Amount::ZERO, |it| it.remaining)
     }
 
+    /// What a transfer that is no capture would now take of its payer's free money.
+    pub fn need(&self, transfer: &Transfer) -> Amount {
+        let taken_over = transfer.takeover().map(|it| self.remaining(&it.hold));
+        transfer.amount.beyond(taken_over.unwrap_or_default())
+    }
+
     /// Whether a hold or a freeze gives cause to reject this transfer for this reason.
     pub fn deserves(&self, transfer: &Transfer, reason: Reason) -> bool {
-        let remaining = transfer.captured_hold().map(|id| self.remaining(&id));
+        let remaining = transfer.drawn_hold().map(|id| self.remaining(&id));
         match reason {
-            Reason::PayerFrozen => transfer.payer().is_some_and(|id| self.restraint(id).frozen),
+            Reason::PayerFrozen => {
+                !transfer.only_renews()
+                    && transfer.payer().is_some_and(|id| self.restraint(id).frozen)
+            }
             Reason::HoldNotActive => remaining == Some(Amount::ZERO),
             Reason::ExceedsHold => {
-                remaining.is_some_and(|it| !it.is_zero() && it < transfer.amount)
+                stays_within_hold(transfer)
+                    && remaining.is_some_and(|it| !it.is_zero() && it < transfer.amount)
             }
             // A leader still counts the holds whose ends it has only proposed.
             Reason::HoldLimit => transfer.is_hold() && !self.holds.is_empty(),
@@ -112,9 +128,20 @@ impl Holds {
     }
 }
 
+/// Whether it may take no free money.
+pub fn stays_within_hold(transfer: &Transfer) -> bool {
+    transfer.capture().is_some() || transfer.only_renews()
+}
+
 impl Oracle {
     pub fn freeze_version(&self, wallet: WalletId) -> u64 {
         self.truth.books_of(wallet).freeze_version(wallet)
+    }
+
+    /// Whether a wallet's shard did not yet go by version 18 at that time.
+    pub(super) fn was_before_18(&self, wallet: WalletId, tick: Tick) -> bool {
+        let upgraded = self.truth.holds.upgraded.get(&self.truth.books_of(wallet).shard());
+        upgraded.is_none_or(|&it| it >= tick)
     }
 
     /// Follows an op that the books have just applied.
@@ -167,12 +194,22 @@ impl Oracle {
         let books = self.truth.books(shard);
         let (tick, clock_ms, count) = (self.tick, books.clock_ms(), books.hold_count());
         let holds = &mut self.truth.holds;
-        ensure!(!holds.restraint(payer).frozen, "freeze", "{transfer:?} has left a frozen wallet");
+        let is_barred = holds.deserves(transfer, Reason::PayerFrozen);
+        ensure!(!is_barred, "freeze", "{transfer:?} has left a frozen wallet");
         if let Kind::Hold { expires_in_ms } = transfer.kind {
             ensure!(count <= self.settings.holds_max, "P11", "shard {shard} has {count} holds");
             let (remaining, expires_at_ms) = (transfer.amount, clock_ms + expires_in_ms);
             let state = HoldState { end: None, remaining, released: Amount::ZERO, expires_at_ms };
-            holds.set(tick, &transfer.id, state);
+            if let Some(Takeover { hold, may_grow }) = transfer.takeover() {
+                let growth = holds.need(transfer);
+                ensure!(may_grow || growth.is_zero(), "hold", "{transfer:?} grew by {growth}");
+                holds.draw(tick, &hold, Amount::ZERO, Some(HoldEnd::Voided))?;
+                holds.set(tick, &transfer.id, state);
+                holds.wallets.entry(payer).or_default().join_last_changes();
+                self.compare_hold(shard, &hold)?;
+            } else {
+                holds.set(tick, &transfer.id, state);
+            }
             self.compare_hold(shard, &transfer.id)
         } else if let Some(id) = transfer.captured_hold() {
             let keeps = transfer.capture().is_some_and(|it| it.keep);
@@ -226,10 +263,8 @@ impl Oracle {
             }
             (Request::Void(id), Err(Refusal::NotFound)) => {
                 let is_free = self.truth.fate(id).is_none();
-                let upgraded =
-                    self.truth.holds.upgraded.get(&self.truth.books_of(id.wallet).shard());
                 ensure!(
-                    !is_free || upgraded.is_none_or(|&it| it >= asked),
+                    !is_free || self.was_before_18(id.wallet, asked),
                     "hold",
                     "{id} can be granted after its void"
                 );

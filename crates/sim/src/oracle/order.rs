@@ -4,7 +4,7 @@
 //! payment is seldom rejected outright: it is refused, and only its resend finds the money gone.
 
 use foldhash::HashMap;
-use tollgate_ledger::{Amount, ShardId, Term, Transfer, WalletId};
+use tollgate_ledger::{Amount, ShardId, Term, Transfer, TransferId, WalletId};
 use tollgate_replica::Session;
 
 use super::{Check, Oracle, Tick, ensure};
@@ -37,15 +37,27 @@ impl Arrivals {
 
 impl Oracle {
     /// The leader of this shard and term has committed the debit of `later`.
-    pub(super) fn check_order(
+    pub(super) fn check_order(&mut self, leader: (ShardId, Term), later: &Transfer) -> Check {
+        if let Some(hold) = later.drawn_hold() {
+            self.check_source(leader, later, Some(hold))?;
+        }
+        if later.capture().is_none() && !self.truth.holds.need(later).is_zero() {
+            self.check_source(leader, later, None)?;
+        }
+        Ok(())
+    }
+
+    /// It has drawn on this hold, or else on its payer's free money.
+    fn check_source(
         &mut self,
         (shard, term): (ShardId, Term),
         later: &Transfer,
+        hold: Option<TransferId>,
     ) -> Check {
         let Some((payer, sent)) = later.payer().zip(self.funding.first_sent(&later.id)) else {
             return Ok(());
         };
-        let (books, hold) = (self.truth.books(shard), later.captured_hold());
+        let books = self.truth.books(shard);
         let mut left = match &hold {
             Some(hold) => books.hold(hold).map_or(Amount::ZERO, |it| it.remaining),
             None => books.unheld(payer),
@@ -55,7 +67,8 @@ impl Oracle {
             let is_waiting = arrival.term == term
                 && self.truth.fate(&earlier.id).is_none()
                 && !self.truth.cancels.contains(earlier);
-            if is_waiting && arrival.tick < sent && earlier.captured_hold() == hold {
+            let is_rival = earlier.captured_hold() == hold || earlier.drawn_hold() == hold;
+            if is_waiting && arrival.tick < sent && is_rival {
                 ensure!(earlier.amount <= left, "P8", "{later:?} took the money of {earlier:?}");
                 left -= earlier.amount;
                 self.paths.hit(Path::PassedWaitingPayment);

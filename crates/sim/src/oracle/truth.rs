@@ -17,7 +17,7 @@ use super::{
     Check, Oracle, Tick,
     assets::Assets,
     ensure,
-    holds::Holds,
+    holds::{Holds, stays_within_hold},
     legs::{self, Part},
     refunds::Refunds,
     sources::Sources,
@@ -293,8 +293,8 @@ impl Truth {
         let deserved = match reason {
             Reason::InsufficientFunds => {
                 let held = self.holds.restraint(transfer.id.wallet).held;
-                transfer.capture().is_none()
-                    && payer.is_some_and(|it| it.balance - held < transfer.amount)
+                !stays_within_hold(transfer)
+                    && payer.is_some_and(|it| it.balance - held < self.holds.need(transfer))
             }
             Reason::HoldNotActive
             | Reason::ExceedsHold

@@ -1,7 +1,7 @@
-//! Holds and freezes. Several captures and voids of one hold come close together, and many holds are so
-//! brief that their expiry joins the race.
+//! Holds and freezes. Several captures, voids and takeovers of one hold come close together, and many
+//! holds are so brief that their expiry joins the race.
 
-use tollgate_ledger::{Capture, Kind, Tier, Transfer, WalletId};
+use tollgate_ledger::{Capture, Key, Kind, Tier, Transfer, WalletId};
 use tollgate_wire::Request;
 
 use super::{Chore, Workload, calls::Purpose};
@@ -11,10 +11,20 @@ use crate::{
 };
 
 impl Workload {
-    /// Authorises a hold, and plans what is done with it. That does not wait for the answer.
-    pub(super) fn authorize(&mut self, world: &mut World, wallet: WalletId, amount: u64) {
+    /// Authorises a hold, perhaps in place of an `old` one, and plans what is done with it. That does
+    /// not wait for the answer.
+    pub(super) fn authorize(
+        &mut self,
+        world: &mut World,
+        wallet: WalletId,
+        amount: u64,
+        old: Option<Key>,
+    ) {
         let kind = Kind::Hold { expires_in_ms: self.dice.scale(1..20_000) };
-        let hold = self.new_transfer(world, wallet, kind, amount);
+        let mut hold = self.new_transfer(world, wallet, kind, amount);
+        if let Some(old) = old {
+            hold = hold.taking_over(old, self.dice.chance(0.6));
+        }
         let mut at = world.now + self.dice.scale(MS..SECOND);
         for _ in 0..self.dice.within(0..5) {
             at += self.dice.scale(1..8 * world.shape.latency);
@@ -27,6 +37,10 @@ impl Workload {
     pub(super) fn use_hold(&mut self, world: &mut World, hold: Transfer) {
         let (id, tier) = (hold.id, self.tier());
         let shard = world.shard_of(id.wallet);
+        if self.takeovers && self.dice.chance(0.35) {
+            let amount = self.dice.within(1..2 * hold.amount.0 + 1);
+            return self.authorize(world, id.wallet, amount, Some(id.key));
+        }
         match self.dice.within(0..6) {
             0 => self.ask(world, shard, Request::Void(id), Purpose::Errand),
             1 => {

@@ -125,6 +125,8 @@ pub struct Workload {
     pub dated: bool,
     /// Whether some transfers are cancelled.
     pub cancels: bool,
+    /// Whether some holds are taken over.
+    pub takeovers: bool,
     /// Whether some wallets' feeds are followed.
     pub streams: bool,
     /// Whether each act is followed by the read of a statement.
@@ -161,6 +163,7 @@ impl Workload {
             history: Vec::new(),
             dated: false,
             cancels: false,
+            takeovers: false,
             streams: false,
             statements: false,
             assets: Vec::new(),
@@ -336,7 +339,7 @@ impl Workload {
                 self.send_new(world, actor, Kind::Issue, amount, tier);
             }
             Act::Redeem => self.send_new(world, actor, Kind::Redemption, amount.div_ceil(4), tier),
-            Act::Hold => self.authorize(world, actor, amount.div_ceil(2)),
+            Act::Hold => self.authorize(world, actor, amount.div_ceil(2), None),
             Act::Freeze => self.freeze_payee(world, actor, amount),
             Act::Refund => self.pay_and_refund(world, actor, amount.div_ceil(2), recent),
             Act::Resend => {

@@ -72,6 +72,9 @@ pub mod transfer {
         /// The key of the hold that it captures, and whether the rest is kept.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         captures: Option<(String, bool)>,
+        /// The key of the hold that it takes over, and whether it may grow.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        takes_over: Option<(String, bool)>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         asset: Option<Asset>,
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -94,6 +97,7 @@ pub mod transfer {
                 None
             },
             captures: transfer.capture().map(|it| (it.hold.to_string(), it.keep)),
+            takes_over: transfer.takeover().map(|it| (it.hold.key.to_string(), it.may_grow)),
             asset: transfer.asset().named(),
             refund_of: transfer.refund_of().map(ToString::to_string),
         }
@@ -111,12 +115,19 @@ pub mod transfer {
             leg,
             expires_in_ms,
             captures,
+            takes_over,
             asset,
             refund_of,
         } = Spelt::deserialize(from)?;
         let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
         let transfer = if let Some(expires_in_ms) = expires_in_ms {
-            Transfer::new(id, Kind::Hold { expires_in_ms }, amount)
+            let hold = Transfer::new(id, Kind::Hold { expires_in_ms }, amount);
+            match takes_over {
+                Some((key, grows)) => {
+                    hold.taking_over(key.parse().map_err(D::Error::custom)?, grows)
+                }
+                None => hold,
+            }
         } else if legs.is_empty() {
             Transfer::new(id, kind, amount)
         } else {
