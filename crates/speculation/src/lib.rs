@@ -359,8 +359,7 @@ impl Speculation {
     pub fn close(&mut self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
         let closable = self.is_closable(books, others, id);
         if closable {
-            let lots =
-                self.overlays.get(id).map(|overlay| Vec::from_iter(overlay.lots.iter().copied()));
+            let lots = self.overlays.get(id).map(|overlay| Vec::from_iter(overlay.lots.iter()));
             lots.into_iter().flatten().for_each(|lot| self.withdraw_lot(books, lot));
             self.closing.insert(id);
             self.effects.ops.push(Op::Close(id));

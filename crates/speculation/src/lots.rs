@@ -19,7 +19,7 @@ use tollgate_ledger::{
 
 use crate::{
     Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation, Standing,
-    overlay::{Chain, DEPENDS_ON_MAX},
+    overlay::{Chain, DEPENDS_ON_MAX, WalletOverlay},
 };
 
 /// The most expiries in one step.
@@ -95,7 +95,7 @@ impl Speculation {
     /// The transfers behind a wallet's unspent lots, or some of them if there are very many.
     pub fn lots_of(&self, wallet: WalletId) -> Vec<TransferId> {
         let lots = self.overlays.get(wallet).into_iter().flat_map(|overlay| overlay.lots.iter());
-        lots.take(DEPENDS_ON_MAX).map(|lot| self.lots[lot].transfer.id.clone()).collect()
+        lots.take(DEPENDS_ON_MAX).map(|lot| self.lots[&lot].transfer.id.clone()).collect()
     }
 
     /// What each other shard has offered to a wallet, and is not shown.
@@ -103,22 +103,22 @@ impl Speculation {
         self.unshown.of(wallet)
     }
 
-    /// Whether a lot is likely to become final. What spends any other would most likely be reverted.
-    pub(crate) fn is_sound(
+    /// A wallet's lots that are likely to become final. What spends any other would most likely be reverted.
+    pub(crate) fn sound_lots(
         &self,
         now: Instant,
         books: &Books,
         others: &impl OtherShards,
-        id: LotId,
-    ) -> bool {
-        self.is_fresh(now, self.lots[&id].since)
-            && (id.source == books.shard() || others.is_linked(id.source))
+        overlay: &WalletOverlay,
+    ) -> impl Iterator<Item = LotId> {
+        let is_linked = |source| source == books.shard() || others.is_linked(source);
+        overlay.lots.sound(self.fresh_from(now), is_linked)
     }
 
-    /// Whether value that has been pending since then may still be spent.
-    pub(crate) fn is_fresh(&self, now: Instant, since: Instant) -> bool {
-        now - since <= Duration::from_millis(self.limits.caps.age_ms)
-            || planted::bug("stale-lots-go-instant")
+    /// Value that has been pending since before this may no longer be spent.
+    pub(crate) fn fresh_from(&self, now: Instant) -> Option<Instant> {
+        now.checked_sub(Duration::from_millis(self.limits.caps.age_ms))
+            .filter(|_| !planted::bug("stale-lots-go-instant"))
     }
 
     /// How many debits are dependent.
@@ -277,7 +277,7 @@ impl Speculation {
         let lot = self.lots.get_mut(&id).expect("a draw does not outlive its lot");
         lot.unspent += part;
         self.overlays.change(lot.payee, |overlay| {
-            overlay.lots.insert(id);
+            overlay.lots.insert(id, lot.since);
             overlay.pending += part;
         });
     }
@@ -294,7 +294,7 @@ impl Speculation {
                 overlay.pending -= *part;
                 overlay.drawn += *part;
                 if lot.unspent == Pending::default() {
-                    overlay.lots.remove(id);
+                    overlay.lots.remove(*id, lot.since);
                 }
             }
         });
@@ -317,7 +317,7 @@ impl Speculation {
         }
         if lot.unspent != Pending::default() {
             self.overlays.change(lot.payee, |overlay| {
-                overlay.lots.remove(&id);
+                overlay.lots.remove(id, lot.since);
                 overlay.pending -= lot.unspent;
             });
         }

@@ -331,7 +331,7 @@ impl Speculation {
         let releasing = saturated(overlay.releasing.get());
         let proposed = (overlay.ahead(balance) - overlay.reserved - unpromised).beyond(releasing);
         let credits = self.overlays.credits(overlay).filter(|_| !proposed.is_zero());
-        let lots = overlay.lots.iter().map(|lot| &self.lots[lot].transfer.id);
+        let lots = overlay.lots.iter().map(|lot| &self.lots[&lot].transfer.id);
         View {
             reserved: balance - unpromised,
             pending: Pending(Amount(proposed.0.saturating_add(overlay.pending.0.0))),

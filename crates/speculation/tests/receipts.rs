@@ -7,7 +7,7 @@ use tollgate_ledger::{
     Acceptance, Amount, Archive, Attempt, Books, Capture, Head, Kind, Leg, MemoryArchive, Op,
     Receipt, ShardId, TokenId, Transfer,
 };
-use tollgate_speculation::{Limits, Mode, Obstacle, Offer, OtherShards, Speculation, Verdict};
+use tollgate_speculation::{Cap, Limits, Mode, Obstacle, Offer, OtherShards, Speculation, Verdict};
 
 /// Shard 0 of two, with the wallets 2 and 4.
 fn shard() -> (Books, Speculation) {
@@ -32,7 +32,9 @@ fn first_receipt(transfer: Transfer, attempt: Option<Attempt>) -> Receipt {
     Receipt { head: Head::default().then(&transfer, None), transfer, attempt, returned: None }
 }
 
-/// Every other shard is linked, and has room.
+const CUT_OFF: ShardId = 2;
+
+/// Every other shard has room, and all but one are linked.
 struct Linked;
 
 impl OtherShards for Linked {
@@ -44,8 +46,8 @@ impl OtherShards for Linked {
         Amount(100)
     }
 
-    fn is_linked(&self, _: ShardId) -> bool {
-        true
+    fn is_linked(&self, shard: ShardId) -> bool {
+        shard != CUT_OFF
     }
 
     fn reported(&self, _: ShardId) -> u64 {
@@ -234,5 +236,41 @@ fn a_payment_is_not_short_of_money_whose_hold_has_expired() {
         let verdict =
             speculation.submit(now, &books, &Linked, &payment("2:c", "1", 5), Mode::default());
         assert_eq!(verdict, Verdict::Blocked(obstacle));
+    }
+}
+
+/// A hundred payments are timed, and only the best of many tries counts, so a busy machine does no harm.
+#[test]
+fn lots_that_cannot_be_spent_do_not_slow_their_wallets_payments() {
+    let (books, start) = (shard().0, Instant::now());
+    let now = start + Duration::from_secs(1);
+    let instant = Mode { instant: true, ..Mode::default() };
+    let cost = |count: u64, source, since| {
+        let mut speculation = speculation();
+        let mut show = |source, number, since| {
+            let transfer = payment(&format!("1:{number}"), "2", 1);
+            let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
+            speculation.show(since, &books, source, offer);
+        };
+        (2..2 + count).for_each(|number| show(source, number, since));
+        [(1, 1), (1, 30_000), (3, 30_001)]
+            .into_iter()
+            .for_each(|(source, number)| show(source, number, now));
+        let mut pay = |amount| {
+            speculation.submit(now, &books, &Linked, &payment("2:a", "4", amount), instant)
+        };
+        let time = |_| {
+            let began = Instant::now();
+            (0..100).for_each(|_| assert_eq!(pay(4), Verdict::Capped(Cap::Age)));
+            began.elapsed()
+        };
+        let best = (0..30).map(time).min().unwrap();
+        let sound = ["1:1", "1:30000", "1:30001"].map(|id| id.parse().unwrap());
+        assert_eq!(pay(3), Verdict::Tentative(sound.into()));
+        best
+    };
+    for (source, since) in [(1, start), (CUT_OFF, now)] {
+        let (few, many) = (cost(10, source, since), cost(20_000, source, since));
+        assert!(many < 30 * few, "{many:?} against {few:?}, with lots from shard {source}");
     }
 }
