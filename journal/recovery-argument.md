@@ -159,7 +159,7 @@ But S must be sure that W has not served on those logs since they went back. So 
 - A majority of the logs are sound, and end within what their leader was known to have written. That exposes a replaced leader which has outlived the rollback and led on.
 
 If either check fails, S waits for W's leader. So it also waits for logs that have gone back past those eight leaders, which is [an open bug](bugs/bug-278-rollback-past-the-lineage.md).
-Of a commit that S knows only through a third shard, it may keep just one leader, which is [another](bugs/bug-303-lineage-through-a-third-shard.md).
+From version 18 a third shard [passes those leaders on](bugs/bug-303-lineage-through-a-third-shard.md) with the commit, for up to 64 shards in a frame. S then concludes what it would have if W had told it. Otherwise it keeps just one leader.
 
 ### Why it asks twice
 

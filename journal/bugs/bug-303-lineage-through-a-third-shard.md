@@ -1,5 +1,7 @@
 # Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open)
 
+**This is open** for more than 66 shards, and [otherwise fixed](#the-fix) from version 18.
+
 **How it showed.** In the second reading of [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md), and then in a story. Alice's shard holds an election, pays Bob, and holds another. Bob pays Carol.
 Every volume of Alice's shard goes back past the first election, and Carol's shard reboots. It waits until her true volumes return. No path is broken, nothing is lost, and no answer is wrong.
 [Bug 281](bug-281-money-that-was-passed-on.md) had listed that wait as a cost.
@@ -14,7 +16,7 @@ With the fix Carol and Dave both redeemed them, and without it Carol's shard wai
 The reading found no other fault. A lineage is replaced only by one of a later term, and a shard takes none while it reconciles.
 By arithmetic, 1,024 shards would have added up to 250 KiB to the first receipts on each link. That fits a frame and the log, but is about five times as much as before.
 
-**Tests.** `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` is expected to fail. `it_must_do_so_if_it_has_paid_that_money_to_a_fourth` fails with the fix.
+**Tests.** `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` was expected to fail. `it_must_do_so_if_it_has_paid_that_money_to_a_fourth` failed with that fix.
 
 **The removed test.** `110d0b0` removed `the_lineage_of_a_leader_that_a_third_shard_has_named_is_completed_only_by_its_own`, and put nothing in its place.
 The fix had removed its rule, but no other test of the books showed that a namesake cannot replace a lineage. It is back as it was.
@@ -28,4 +30,10 @@ Both stories above passed.
 
 **Cost.** About 100 bytes for each third shard, in a link's first receipts and after that shard's elections. A frame has at most 64 lineages, so with more than 66 shards the wait can remain, as it does for records that were made before version 18.
 
-**Why it was undone.** An independent tester (a model) rebooted the fourth shard too, so that it had no leader. Of 100 issued, 160 were redeemed, in two runs of two. The cause is the older [bug 438](bug-438-leaderless-payee-hid-a-second-history.md), which this wait had covered in that case. The first story is expected to fail again.
+**Why it was undone.** An independent tester (a model) rebooted the fourth shard too, so that it had no leader. Of 100 issued, 160 were redeemed, in two runs of two. The cause is the older [bug 438](bug-438-leaderless-payee-hid-a-second-history.md), which this wait had covered in that case.
+
+## The fix
+
+Bug 438 is now fixed, so the second attempt is back unchanged, at the same cost. The tester's script, which had paid twice with it, no longer does.
+
+**Tests.** The first story is an ordinary test. `a_leaderless_fourth_hides_nothing_after_a_further_election` is the tester's case. `however_many_shards_there_are` shows that a frame leaves out the 65th lineage, and is expected to fail.

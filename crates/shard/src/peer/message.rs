@@ -134,6 +134,8 @@ pub(crate) enum WitnessItem {
     RenewBefore(Term),
     /// From version 18, the answer to that: the term of the receiver's that the sender's books record.
     Recorded(Term),
+    /// From version 18, just before `Sources`: the lineages of the leaders that it names.
+    Ancestry(Vec<(ShardId, Vec<Stretch>)>),
 }
 
 /// What leader balancing and the moving of seats need to know.

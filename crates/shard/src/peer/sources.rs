@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use tollgate_ledger::{Books, Commit, Op, ShardId};
+use tollgate_ledger::{Books, Commit, Op, ShardId, VERSION_18};
 
 use super::{commits::Commits, message::WitnessItem, record::Record};
 
@@ -16,6 +16,19 @@ pub(super) type Version = u64;
 
 /// All rows are looked at only if there has been a change for every so many of them.
 const ROWS_PER_CHANGE: usize = 4;
+
+/// The most lineages in a frame. Every link begins with them, so a large cluster cannot afford them all.
+const LINEAGES_MAX: usize = 64;
+
+/// The earlier leaders of the shards that an item names. By those, the receiver can tell if their logs have only gone back.
+pub(super) fn ancestry(books: &Books, item: &WitnessItem) -> Option<WitnessItem> {
+    let WitnessItem::Sources(records) = item else { return None };
+    let lineages = records.iter().map(|&(shard, _)| (shard, books.lineage_of(shard)));
+    let lineages = lineages.filter(|(_, it)| it.len() > 1 && books.version() >= VERSION_18);
+    let lineages =
+        Vec::from_iter(lineages.take(LINEAGES_MAX).map(|(shard, it)| (shard, it.to_vec())));
+    (!lineages.is_empty()).then_some(WitnessItem::Ancestry(lineages))
+}
 
 pub(super) struct Sources {
     own: ShardId,
@@ -150,7 +163,7 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{MemoryArchive, Stretch};
+    use tollgate_ledger::{MemoryArchive, Stage, Stretch};
 
     use super::*;
 
@@ -184,7 +197,8 @@ mod tests {
                         }),
                         WitnessItem::Lineage(_)
                         | WitnessItem::RenewBefore(_)
-                        | WitnessItem::Recorded(_) => panic!("{item:?}"),
+                        | WitnessItem::Recorded(_)
+                        | WitnessItem::Ancestry(_) => panic!("{item:?}"),
                     }
                 }
                 for third in (1..SHARDS).filter(|&third| third != to) {
@@ -193,6 +207,32 @@ mod tests {
                 }
             }
         }
+    }
+
+    fn pass_on_every_lineage(shards: ShardId) {
+        let (mut books, mut archive) = (Books::new(0, shards), MemoryArchive::default());
+        let lineage = [(2, None), (1, Some(5))].map(|(term, end)| Stretch { term, nonce: 7, end });
+        let records =
+            (2..shards).flat_map(|it| [Op::Witness(it, 2, 9), Op::Lineage(it, lineage.to_vec())]);
+        for op in [Op::Upgrade(Stage::at(VERSION_18))].into_iter().chain(records) {
+            books.apply(&op, 0, &mut archive).unwrap();
+        }
+        let items = Sources::new(&books).tell(&books, 1, &mut 0);
+        let item = items.iter().flatten().find_map(|it| ancestry(&books, it));
+        let Some(WitnessItem::Ancestry(told)) = item else { panic!("{item:?}") };
+        assert_eq!((2..shards).find(|&it| !told.contains(&(it, lineage.to_vec()))), None);
+    }
+
+    #[test]
+    fn a_link_begins_with_the_lineage_of_every_third_shard() {
+        pass_on_every_lineage(66);
+    }
+
+    /// What is open of bug 303.
+    #[test]
+    #[should_panic(expected = "left: Some(66)")]
+    fn however_many_shards_there_are() {
+        pass_on_every_lineage(67);
     }
 
     #[test]

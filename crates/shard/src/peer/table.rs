@@ -16,7 +16,7 @@ use super::{
     message::{ChannelItem, ControlItem, Item, OfferItem, WitnessItem},
     offers::AllowancePool,
     pacer::Pacer,
-    sources::Sources,
+    sources::{Sources, ancestry},
 };
 use crate::{Context, Sharing, request::peers_paid};
 
@@ -207,6 +207,12 @@ impl Peers {
             WitnessItem::Advances(commits) => {
                 self.sources.take_all(&commits).into_iter().for_each(propose)
             }
+            WitnessItem::Ancestry(lineages) => {
+                for (shard, lineage) in lineages {
+                    let Some(source) = self.all.get_mut(usize::from(shard)) else { continue };
+                    source.witness.take_relayed_lineage(lineage);
+                }
+            }
             WitnessItem::Sources(records) => {
                 for (shard, told) in records.into_iter().filter(|&(shard, _)| shard != self.own) {
                     let Some(source) = self.all.get_mut(usize::from(shard)) else { continue };
@@ -293,7 +299,12 @@ impl Peers {
         let items = &mut frame.items;
         if items.iter().any(|item| matches!(item, Item::Channel(ChannelItem::Receipt(..)))) {
             let sources = self.sources.tell(cx.books, shard, &mut peer.sources_told);
-            sources.into_iter().flatten().for_each(|item| items.insert(0, item.into()));
+            let ancestry = sources.iter().flatten().find_map(|it| ancestry(cx.books, it));
+            sources
+                .into_iter()
+                .flatten()
+                .chain(ancestry)
+                .for_each(|item| items.insert(0, item.into()));
         }
         items.extend(peer.seats.take_owed_strain(strain).map(Item::from));
         items.extend(peer.channel.take_owed_report(cx.books.channel(shard)).map(Item::from));

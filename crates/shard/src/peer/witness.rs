@@ -18,6 +18,8 @@ pub(super) struct Witness {
     heard: Record,
     /// Its latest leader on a third shard's word. The commits are in [`sources`](super::sources).
     relayed_leader: (Term, Nonce),
+    /// The lineage of the leader that a third shard is about to name.
+    relayed_lineage: Option<Vec<Stretch>>,
 }
 
 impl Witness {
@@ -28,6 +30,7 @@ impl Witness {
             renew_before: None,
             heard: Record::default(),
             relayed_leader: (0, 0),
+            relayed_lineage: None,
         }
     }
 
@@ -43,6 +46,10 @@ impl Witness {
 
     pub fn take_lineage(&mut self, lineage: Vec<Stretch>) {
         self.lineage = Some(lineage);
+    }
+
+    pub fn take_relayed_lineage(&mut self, lineage: Vec<Stretch>) {
+        self.relayed_lineage = Some(lineage);
     }
 
     pub fn renew_before(&mut self, term: Term) {
@@ -75,12 +82,14 @@ impl Witness {
         books: &Books,
         (term, nonce): (Term, Nonce),
     ) -> Option<Op> {
+        let relayed = self.relayed_lineage.take();
         if term <= self.relayed_leader.0.max(books.last_leader_of(self.shard).0) {
             return None;
         }
         self.relayed_leader = (term, nonce);
         let latest = Stretch { term, nonce, end: None };
-        let lineage = self.lineage.take_if(|it| it.first() == Some(&latest));
+        let relayed = relayed.filter(|it| it.first() == Some(&latest));
+        let lineage = self.lineage.take_if(|it| it.first() == Some(&latest)).or(relayed);
         Some(Op::Lineage(self.shard, lineage.unwrap_or_else(|| vec![latest])))
     }
 

@@ -270,9 +270,8 @@ fn nor_if_it_keeps_ahead_of_both_questions() {
     ));
 }
 
-/// Bug 303, which is open. Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
+/// Bug 303. Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
 #[test]
-#[should_panic(expected = "at `redeem carol 81`\n  left: \"no answer\"")]
 fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to() {
     let swap = all("swap", &["alice"]);
     after_alice_has_paid_bob(&format!(
@@ -293,7 +292,7 @@ fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_
     ));
 }
 
-/// The same, but Alice has meanwhile paid the money to Dave in another history. The fix of bug 303 let Carol redeem it too.
+/// The same, but Alice has meanwhile paid the money to Dave in another history. The first fix of bug 303 let Carol redeem it too.
 #[test]
 fn it_must_do_so_if_it_has_paid_that_money_to_a_fourth() {
     let (swap, save) = (all("swap", &["alice", "bob", "carol"]), all("save", &["alice"]));
