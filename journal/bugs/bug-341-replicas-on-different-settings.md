@@ -51,4 +51,12 @@ Under the simulator's fuzzer (`100 --count 500 --fuzz`), a replica started on bo
 
 **Test.** `it_stops_before_settings_that_cannot_be_read`.
 
-**Open.** An independent tester (a model) found that no retention beats any in a tie, although some shards may have begun it by then. Those go on refusing undated keys, while `set` shows no retention. No fix has been tried. `a_tie_drops_no_retention` is expected to fail.
+## A tie dropped a retention
+
+An independent tester (a model) found that no retention beat any in a tie, although some shards may have begun it by then. Those went on refusing undated keys, while the others took them and `set` showed no retention.
+
+Such a tie now gives the longest retention, 1,000,000 hours. Every shard then demands dated keys, and none forgets. Letting the given retention win would have brought it back after an edit that removed it. Asking whether any shard has begun would race with one that is about to.
+
+**Cost.** Keys must be dated from then on, even if no shard had begun. One of the two edits asked for that.
+
+**Tests.** `a_tie_drops_no_retention` and `nor_does_it_bring_a_short_one_back`.

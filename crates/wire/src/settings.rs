@@ -112,6 +112,8 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The longest retention, which is 114 years.
+    pub const RETENTION_HOURS_MAX: f64 = 1e6;
     /// The names of the settings that an earlier release had and this one lacks. Its cluster files and
     /// logs list every setting, so a name that is removed above must be added here, to be passed over.
     pub const RETIRED: &[&str] = &[];
@@ -297,7 +299,8 @@ impl Settings {
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
             (
-                self.retention_hours.is_none_or(|hours| hours > 0.0 && hours <= 1e6),
+                self.retention_hours
+                    .is_none_or(|hours| hours > 0.0 && hours <= Self::RETENTION_HOURS_MAX),
                 "retention_hours must be above 0, and at most 1000000",
             ),
             (self.turn_gap_us <= 5_000, "turn_gap_us must be at most 5000"),

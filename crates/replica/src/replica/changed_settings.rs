@@ -101,7 +101,6 @@ fn two_files_with_one_revision_end_as_the_one_that_keeps_more() {
 
 /// Bug 341. A shard may have begun the retention before the tie is noticed, and cannot end it.
 #[test]
-#[should_panic(expected = "the retention was dropped")]
 fn a_tie_drops_no_retention() {
     let mut without = Cluster::clone(Shard::new(0).replicas[0].cluster());
     (without.revision, without.settings.retention_hours) = (2, None);
@@ -109,4 +108,26 @@ fn a_tie_drops_no_retention() {
     with.settings.retention_hours = Some(24.0);
     let next = with.with_tie_broken(&without).unwrap();
     assert!(next.settings.retention_hours.is_some(), "the retention was dropped");
+    assert_eq!(without.with_tie_broken(&with), Some(next));
+}
+
+/// The file without one may be the later edit, which removed it.
+#[test]
+fn nor_does_it_bring_a_short_one_back() {
+    let (day, month) = (Some(24.0), Some(720.0));
+    for hours in [[None, day, day], [day, None, None], [None, None, day], [day, month, None]] {
+        let mut shard = Shard::new(0);
+        let (mut file, now) = (Cluster::clone(shard.replicas[0].cluster()), shard.now());
+        file.revision += 1;
+        for (replica, hours) in shard.replicas.iter_mut().zip(hours) {
+            file.settings.retention_hours = hours;
+            assert!(replica.handle_cluster(now, &file));
+        }
+        shard.pass(10_000);
+        for replica in &shard.replicas {
+            assert_eq!(replica.cluster(), shard.replicas[0].cluster());
+            assert_eq!(replica.settings().retention_hours, Some(Settings::RETENTION_HOURS_MAX));
+            assert_eq!(replica.books().horizon().at_ms(), 1, "it bars undated keys, and no others");
+        }
+    }
 }

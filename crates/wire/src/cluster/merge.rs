@@ -22,6 +22,7 @@
 use std::collections::BTreeSet;
 
 use super::{BadCluster, Cluster, Machine, Node};
+use crate::Settings;
 
 /// The host of a removed machine that a seat still names. No name under `invalid` resolves (RFC 6761).
 const REMOVED_HOST: &str = "removed.invalid";
@@ -171,7 +172,8 @@ impl Cluster {
     /// If a peer's copy has other settings under the same revision, the next revision, which ends that.
     ///
     /// Nothing tells which settings are the later. Those win that keep more history, or else are
-    /// `strict`, and every replica picks the same.
+    /// `strict`, and every replica picks the same. If only one copy has a retention, a shard may have
+    /// begun it, which cannot be undone. The result then has the longest, under which nothing is forgotten.
     pub fn with_tie_broken(&self, other: &Self) -> Option<Self> {
         if self.revision != other.revision || !self.may_be_tied() || self.settings == other.settings
         {
@@ -181,7 +183,10 @@ impl Cluster {
             let hours = it.settings.retention_hours.unwrap_or(f64::INFINITY);
             (hours.to_bits(), it.settings.strict, it.settings.to_stored())
         };
-        let settings = std::cmp::max_by_key(self, other, rank).settings.clone();
+        let mut settings = std::cmp::max_by_key(self, other, rank).settings.clone();
+        if self.settings.retention_hours.xor(other.settings.retention_hours).is_some() {
+            settings.retention_hours = Some(Settings::RETENTION_HOURS_MAX);
+        }
         Some(Self { revision: self.revision.checked_add(1)?, settings, ..self.clone() })
     }
 
