@@ -60,3 +60,5 @@ Such a tie now gives the longest retention, 1,000,000 hours. Every shard then de
 **Cost.** Keys must be dated from then on, even if no shard had begun. One of the two edits asked for that.
 
 **Tests.** `a_tie_drops_no_retention` and `nor_does_it_bring_a_short_one_back`.
+
+**Open: three different edits with one revision.** That test first had such a case, which failed. The two that meet first make the next revision, and the third takes that for an operator's, even if its own retention is longer. No fix has been built. Marking such a revision needs a field that `288e0d4b` refuses, and so would miss the ties that an upgrade finds. `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first` is expected to fail.

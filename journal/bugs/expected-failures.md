@@ -30,3 +30,4 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payroll pays twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_paid_rows_corrected_payer_pays_only_when_told_to`, `until_finalizing_a_payrolls_hold_has_the_reference_of_version_17` |
 | [Only the leader checks the limit of a first refund](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_first_refund_above_its_payment` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
+| [A tie of three edits shortens a retention](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 341](bug-341-replicas-on-different-settings.md) | `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first` |
