@@ -6,6 +6,8 @@
 
 **Cause.** The gateway names the leader that it knows as it writes the response. It had heard of a new one just after that answer had come.
 
-**Fix.** A tentative answer gets no hint if the leader that the gateway knows is of another term. Other answers have no term, and in the same race still name the successor.
+**Fix.** The client counts how often it has lost each shard's leader. The gateway reads that count before it sends a request, and gives no hint if it has changed by the response. That replaced a first fix, which compared terms, and so covered only tentative answers.
 
-**Test.** The rule `hints_name_the_leader`. No test stages the race. `nothing_goes_to_a_leader_whose_successor_a_sibling_has_found` checks only that a past term has no leader.
+**Cost.** A request that spans a change of leader gets no hint, even if the successor answered it. The next request gets one.
+
+**Tests.** `a_hint_never_names_the_successor_of_the_leader_that_answered` holds a response back while the leader changes. The rule `hints_name_the_leader` checks real clusters.

@@ -28,6 +28,8 @@ const DESCRIBE: Tag = Tag::MAX;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Standing {
     pub leader: Option<Sighting>,
+    /// How often a leader has been lost or replaced.
+    pub leaders_lost: u64,
     pub is_reachable: bool,
 }
 
@@ -57,7 +59,7 @@ impl Shard {
         if options.circuit_breaker {
             router = router.with_circuit_breaker(now);
         }
-        let last_standing = Standing { leader: None, is_reachable: true };
+        let last_standing = Standing { leader: None, leaders_lost: 0, is_reachable: true };
         Self {
             id,
             seats,
@@ -144,8 +146,10 @@ impl Shard {
             pool.send(now, Node { shard: self.id, seat }, call);
             None
         });
-        let standing =
-            Standing { leader: self.router.sighting(), is_reachable: self.router.is_reachable() };
+        let (leader, last) = (self.router.sighting(), self.last_standing);
+        let leaders_lost =
+            last.leaders_lost + u64::from(last.leader.is_some() && last.leader != leader);
+        let standing = Standing { leader, leaders_lost, is_reachable: self.router.is_reachable() };
         if std::mem::replace(&mut self.last_standing, standing) != standing {
             self.standing.send_replace(standing);
         }

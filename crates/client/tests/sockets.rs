@@ -2,27 +2,24 @@
 //! the audit meet books that no real cluster would keep.
 
 use std::{
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
+use scripted::{HURRIED, Script, cluster, listen};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     sync::watch,
 };
 use tollgate_client::{Audit, Client, ErrorKind, Options};
 use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{
-    BATCH_MAX, Balance, Call, Cluster, InstantDebit, LeaderStatus, Leadership, Lot, Machine, Node,
-    PendingCut, Placement, Refusal, ReplicaStatus, Reply, Request, Response, Role, Settings, Shard,
-    frame::{self, Accepted, CALL_BYTES_MAX, ClientFrame, Hello, ServerFrame, Welcome},
+    BATCH_MAX, Balance, Cluster, InstantDebit, LeaderStatus, Leadership, Lot, Machine, Node,
+    PendingCut, Refusal, Reply, Request, frame::Accepted,
 };
 
-type Script = Arc<dyn Fn(Request) -> Result<Reply, Refusal> + Send + Sync>;
-
-/// The last shard that any replica here was told to hurry towards.
-static HURRIED: LazyLock<watch::Sender<Option<u16>>> = LazyLock::new(Default::default);
+mod scripted;
 
 /// Starts a replica that believes `leader` leads, and gives its port.
 async fn replica(
@@ -40,65 +37,10 @@ async fn replica(
     listen(welcome, script).await
 }
 
-async fn listen(welcome: Welcome, script: Script) -> u16 {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let port = listener.local_addr().unwrap().port();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            tokio::spawn(serve(socket, welcome.clone(), script.clone()));
-        }
-    });
-    port
-}
-
-async fn serve(mut socket: TcpStream, welcome: Welcome, script: Script) -> std::io::Result<()> {
-    socket.set_nodelay(true)?;
-    let (mut inbound, mut outbound, mut greeted) = (Vec::with_capacity(1 << 16), Vec::new(), false);
-    while socket.read_buf(&mut inbound).await? > 0 {
-        let mut rest = &inbound[..];
-        if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
-            greeted = true;
-            frame::encode(&welcome, &mut outbound);
-        }
-        while let Some(frame) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {
-            let ClientFrame::Call(stream, call) = frame else { continue };
-            match call {
-                Call::Request(request, asked) => {
-                    let response = Response { request, result: script(asked) };
-                    frame::encode(&ServerFrame::Response(stream, response), &mut outbound);
-                }
-                Call::Hurry(to) => _ = HURRIED.send_replace(Some(to)),
-                Call::Token(_) => {}
-            }
-        }
-        inbound.drain(..inbound.len() - rest.len());
-        socket.write_all(&std::mem::take(&mut outbound)).await?;
-    }
-    Ok(())
-}
-
 fn with_leader_moved_to(port: u16) -> Cluster {
     let mut cluster = cluster(&[&[DEAD, 2, 3]]);
     cluster.move_seat(tollgate_wire::Node { shard: 0, seat: 0 }, "here", port, &[0; 32]);
     cluster
-}
-
-/// A cluster whose shards' seats are at these ports.
-fn cluster(shards: &[&[u16]]) -> Cluster {
-    let seat = |&port: &u16| Placement::first("here", port);
-    let (name, host, zone) = ("here".into(), "127.0.0.1".into(), "a".into());
-    Cluster {
-        id: "test".into(),
-        revision: 1,
-        dev: true,
-        root_token_hash: None,
-        restored_from: None,
-        first_version: None,
-        machine_versions: Default::default(),
-        settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
-        machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
-        shards: shards.iter().map(|ports| Shard::new(ports.iter().map(seat).collect())).collect(),
-    }
 }
 
 /// A port that nobody listens on.
@@ -188,8 +130,7 @@ async fn nothing_goes_to_a_leader_whose_successor_a_sibling_has_found() {
     leader.send_replace(1);
     pay(&first.sibling().unwrap()).await.unwrap();
     pay(&first).await.expect("it went to the former leader");
-    let leaders = [1, 2].map(|term| first.leader_in(0, Some(term)).map(|it| it.seat));
-    assert_eq!(leaders, [None, Some(1)]);
+    assert_eq!((first.leaders_lost(0), first.leader(0).map(|it| it.seat)), (1, Some(1)));
 }
 
 #[tokio::test]
@@ -357,28 +298,10 @@ impl Books {
 
     fn reply(self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
-            Request::Status => Reply::Status(Box::new(ReplicaStatus {
-                versions: Default::default(),
-                trouble: None,
-                silent: Vec::new(),
-                settings: Default::default(),
-                overridden: Vec::new(),
-                node: Node { shard: 0, seat: 0 },
-                role: Role::Leader,
-                leadership: Leadership::default(),
-                last_index: 0,
-                applied_index: 0,
-                last_event: 0,
-                last_event_leader: (0, 0),
-                wallets: 0,
-                holds: 0,
-                checkpoint: 6,
-                diverged: false,
-                keeps_mark: true,
-                is_reconciled: true,
-                leader: Some(LeaderStatus { halted: self.halted, ..LeaderStatus::default() }),
-                counters: Default::default(),
-            })),
+            Request::Status => Reply::Status(Box::new(scripted::status(LeaderStatus {
+                halted: self.halted,
+                ..LeaderStatus::default()
+            }))),
             Request::Checkpoint(number) => Reply::Cut(
                 Box::new(Cut {
                     version: tollgate_ledger::FIRST_VERSION,

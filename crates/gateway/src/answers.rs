@@ -16,7 +16,6 @@ use std::{
 use serde::Serialize;
 use smallvec::{SmallVec, smallvec};
 use tollgate_client::{Collector, Error, News};
-use tollgate_ledger::Term;
 
 use crate::{
     connections::lock,
@@ -33,7 +32,6 @@ struct State {
     /// In the order of arrival.
     json: Vec<u8>,
     places: SmallVec<[Place; 1]>,
-    term: Option<Term>,
 }
 
 #[derive(Clone)]
@@ -47,7 +45,7 @@ impl Answers {
     pub fn new(count: usize) -> Self {
         let (json, places) =
             (Vec::with_capacity(count * OUTCOME_BYTES), smallvec![Place::Empty(None); count]);
-        Self(Arc::new(Shared(Mutex::new(State { json, places, term: None }))))
+        Self(Arc::new(Shared(Mutex::new(State { json, places }))))
     }
 
     pub fn collector(&self) -> Arc<dyn Collector> {
@@ -69,11 +67,6 @@ impl Answers {
     /// Writes a payment's answer, whatever has arrived for it or still does.
     pub fn put(&self, place: usize, answer: &impl Serialize) {
         lock(&self.0.0).write(place, |json| json::append(json, answer));
-    }
-
-    /// The term of the leader that gave the last answer, if that was tentative.
-    pub fn term(&self) -> Option<Term> {
-        lock(&self.0.0).term
     }
 
     /// The answer to the only payment.
@@ -119,7 +112,6 @@ impl Collector for Shared {
         let waker = waker.take();
         match answer {
             Ok(news) => {
-                state.term = news.answer.seal.as_ref().map(|seal| seal.term);
                 state.write(place, |json| news::append(json, news));
             }
             Err(error) => state.places[place] = Place::Failed(error.into()),

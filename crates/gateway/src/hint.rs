@@ -6,12 +6,11 @@ use axum::{
     http::{HeaderName, HeaderValue},
     response::{IntoResponse, Response},
 };
-use serde::Serialize;
 use tollgate_client::Client;
-use tollgate_ledger::{Term, WalletId};
+use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cluster, Hint, Node};
 
-use crate::{connections::lock, json::Json};
+use crate::connections::lock;
 
 const HEADER: HeaderName = HeaderName::from_static(Hint::HEADER);
 
@@ -29,30 +28,39 @@ impl Hints {
         Self((0..shards).map(|_| Mutex::default()).collect())
     }
 
-    /// An answer about one wallet, with the hint for that wallet's shard. Call it once the answer has
-    /// come, so that it names the leader who gave it.
-    pub fn add(&self, client: &Client, wallet: WalletId, answer: impl Serialize) -> Response {
-        self.add_to(client, wallet, None, Json(answer).into_response())
+    /// Call it before a request about `wallet` is sent.
+    pub fn begin(&self, client: &Client, wallet: WalletId) -> Asking<'_> {
+        let shard = client.shard_of(wallet);
+        Asking {
+            given: &self.0[usize::from(shard)],
+            shard,
+            leaders_lost: client.leaders_lost(shard),
+        }
     }
+}
 
-    /// The same for an answer that has been written. It gets none if the leader of its `term` has been replaced.
-    pub fn add_to(
-        &self,
-        client: &Client,
-        wallet: WalletId,
-        term: Option<Term>,
-        mut response: Response,
-    ) -> Response {
-        if let Some(hint) = self.hint(client, wallet, term) {
+/// A request that is under way. If the leader changes meanwhile, either may have answered, so it gets no hint.
+pub struct Asking<'a> {
+    given: &'a Mutex<Option<Given>>,
+    shard: ShardId,
+    leaders_lost: u64,
+}
+
+impl Asking<'_> {
+    /// The answer that the same `client` has got, with its hint.
+    pub fn respond(self, client: &Client, answer: impl IntoResponse) -> Response {
+        let mut response = answer.into_response();
+        if let Some(hint) = self.hint(client) {
             response.headers_mut().insert(HEADER, hint);
         }
         response
     }
 
-    fn hint(&self, client: &Client, wallet: WalletId, term: Option<Term>) -> Option<HeaderValue> {
-        let (cluster, shard) = (client.cluster(), client.shard_of(wallet));
-        let (leader, mut given) =
-            (client.leader_in(shard, term)?, lock(&self.0[usize::from(shard)]));
+    fn hint(&self, client: &Client) -> Option<HeaderValue> {
+        let (cluster, shard) = (client.cluster(), self.shard);
+        let leader =
+            client.leader(shard).filter(|_| client.leaders_lost(shard) == self.leaders_lost)?;
+        let mut given = lock(self.given);
         given.take_if(|it| it.leader != leader || !Arc::ptr_eq(&it.cluster, &cluster));
         if given.is_none() {
             let (gateway, shards) = (&cluster.machine_of(leader)?.gateway(), cluster.shard_count());
@@ -62,3 +70,6 @@ impl Hints {
         given.as_ref().map(|it| it.value.clone())
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -119,6 +119,12 @@ struct Gateway {
     shared: Arc<Shared>,
 }
 
+impl Gateway {
+    fn new(client: Client, shared: Arc<Shared>) -> Self {
+        Self { hints: Hints::new(client.shard_count()), own_client: OwnClient::new(client), shared }
+    }
+}
+
 impl Deref for Gateway {
     type Target = Shared;
 
@@ -148,6 +154,40 @@ struct Shared {
     stopping: CancellationToken,
 }
 
+impl Shared {
+    fn new(options: Options, connections_max: usize) -> anyhow::Result<Self> {
+        let certificates = options.certificates()?;
+        let Options { cluster, machine, .. } = options;
+        let client_options = tollgate_client::Options {
+            ca_file: certificates.as_ref().map(|it| it.ca.clone()),
+            deadline: DEADLINE,
+            circuit_breaker: true,
+            // It follows a transfer only so that a revert is committed and told.
+            follow_until: Tier::Fast,
+            ..Default::default()
+        };
+        let on_demand =
+            tollgate_client::Options { circuit_breaker: false, ..client_options.clone() };
+        let for_surveys = Client::new(cluster.clone(), on_demand)?;
+        Ok(Self {
+            is_open: cluster.root_token_hash.is_none(),
+            is_dev: cluster.dev,
+            client: Client::new(cluster, client_options)?,
+            certificates,
+            everywhere: Surveyor::new(for_surveys.clone(), None),
+            nearby: Surveyor::new(for_surveys, machine),
+            machines: machines::RecentLooks::new(options.no_gateways),
+            meters: Meters::new(),
+            budgets: Budgets::new(),
+            known_tokens: KnownTokens::default(),
+            cluster_json: ClusterJson::default(),
+            long_polls: Budget::new(connections_max / 5),
+            feeds: Feeds::default(),
+            stopping: CancellationToken::new(),
+        })
+    }
+}
+
 /// Serves until `shutdown`, and then until the requests in flight are answered.
 pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> {
     run_on_threads(1, options, shutdown).await
@@ -160,37 +200,10 @@ pub async fn run_on_threads(
     shutdown: impl Future,
 ) -> anyhow::Result<()> {
     options.check()?;
-    let certificates = options.certificates()?;
-    let (tls, ca_file) = certificates.as_ref().map(|it| (it.tls.clone(), it.ca.clone())).unzip();
-    let Options { cluster, watch, listen, machine, dev_control, .. } = options;
-    let is_dev = cluster.dev;
     let connections_max = listener::connections_allowed(options.connections_max);
-    let client_options = tollgate_client::Options {
-        ca_file,
-        deadline: DEADLINE,
-        circuit_breaker: true,
-        // It follows a transfer only so that a revert is committed and told.
-        follow_until: Tier::Fast,
-        ..Default::default()
-    };
-    let on_demand = tollgate_client::Options { circuit_breaker: false, ..client_options.clone() };
-    let for_surveys = Client::new(cluster.clone(), on_demand)?;
-    let shared = Arc::new(Shared {
-        is_open: cluster.root_token_hash.is_none(),
-        is_dev,
-        client: Client::new(cluster.clone(), client_options)?,
-        certificates,
-        everywhere: Surveyor::new(for_surveys.clone(), None),
-        nearby: Surveyor::new(for_surveys, machine),
-        machines: machines::RecentLooks::new(options.no_gateways),
-        meters: Meters::new(),
-        budgets: Budgets::new(),
-        known_tokens: KnownTokens::default(),
-        cluster_json: ClusterJson::default(),
-        long_polls: Budget::new(connections_max / 5),
-        feeds: Feeds::default(),
-        stopping: CancellationToken::new(),
-    });
+    let shared = Arc::new(Shared::new(options.clone(), connections_max)?);
+    let tls = shared.certificates.as_ref().map(|it| it.tls.clone());
+    let Options { watch, listen, dev_control, .. } = options;
     let (mut handlers, ended) = (Vec::new(), CancellationToken::new());
     let _end_threads = ended.clone().drop_guard();
     for number in 0..count {
@@ -201,9 +214,9 @@ pub async fn run_on_threads(
             let _there = runtime.enter();
             (runtime.clone(), shared.client.sibling()?)
         };
-        let (own_client, hints) = (OwnClient::new(client), Hints::new(cluster.shard_count()));
-        let gateway = Arc::new(Gateway { own_client, hints, shared: shared.clone() });
-        let (router, contract) = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
+        let gateway = Arc::new(Gateway::new(client, shared.clone()));
+        let (router, contract) =
+            routes::router(gateway.clone(), dev_control.filter(|_| shared.is_dev));
         handlers.push((runtime, Middleware { gateway, router, contract }));
     }
     let listener = listener::bind(listen)

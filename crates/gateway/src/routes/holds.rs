@@ -14,6 +14,7 @@ use crate::{
     api::{Code, Hold, HoldRequest, Problem, Text},
     extract::{Body, Caller, Path},
     idempotency::IdempotencyKey,
+    json::Json,
     submission::Submission,
 };
 
@@ -44,8 +45,9 @@ pub async fn authorize(
     let Submission { transfer, after, tier, .. } =
         Submission::new(request.into_transfer(header)?, Tier::Safe, false, after)?;
     let id = transfer.id.clone();
+    let asking = gateway.hints.begin(&client, id.wallet);
     match client.submit_after(transfer, tier, false, after).acknowledged().await {
-        Ok(outcome) => Ok(gateway.hints.add(&client, id.wallet, Hold::from(outcome))),
+        Ok(outcome) => Ok(asking.respond(&client, Json(Hold::from(outcome)))),
         Err(error) => Err(Problem::explained(&client, id, error).await),
     }
 }
@@ -61,8 +63,9 @@ pub async fn hold(
     Caller(client): Caller,
     Path(HoldPath { id: Text(id) }): Path<HoldPath>,
 ) -> Result<Response, Problem> {
+    let asking = gateway.hints.begin(&client, id.wallet);
     let outcome = client.hold(id.clone()).await.map_err(|error| problem(&id, error))?;
-    Ok(gateway.hints.add(&client, id.wallet, Hold::from(outcome)))
+    Ok(asking.respond(&client, Json(Hold::from(outcome))))
 }
 
 /// Void a hold
@@ -77,8 +80,9 @@ pub async fn void(
     Caller(client): Caller,
     Path(HoldPath { id: Text(id) }): Path<HoldPath>,
 ) -> Result<Response, Problem> {
+    let asking = gateway.hints.begin(&client, id.wallet);
     let outcome = client.void(id.clone()).await.map_err(|error| problem(&id, error))?;
-    Ok(gateway.hints.add(&client, id.wallet, Hold::from(outcome)))
+    Ok(asking.respond(&client, Json(Hold::from(outcome))))
 }
 
 fn problem(id: &TransferId, error: Error) -> Problem {

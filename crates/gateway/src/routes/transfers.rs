@@ -63,7 +63,7 @@ pub fn pay<'a>(
     let header = IdempotencyKey::parse(&head.headers)?;
     let payment = Submission::of_payment(decode_object(&json)?, header)?;
     let (arrived, asked, payer) = (Instant::now(), payment.tier, payment.transfer.id.wallet);
-    let answers = Answers::new(1);
+    let (answers, asking) = (Answers::new(1), gateway.hints.begin(&client, payer));
     let mut sent = payment.send_to(&client, &answers, 0);
     Ok(async move {
         if let Err(error) = sent.written(&client, &answers, 0).await {
@@ -71,12 +71,7 @@ pub fn pay<'a>(
         }
         drop(place);
         gateway.meters.time_transfer(asked, arrived.elapsed());
-        Ok(gateway.hints.add_to(
-            &client,
-            payer,
-            answers.term(),
-            json::response(answers.into_only()),
-        ))
+        Ok(asking.respond(&client, json::response(answers.into_only())))
     })
 }
 
@@ -199,10 +194,10 @@ async fn submit_safely(
     transfer: Transfer,
     after: Option<Vec<Text<PartId>>>,
 ) -> Result<Response, Problem> {
-    let wallet = transfer.id.wallet;
+    let asking = gateway.hints.begin(client, transfer.id.wallet);
     let outcome =
         Submission::new(transfer, Tier::Safe, true, after)?.send(client).answer(client).await?;
-    Ok(gateway.hints.add(client, wallet, outcome))
+    Ok(asking.respond(client, Json(outcome)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -243,11 +238,12 @@ pub async fn lookup(
         let detail = format_args!("timeout_ms is from 1 to {WAIT_MS_MAX}");
         return Err(Problem::new(Code::InvalidInput, detail));
     }
-    let (wallet, end) = (id.wallet, Instant::now() + Duration::from_millis(timeout_ms));
+    let asking = gateway.hints.begin(&client, id.wallet);
+    let end = Instant::now() + Duration::from_millis(timeout_ms);
     let outcome =
         LongPoll { client: &client, id, ticket }.run(&gateway.long_polls, wait, end).await?;
     let outcome = outcome.into_part(leg).ok_or(Refusal::NotFound)?;
-    Ok(gateway.hints.add(&client, wallet, Outcome::from(outcome)))
+    Ok(asking.respond(&client, Json(Outcome::from(outcome))))
 }
 
 fn ticket_for(id: &TransferId, text: &str) -> Result<Ticket, Problem> {

@@ -122,8 +122,9 @@ pub async fn wallet(
     }
     drop(parts);
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
+    let asking = gateway.hints.begin(&client, id.into());
     let balance = client.balance(id.into()).await?.ok_or_else(never)?;
-    Ok(gateway.hints.add(&client, id.into(), Wallet::new(id.into(), balance)))
+    Ok(asking.respond(&client, Json(Wallet::new(id.into(), balance))))
 }
 
 #[derive(Deserialize, IntoParams)]
