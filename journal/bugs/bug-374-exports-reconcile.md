@@ -14,4 +14,4 @@ An independent tester (a model) then saw 7 of 66 such exports fail under load, b
 
 **Cost.** Such an export reads the events twice. Before version 18 it needs `admin`, and room for the backup. Asking for the opening balances of the wallets in the rows would need only `read`, but would leave out every quiet wallet.
 
-**Test.** `reruns::an_export_without_a_start_brings_forgotten_history_forward_with_its_asset`.
+**Tests.** `reruns::an_export_without_a_start_brings_forgotten_history_forward_with_its_asset`. `backup/tests/moving_horizon.rs` stages the moving horizon.
