@@ -80,6 +80,9 @@ The answer promises no more than any `tentative`: its ticket ends `reverted`, an
 It must obey the second, since released clients can send nothing else, and any gateway or leader may be `288e0d4b` or go back to it. So it obeys the first.
 Calls whose client, gateway and leaders all happen to be new could be protected, but no caller could rely on that. This is [bug 340](bugs/bug-340-late-unfreeze.md), and `a_late_freeze_undoes_no_unfreeze_before_version_18` is expected to fail.
 
+**A ticket of version 17 does not say whose it is.** `288e0d4b` may have made it, and the books cannot have recorded a payment that was lost. A token that the list has dropped then looks like a stranger's, which must change nothing.
+And a reader that `288e0d4b` has revoked has the same record as a revoked payer, whose revert must be told. This is the rest of [bug 363](bugs/bug-363-revert-untold-and-changing-ids.md), and `so_does_one_from_before_version_18` is expected to fail.
+
 ## Gateways
 
 **A gateway that has just started waits 2 s for a shard whose replicas are silent.** Let it start now, and get a request for shard S. In the first history all of S has been paused for a minute, and the request must get a 503 at once.

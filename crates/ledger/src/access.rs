@@ -82,12 +82,12 @@ impl TokenId {
     }
 
     #[inline]
-    pub(crate) fn from_bytes([a, b, c, d, e, f]: [u8; 6]) -> Self {
+    pub fn from_bytes([a, b, c, d, e, f]: [u8; 6]) -> Self {
         Self(u64::from_le_bytes([a, b, c, d, e, f, 0, 0]))
     }
 
     #[inline]
-    pub(crate) fn to_bytes(self) -> [u8; 6] {
+    pub fn to_bytes(self) -> [u8; 6] {
         *self.0.to_le_bytes().first_chunk().expect("it has 8 bytes")
     }
 }

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use foldhash::HashMap;
 use tollgate_ledger::{Books, Scope, TokenHash, TokenLimits};
-use tollgate_wire::{Refusal, Request, Token};
+use tollgate_wire::{Recipient, Refusal, Request, Token};
 
 use crate::{Session, TokenId};
 
@@ -78,11 +78,23 @@ impl Access {
         self.tokens.get(&session).is_some_and(|token| books.grants().contains_key(token))
     }
 
-    /// Whether the session's token, which has expired or been revoked, had been allowed this lookup of a ticket.
-    pub fn could_show(&self, books: &Books, session: Session, lookup: &Request) -> bool {
-        let grant = self.tokens.get(&session).and_then(|token| books.grants().get(token));
-        grant.is_some_and(|it| it.scopes.is_empty() || it.scopes.contains(&Scope::Transfer))
-            && self.limits(books, session).is_none_or(|it| lookup.check_reach(it).is_ok())
+    /// Whose tickets the session's token, which has no rights any more, may show in this lookup. Those are
+    /// its own, even if the books have forgotten it. If a ticket does not say, its last rights decide.
+    pub fn may_show(
+        &self,
+        books: &Books,
+        session: Session,
+        lookup: &Request,
+    ) -> impl FnOnce(Recipient) -> bool + use<> {
+        let token = self.tokens.get(&session);
+        let (id, grant) = (token.map(TokenId::of), token.and_then(|it| books.grants().get(it)));
+        let was_allowed = grant
+            .is_some_and(|it| it.scopes.is_empty() || it.scopes.contains(&Scope::Transfer))
+            && self.limits(books, session).is_none_or(|it| lookup.check_reach(it).is_ok());
+        move |recipient| match recipient {
+            Recipient::Unrecorded => was_allowed,
+            Recipient::Token(named) => named.is_some() && id == Some(named),
+        }
     }
 
     /// The session's token, if the cluster has tokens and that one has any rights.

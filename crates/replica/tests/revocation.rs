@@ -8,8 +8,8 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Grant, Kind, MemoryArchive, Reason, Scope, Status, Tier, Transfer, TransferId,
-    WalletId,
+    Amount, Books, Grant, Kind, MemoryArchive, Reason, Scope, Stage, Status, Tier, Transfer,
+    TransferId, VERSION_18, WalletId,
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
@@ -80,6 +80,15 @@ impl Shard {
             Request::Checkpoint(1),
         ] {
             it.ask(THIEF, request).unwrap();
+        }
+        it
+    }
+
+    fn start_at_18() -> Self {
+        let mut it = Self::start();
+        for active in [VERSION_18 - 1, VERSION_18] {
+            it.run(1);
+            it.ask(OPERATOR, Request::Upgrade(Stage { accepted: VERSION_18, active })).unwrap();
         }
         it
     }
@@ -671,6 +680,62 @@ fn a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked() {
     let resend = submit("lost", Kind::Payment(wallet(2)), 1, Tier::Safe);
     let Ok(Reply::Answer(answer)) = shard.ask(OPERATOR, resend) else { panic!("it was refused") };
     assert_eq!(answer.status, Status::Completed, "the reader has used up the ID");
+}
+
+/// Loses a payment of the token `shop`, which is then revoked and forgotten. Says whether the payment
+/// is reverted once `bearer` has shown its ticket.
+fn is_reverted_for_forgotten_token(mut shard: Shard, bearer: &str) -> bool {
+    let show = |shard: &mut Shard, token: &str| {
+        for replica in &mut shard.replicas {
+            replica.handle_call(shard.now, THIEF, Call::Token(Some(token.into())));
+        }
+    };
+    fill(&mut shard, 1..9_999, OPERATOR, &[Scope::Read]);
+    shard.ask(OPERATOR, grant("shop", &[Scope::Transfer])).unwrap();
+    show(&mut shard, "shop");
+    let lookup = lose_a_payment(&mut shard);
+    for name in ["shop", "another"] {
+        shard.ask(OPERATOR, grant(name, &[])).unwrap();
+    }
+    let leader = shard.leader();
+    assert_eq!(shard.replicas[leader].books().grants().get(&Token::from("shop").hash()), None);
+
+    show(&mut shard, bearer);
+    shard.ask(THIEF, lookup).unwrap_err();
+    shard.run(1);
+    let lookup = Request::Lookup { id: id("lost"), ticket: None, wait: Tier::Instant };
+    let is_revert =
+        |it| matches!(it, Reply::Answer(it) if matches!(it.status, Status::Reverted { .. }));
+    shard.ask(OPERATOR, lookup).is_ok_and(is_revert)
+}
+
+/// Bug 363.
+#[test]
+fn the_ticket_of_a_forgotten_token_has_its_lost_payment_reverted() {
+    assert!(is_reverted_for_forgotten_token(Shard::start_at_18(), "shop"));
+    assert!(!is_reverted_for_forgotten_token(Shard::start_at_18(), "stranger"));
+}
+
+/// A known issue (bug 363).
+#[test]
+#[should_panic(expected = "nobody is told")]
+fn so_does_one_from_before_version_18() {
+    assert!(is_reverted_for_forgotten_token(Shard::start(), "shop"), "nobody is told");
+}
+
+/// Bug 363. To the books, a reader that an earlier release has revoked looks just like this payer.
+#[test]
+fn a_revoked_token_cannot_show_the_ticket_of_another() {
+    const OTHER: Session = 3;
+    let mut shard = Shard::start_at_18();
+    shard.ask(OPERATOR, grant("other", &[Scope::Transfer])).unwrap();
+    shard.ask(OPERATOR, grant("other", &[])).unwrap();
+    let lookup = lose_a_payment(&mut shard);
+    let (leader, now) = (shard.leader(), shard.now);
+    shard.replicas[leader].handle_call(now, OTHER, Call::Token(Some("other".into())));
+    assert_eq!(shard.ask(OTHER, lookup), Err(Refusal::Unauthenticated));
+    let lookup = Request::Lookup { id: id("lost"), ticket: None, wait: Tier::Instant };
+    assert_eq!(shard.ask(OPERATOR, lookup), Err(Refusal::NotFound));
 }
 
 #[test]

@@ -10,7 +10,8 @@ mod entry;
 use foldhash::HashSet;
 use tollgate_ledger::{
     ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, EPOCH_SHIFT, Op, Outcome, PartOutcome,
-    Reason, Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, VERSION_18,
+    WalletId,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -133,7 +134,7 @@ impl InFlightTable {
         depends_on: Vec<TransferId>,
         opening: Option<Asset>,
     ) {
-        let seal = self.seal(transfer, &depends_on);
+        let seal = self.seal(cx, &sender, transfer, &depends_on);
         let slot = self.entries.slot_or_insert_with(transfer.id.clone(), || Entry::new(false));
         let entry = &mut self.entries[slot];
         entry.add(sender);
@@ -143,12 +144,23 @@ impl InFlightTable {
     }
 
     #[inline]
-    fn seal(&self, transfer: &Transfer, depends_on: &[TransferId]) -> Seal {
+    fn seal(
+        &self,
+        cx: &Context,
+        to: &Watcher,
+        transfer: &Transfer,
+        depends_on: &[TransferId],
+    ) -> Seal {
         // A leader's death takes the end of its log, so the last is the likeliest to be lost.
         // One that was never acknowledged is not reverted, but sent again, and so is no cause.
         let is_tentative = |id| self.entries.get(id).is_some_and(|it| it.is_tentative);
         let funder = depends_on.iter().rfind(|&id| is_tentative(id));
-        Seal::new(&self.secret, self.term, transfer, funder)
+        let seal = Seal::new(&self.secret, self.term, transfer, funder);
+        if !to.caller.token.is_some() || cx.books.version() < VERSION_18 {
+            return seal;
+        }
+        let only_reads = matches!(to.interest(), Interest::None);
+        seal.given_to(&self.secret, if only_reads { TokenId::default() } else { to.caller.token })
     }
 
     /// Takes the ID for a transfer whose debit has been proposed.
@@ -440,7 +452,7 @@ impl InFlightTable {
             return self.inquire_of_unknown(cx, keys, id, watcher);
         };
         if let Some(transfer) = entry.tentative(&id)
-            && let seal = self.seal(&transfer, entry.depends_on())
+            && let seal = self.seal(cx, &watcher, &transfer, entry.depends_on())
             && let news = tentative(seal, entry.depends_on(), entry.opening())
             && watcher.tell(cx, &transfer, &news) == Wait::Done
         {

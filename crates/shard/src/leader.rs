@@ -14,8 +14,8 @@ use tollgate_ledger::{
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
-    Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Node, Refusal, Reply, Request, Seat,
-    Settings, Ticket,
+    Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Node, Recipient, Refusal, Reply, Request,
+    Seat, Settings, Ticket,
 };
 
 use crate::{
@@ -439,10 +439,14 @@ impl Leader {
     ///
     /// Its bearer is told nothing. But it may be the last who knows of a payment that was lost, and
     /// that revert must still reach the streams.
-    pub fn settle_ticket(&mut self, cx: &mut Context, ticket: Box<Ticket>) -> bool {
+    pub fn settle_ticket(
+        &mut self,
+        cx: &mut Context,
+        ticket: Box<Ticket>,
+        may_show: impl FnOnce(Recipient) -> bool,
+    ) -> bool {
         let id = ticket.transfer.id.clone();
-        let is_genuine = cx.books.secret().is_some_and(|secret| ticket.is_genuine(secret));
-        if !is_genuine {
+        if !cx.books.secret().and_then(|secret| ticket.recipient(secret)).is_some_and(may_show) {
             return false;
         }
         let is_decided = cx.books.knows(&id, cx.archive);

@@ -49,7 +49,7 @@ pub use statement::{Order, Statement, StatementLine, StatementQuery};
 pub use status::{
     CopyProgress, Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role,
 };
-pub use ticket::{BadTicket, Seal, Ticket};
+pub use ticket::{BadTicket, Recipient, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice, Weights};
 pub use trouble::{DiskEvidence, Trouble};

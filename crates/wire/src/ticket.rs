@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Term, Transfer, TransferId,
+    Term, TokenId, Transfer, TransferId,
     plain::{Writer, with_encoding},
 };
 
@@ -31,6 +31,7 @@ pub struct Seal {
     /// A tentative payment within the shard that it spent. If the leader takes both with it,
     /// nothing else remembers that.
     pub funder: Option<Box<TransferId>>,
+    /// A keyed hash. If the ticket is [for a token](Seal::given_to), that token's ID and a shorter one.
     pub(crate) tag: [u8; 16],
 }
 
@@ -52,6 +53,16 @@ impl Seal {
         Self { term, funder: funder.cloned().map(Box::new), tag }
     }
 
+    /// The same new seal, but naming the token that gets it. Only version 18 knows this form.
+    #[must_use]
+    pub fn given_to(self, secret: &[u8; 32], token: TokenId) -> Self {
+        let id = token.to_bytes();
+        let hash = blake3::Hasher::new_keyed(secret).update(&self.tag).update(&id).finalize();
+        let mut tag: [u8; 16] = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
+        tag[..id.len()].copy_from_slice(&id);
+        Self { tag, ..self }
+    }
+
     /// Appends the text of the ticket that this seal makes with `transfer`.
     pub fn append_ticket(&self, transfer: &Transfer, text: &mut Vec<u8>) {
         let write = |it: &mut Writer| {
@@ -66,13 +77,32 @@ impl Seal {
     }
 }
 
+/// Whom a genuine ticket was given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Recipient {
+    /// It is from before version 18, or from a cluster without tokens.
+    Unrecorded,
+    /// The default stands for a token that had only asked to read.
+    Token(TokenId),
+}
+
 impl Ticket {
     /// Whether the shard with this secret made the ticket.
     pub fn is_genuine(&self, secret: &[u8; 32]) -> bool {
-        let expected =
-            Seal::new(secret, self.seal.term, &self.transfer, self.seal.funder.as_deref());
+        self.recipient(secret).is_some()
+    }
+
+    /// Whom the shard with this secret gave the ticket to, if it made it at all.
+    pub fn recipient(&self, secret: &[u8; 32]) -> Option<Recipient> {
+        let Seal { term, funder, tag } = &self.seal;
         // As one word, so that the time taken does not tell how many bytes were right.
-        u128::from_le_bytes(expected.tag) ^ u128::from_le_bytes(self.seal.tag) == 0
+        let matches = |it: &Seal| u128::from_le_bytes(it.tag) ^ u128::from_le_bytes(*tag) == 0;
+        let plain = Seal::new(secret, *term, &self.transfer, funder.as_deref());
+        if matches(&plain) {
+            return Some(Recipient::Unrecorded);
+        }
+        let token = TokenId::from_bytes(*tag.first_chunk().expect("an ID is shorter than a tag"));
+        matches(&plain.given_to(secret, token)).then_some(Recipient::Token(token))
     }
 }
 
@@ -118,6 +148,23 @@ mod tests {
             let ticket = Ticket { seal: Seal::new(&[7; 32], number, &transfer, None), transfer };
             assert_eq!(ticket.to_string().parse(), Ok(ticket));
         }
+    }
+
+    #[test]
+    fn a_ticket_for_a_token_names_it_and_cannot_be_altered() {
+        let (secret, token) = (&[7; 32], TokenId::of(&[9; 32]));
+        let (kind, amount) = (tollgate_ledger::Kind::Issue, tollgate_ledger::Amount(1));
+        let transfer = Transfer::new("1:a".parse().unwrap(), kind, amount);
+        let seal = Seal::new(secret, 5, &transfer, None).given_to(secret, token);
+        let ticket = Ticket { seal, transfer };
+        assert_eq!(ticket.recipient(secret), Some(Recipient::Token(token)));
+        for bit in 0..128 {
+            let mut altered = ticket.clone();
+            altered.seal.tag[bit / 8] ^= 1 << (bit % 8);
+            assert!(!altered.is_genuine(secret), "bit {bit}");
+        }
+        let transfer = Transfer::new("1:b".parse().unwrap(), kind, amount);
+        assert!(!Ticket { transfer, ..ticket }.is_genuine(secret));
     }
 
     #[test]
