@@ -52,6 +52,25 @@ fn or_one_whose_tally_does_not_follow_from_the_last() {
     assert_eq!(books.unheld("2".parse().unwrap()), Amount(90));
 }
 
+#[test]
+fn or_a_first_one_above_a_payment_within_the_shard() {
+    let (mut books, mut archive) = funded();
+    let [payer, payee] = ["2", "4"].map(|it| it.parse().unwrap());
+    let paid = Op::Post(transfer("2:paid", Kind::Payment(payee), 5), Acceptance::Durable);
+    let more = Op::Post(transfer("4:funds", Kind::Issue, 100), Acceptance::Durable);
+    for op in [Op::Open(vec![payee]), paid, more] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let taken = [(6, 0), (3, 3), (3, 2)].map(|(amount, left)| {
+        let tally = Tally { number: 1, refundable: Amount(left) };
+        let acceptance = Acceptance::Refund { tally, attempt: None, downgraded: None };
+        let refund = transfer("4:back", Kind::Payment(payer), amount);
+        let refund = refund.with_refund_of(Some("2:paid".parse().unwrap()));
+        books.apply(&Op::Post(refund, acceptance), 0, &mut archive).is_ok()
+    });
+    assert_eq!(taken, [false, false, true]);
+}
+
 /// A known issue (bug 351).
 #[test]
 #[should_panic(expected = "the books take it")]

@@ -15,8 +15,8 @@ impl Books {
         }
     }
 
-    /// Fails if a refund takes or leaves more than the last one has left. Where an archive may have dropped
-    /// that one, the leader's word is taken, so that a right op does the same on every replica.
+    /// Fails if a refund takes or leaves more than its payment has left. Where an archive may lack
+    /// that, the leader's word is taken, so that a right op does the same on every replica.
     #[cold]
     pub(super) fn check_tally(
         &self,
@@ -26,10 +26,19 @@ impl Books {
     ) -> Result<(), Breach> {
         let can_check = self.version() >= VERSION_18 && !archive.has_dropped_beyond(self.horizon());
         let payment = refund.refund_of().filter(|it| can_check && !self.bars_refunds(&it.transfer));
-        let Some(last) = payment.and_then(|it| self.tally(it, archive)) else { return Ok(()) };
+        let standing = |it| self.tally(it, archive).or_else(|| self.first_tally(it, archive));
+        let Some(last) = payment.and_then(standing) else { return Ok(()) };
         let allows =
             |next: Tally| next.number <= tally.number && tally.refundable <= next.refundable;
         require(last.then(refund.amount).is_some_and(allows), "a refund above its payment")
+    }
+
+    /// The tally of a payment that has no refunds. Only its payer's shard can look it up.
+    fn first_tally(&self, payment: &PartId, archive: &dyn Archive) -> Option<Tally> {
+        let id = Some(&payment.transfer).filter(|it| self.remote(it.wallet).is_none())?;
+        let (transfer, ..) = self.outcome(id, archive)?;
+        let paid = transfer.parts().nth(payment.index().into())?.amount;
+        Some(Tally::new(paid))
     }
 
     /// A refund comes back only from a closed wallet, so its payment takes no more.
