@@ -54,6 +54,7 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | A checkpoint or backup can need a second copy of the wallets | That is still a bound, and the manual gives it. With `--memory 1GiB`, ten million wallets peaked at 858 MiB through a backup and a restart, in one run. The worst case was not run |
 | A replica that briefly heard of a longer log is trusted without it (read) | A loss needs a rollback together with `vouch` or `strict = false` |
 | A replica that has a lost event only in its history does not stop (read) | It needs an override that has already lost commits. The events are cut off, and saved for the operator |
+| A refused payment keeps no place across a failover | `a_refused_payment_is_new_to_the_next_leader` shows it. P8 protects a payment while it waits, and this one has been answered. Its resend is a new request, as the limits say |
 | A leader with a stuck archive can win an election | In a story it had handed over after 3.4 s |
 | A move never ends on a path that is slower than the shard's writes (read) | The old replica keeps its seat |
 | A seat is moved to a machine as that is removed | The command fails and names the seat, and a rerun moves it |
@@ -78,6 +79,5 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 - Runs whose records were not kept: two openings of wallets that hung, two probes' errors, and five seeds in which a leader stayed on a slow machine.
 - Stalls of 300 to 500 ms without a fault, elections during a rotation, and the drills' missed times.
 - `bench --via http` may hang while machines are killed. Bug 439 could explain that.
-- A refused payment keeps no place across a failover.
 - A power cut just after a move may leave a shard of five waiting for its old replica, if the only disk with the new cluster file is lost.
 - Not examined: a spend that was twice rejected after an acknowledged funding, a wallet with thousands of stale lots, rejections that a wallet's history shows from before it was opened, and a replaced leader with a bad clock acknowledging a revoked token's payment.

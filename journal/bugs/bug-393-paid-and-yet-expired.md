@@ -6,8 +6,10 @@
 
 **Cause.** The horizon waited for an accepted transfer only until its debit committed. A gateway that then had to ask again, as when the payee's shard was slow, found the ID forgotten.
 
-**Fix.** The horizon does not pass a key for a minute after it was accepted, or for seven eighths of a shorter retention. A new leader knows nothing of those keys, but makes its first step only after a minute. With a dev cluster's retention of under 32 minutes that step comes sooner, so there a failover can still cut the grace short.
+**Fix.** The horizon does not pass a key for a minute after it was accepted, or for seven eighths of a shorter retention. A new leader knows nothing of those keys, but makes its first step only after a minute. At first it did not wait if the horizon had no date yet, as a later test showed.
+
+With a dev cluster's retention of under 32 minutes that step comes sooner, so there a failover can still cut the grace short. To wait longer would stop such a shard from forgetting while its leaders keep changing. The 410 then has `effect: unknown`, and the key never pays again, which is all that is promised.
 
 **Cost.** While the horizon waits, an unused key that has just become too old gets a 503 and not yet a 410.
 
-**Test.** `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.
+**Tests.** `a_new_leader_passes_no_accepted_key_for_a_minute` and `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.

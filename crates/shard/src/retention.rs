@@ -53,13 +53,18 @@ pub(crate) struct Retention {
     /// The oldest date that was accepted since the last tick, and that of each tick within the grace.
     oldest_accepted_ms: u64,
     graces: VecDeque<(Instant, u64)>,
+    /// Whether earlier leaders have accepted dated keys under a retention. Their graces are not known.
+    has_inherited_keys: bool,
 }
 
 impl Retention {
     /// Its first [op](Self::advance) must come before this term's first transfer.
     pub fn new(now: Instant, settings: &Settings, books: &Books) -> Self {
         let horizon = books.horizon();
-        Self::starting(now, settings.retention(), horizon.at_ms(), horizon.paced_ms())
+        Self {
+            has_inherited_keys: horizon.at_ms() > 0 && horizon.youngest_ms() > 0,
+            ..Self::starting(now, settings.retention(), horizon.at_ms(), horizon.paced_ms())
+        }
     }
 
     /// With another period it starts over from the horizon that it has proposed.
@@ -86,6 +91,7 @@ impl Retention {
             search: Search::default(),
             oldest_accepted_ms: u64::MAX,
             graces: VecDeque::new(),
+            has_inherited_keys: false,
         }
     }
 
@@ -126,12 +132,14 @@ impl Retention {
         self.renew_graces(now, period);
         let period_ms = period.as_millis() as u64;
         let lag_ms = period_ms.saturating_add(books.horizon_skew_ms());
+        let can_step_early = self.floor_ms == UNDATED && !self.has_inherited_keys;
+        if elapsed < STEP_MAX.min(period / 32) && !can_step_early {
+            return;
+        }
         if self.floor_ms == UNDATED {
             let agreeing = keys_ms.into_iter().filter(|it| it.abs_diff(wall_ms) <= period_ms);
             let Some(key_ms) = agreeing.max() else { return };
             (self.paced_ms, self.stepped_at) = (wall_ms.min(key_ms), now);
-        } else if elapsed < STEP_MAX.min(period / 32) {
-            return;
         } else {
             if self.paced_ms == 0 {
                 // No earlier version recorded it. The floor tells, unless the retention has been raised.
@@ -308,6 +316,30 @@ mod tests {
     #[test]
     fn nor_does_any_number_of_them() {
         assert_can_forget_after_future_keys(16_385);
+    }
+
+    /// Bug 393. The last leader may just have accepted a key that is about to expire.
+    #[test]
+    fn a_new_leader_passes_no_accepted_key_for_a_minute() {
+        let (old, now) = (dated(NOW - DAY - 1), Instant::now());
+        let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
+        for horizon_ms in [NOW - DAY - MINUTE, UNDATED] {
+            let (mut books, archive) = (Books::new(0, 1), &mut MemoryArchive::default());
+            let issues =
+                [old.clone(), dated(NOW)].map(|id| Transfer::new(id, Kind::Issue, Amount(1)));
+            let decisions = issues.map(|it| Op::Reject(it, Reason::UnknownPayee, None));
+            let start = [Op::Upgrade(Stage::at(VERSION_18)), Op::Forget(horizon_ms)];
+            for op in start.into_iter().chain(decisions) {
+                books.apply(&op, NOW, archive).unwrap();
+            }
+            let mut retention = Retention::new(now, &settings, &books);
+            let is_passed = [1, MINUTE - 1, MINUTE].map(|ms| {
+                retention.step(now + Duration::from_millis(ms), NOW + ms, &books);
+                retention.advance([]).inspect(|op| books.apply(op, NOW + ms, archive).unwrap());
+                books.bars(&old, archive)
+            });
+            assert_eq!(is_passed, [false, false, true], "from {horizon_ms}");
+        }
     }
 
     #[test]

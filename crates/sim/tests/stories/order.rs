@@ -99,6 +99,17 @@ stories! {
         pay bob carol 600 safe as 1             => completed
         status bob:2                            => rejected, insufficient_funds
     "
+    a_refused_payment_is_new_to_the_next_leader: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        slow disks of alice by 400ms
+        pay alice bob 100 instant               => tentative
+        pay bob carol 600 safe                  => refused, FundsPending
+        kill leader of bob
+        pay bob carol 5 safe                    => completed
+        pay bob carol 600 safe as 1             => rejected, insufficient_funds
+    "
     a_payment_that_could_not_be_covered_holds_up_others_only_until_it_is_rejected: "
         fund alice 600
         fund bob 100
