@@ -25,3 +25,11 @@
 **Cost.** Such a `shrink` may leave the load uneven until the next `expand`. Two commands in the same instant can still fill one zone from different machines, and they then warn of it.
 
 **Tests.** `no_machine_or_zone_is_crowded_whichever_seat_must_move_first`, and the three in `machines::crowding`.
+
+## In `replace`
+
+**Found by** an independent tester of the operator's tools (a model). `replace` without `--with`, beside a restart of 3 s, left two seats of a shard on one machine for good.
+
+**Cause and fix.** Only `shrink` told the plan which machines were down. Both now do, so `replace` too can wait for a dead machine.
+
+**Test.** `replace_waits_for_a_machine_that_is_down_rather_than_give_another_two_seats`.

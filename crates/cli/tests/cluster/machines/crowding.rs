@@ -59,6 +59,18 @@ async fn shrink_sends_no_seat_to_a_dead_machine_if_a_living_one_will_do() {
 }
 
 #[tokio::test]
+async fn replace_waits_for_a_machine_that_is_down_rather_than_give_another_two_seats() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    site.list_spare("d").await;
+    let mut replacing = Daemon::start(site.command("replace c"));
+    replacing.prints("Waiting for d").await;
+    site.up("d", "");
+    assert_eq!(replacing.ended().await, Some(0));
+    assert_eq!(nodes_on(&site.cluster(), "d").len(), 1);
+    load.finish().await;
+}
+
+#[tokio::test]
 async fn a_move_says_so_if_somebody_else_has_given_its_destination_a_seat_of_that_shard() {
     let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
     let mut first = Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
