@@ -17,3 +17,13 @@
 **Cost.** `/v1/status` can wait a second for a hung gateway. A cluster with machines that run no gateway must name them. `disk_full` needs version 18, and shows as `archive_behind` until then.
 
 **Tests.** `machines::company`, `machines::gateways`, and `tests/test_full_disk.py`.
+
+## Three more certificates
+
+**Found by** an independent tester of that fix (a model). The check passed without a warning if the gateway had started with a certificate that was not valid yet, if its issuer had expired beside a renewal under another key, or if its issuer was an expired root.
+
+**Cause.** `/readyz` gave only the end date, issuers were matched by name, and roots were left out.
+
+**Fix.** `/readyz` gives the start too, and an issuer's key identifier must match. A root in the file earns the warning and the alert. It cannot fail the check, since callers may have a renewed copy.
+
+**Tests.** Three more in `machines::company`.

@@ -28,7 +28,7 @@ impl Certificates {
 
     pub fn expiries(&self) -> Vec<(Kind, SystemTime)> {
         let mut expiries = self.tls.get().expiries.clone();
-        expiries.extend(self.company.as_ref().map(|it| (Kind::Company, it.expires())));
+        expiries.extend(self.company.as_ref().map(|it| (Kind::Company, it.validity().end)));
         let rest = self.company.as_ref().and_then(CompanyCertificate::rest_of_chain_expires);
         expiries.extend(rest.map(|at| (Kind::Intermediate, at)));
         expiries

@@ -12,7 +12,10 @@ pub struct Readiness {
     pub shards: u16,
     /// The shards whose leader this gateway does not reach.
     pub unreachable: Vec<u16>,
-    /// When the company's own certificate or its issuer expires, in Unix time, if this gateway serves one.
+    /// When the company's own certificate becomes valid, in Unix time, if this gateway serves one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub company_certificate_starts_ms: Option<u64>,
+    /// When that certificate or its issuer expires.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub company_certificate_expires_ms: Option<u64>,
     /// When the first of its chain's further certificates expires, if there are any.

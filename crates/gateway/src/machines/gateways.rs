@@ -40,6 +40,9 @@ pub async fn survey(
         // We are shown the cluster's certificate, and users the company's.
         let expired = expires_ms.filter(|&at_ms| at_ms < crate::unix_ms());
         let expired = expired.map(|_| "its company certificate has expired".into());
+        let starts_ms = checked.as_ref().ok().and_then(|it| it.company_certificate_starts_ms);
+        let early = starts_ms.filter(|&at_ms| at_ms > crate::unix_ms());
+        let early = early.map(|_| "its company certificate is not valid yet".into());
         GatewayStatus {
             machine: machine.name.clone(),
             url,
@@ -47,7 +50,7 @@ pub async fn survey(
                 .as_ref()
                 .ok()
                 .and_then(|it| it.intermediate_expires_ms),
-            trouble: checked.err().map(|error| error.to_string()).or(expired),
+            trouble: checked.err().map(|error| error.to_string()).or(expired).or(early),
             company_certificate_expires_ms: expires_ms,
         }
     };

@@ -28,7 +28,8 @@ pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readines
         cluster: client.cluster().id.clone(),
         shards,
         unreachable,
-        company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.expires())),
+        company_certificate_starts_ms: company.map(|it| crate::to_unix_ms(it.validity().start)),
+        company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.validity().end)),
         intermediate_expires_ms: company
             .and_then(|it| it.rest_of_chain_expires())
             .map(crate::to_unix_ms),

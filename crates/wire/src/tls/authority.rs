@@ -45,6 +45,8 @@ impl Authority {
             expires: now + AUTHORITY_LIFETIME,
             issuer: subject.clone(),
             subject,
+            key_id: None,
+            issuers_key_id: None,
             public_key,
             has_names: true,
             names_an_address: false,

@@ -3,7 +3,11 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use humantime::format_rfc3339_seconds as date;
-use x509_parser::{extensions::GeneralName, time::ASN1Time, x509::X509Name};
+use x509_parser::{
+    extensions::{GeneralName, ParsedExtension},
+    time::ASN1Time,
+    x509::X509Name,
+};
 
 use super::{REPLICA, TlsError};
 
@@ -22,6 +26,9 @@ pub struct Certificate {
     /// The common names of its holder and of its authority.
     pub(super) subject: String,
     pub(super) issuer: String,
+    /// The identifiers of their keys, if it gives them.
+    pub(super) key_id: Option<Vec<u8>>,
+    pub(super) issuers_key_id: Option<Vec<u8>>,
     pub(super) public_key: Vec<u8>,
     pub(super) has_names: bool,
     pub(super) names_an_address: bool,
@@ -34,16 +41,34 @@ impl Certificate {
         let names = parsed.subject_alternative_name().map_err(|_| TlsError::Damaged)?;
         let names = names.map_or(&[][..], |names| &names.value.general_names);
         let time = |at: ASN1Time| UNIX_EPOCH + Duration::from_secs(at.timestamp().max(0) as u64);
+        let (mut key_id, mut issuers_key_id) = (None, None);
+        for extension in parsed.extensions() {
+            match extension.parsed_extension() {
+                ParsedExtension::SubjectKeyIdentifier(id) => key_id = Some(id.0.to_vec()),
+                ParsedExtension::AuthorityKeyIdentifier(authority) => {
+                    issuers_key_id = authority.key_identifier.as_ref().map(|id| id.0.to_vec());
+                }
+                _ => {}
+            }
+        }
         Ok(Self {
             series: names.iter().find_map(series_in).unwrap_or(0),
             starts: time(parsed.validity().not_before),
             expires: time(parsed.validity().not_after),
             subject: common_name(parsed.subject()),
             issuer: common_name(parsed.issuer()),
+            key_id,
+            issuers_key_id,
             public_key: parsed.public_key().raw.to_vec(),
             has_names: !names.is_empty(),
             names_an_address: names.iter().any(|name| matches!(name, GeneralName::IPAddress(_))),
         })
+    }
+
+    /// Whether it names `authority` as its issuer, and no other key than that one's.
+    pub(super) fn is_from(&self, authority: &Self) -> bool {
+        let key_ids = self.issuers_key_id.as_ref().zip(authority.key_id.as_ref());
+        self.issuer == authority.subject && key_ids.is_none_or(|(named, own)| named == own)
     }
 
     /// Fails unless this machine's clock is within its dates.

@@ -1,6 +1,7 @@
 //! Which certificate a gateway shows: its machine's, or the company's own.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
     time::SystemTime,
@@ -37,7 +38,7 @@ impl CompanyCertificate {
             if !identity.own.has_names {
                 return Err(TlsError::Nameless.in_file(&chain));
             }
-            // One that has expired must not keep a machine from starting. The status warns of it.
+            // Wrong dates must not keep a machine from starting. The status tells of them.
             if std::mem::replace(&mut is_renewal, true) {
                 identity.own.check_dates(Kind::Company).map_err(|error| error.in_file(&chain))?;
             }
@@ -46,16 +47,19 @@ impl CompanyCertificate {
         watched.map(Self)
     }
 
-    /// When it expires, or the intermediate that has signed it.
-    pub fn expires(&self) -> SystemTime {
-        let Identity { own, issuers_expire, .. } = &*self.0.get();
-        issuers_expire.first().map_or(own.expires, |&at| at.min(own.expires))
+    /// When it begins, and when it expires or the intermediate that has signed it does.
+    pub fn validity(&self) -> Range<SystemTime> {
+        let Identity { own, issuers, .. } = &*self.0.get();
+        let issuer = issuers.first().filter(|it| !it.is_from(it)).unwrap_or(own);
+        own.starts..own.expires.min(issuer.expires)
     }
 
     /// When the first of the chain's further certificates expires. That only earns a warning, since
-    /// it may be a cross-signed copy of a root which callers trust by itself.
+    /// callers go by their own copy of a root, which may be newer than ours or need no cross-signature.
     pub fn rest_of_chain_expires(&self) -> Option<SystemTime> {
-        self.0.get().issuers_expire.iter().skip(1).min().copied()
+        let Identity { issuers, .. } = &*self.0.get();
+        let rest = issuers.iter().enumerate().filter(|&(level, it)| level > 0 || it.is_from(it));
+        rest.map(|(_, it)| it.expires).min()
     }
 }
 

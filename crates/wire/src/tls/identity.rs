@@ -13,8 +13,8 @@ use super::{Certificate, TlsError, provider};
 pub(super) struct Identity {
     pub certified: std::sync::Arc<CertifiedKey>,
     pub own: Certificate,
-    /// When each certificate above it expires, from its issuer upward. A root is left out.
-    pub issuers_expire: Vec<std::time::SystemTime>,
+    /// The certificates above it, from its issuer upward.
+    pub issuers: Vec<Certificate>,
 }
 
 impl Identity {
@@ -36,13 +36,11 @@ impl Identity {
         chain[..=index].rotate_right(1);
         let own = parsed.swap_remove(index);
         let issuer = |of: &Certificate| {
-            let issuers = parsed.iter().filter(|it| it.subject == of.issuer);
-            // Callers go by their own copy of a root.
-            issuers.max_by_key(|it| it.expires).filter(|it| it.subject != it.issuer)
+            let issuers = parsed.iter().filter(|it| of.is_from(it) && !of.is_from(of));
+            issuers.max_by_key(|it| it.expires).cloned()
         };
-        let path = std::iter::successors(issuer(&own), |it| issuer(it)).take(parsed.len());
-        let issuers_expire = path.map(|it| it.expires).collect();
-        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own, issuers_expire })
+        let issuers = std::iter::successors(issuer(&own), issuer).take(parsed.len()).collect();
+        Ok(Self { certified: CertifiedKey::new(chain, key).into(), own, issuers })
     }
 }
 

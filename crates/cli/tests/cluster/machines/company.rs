@@ -17,18 +17,19 @@ struct Company {
     cross_signed: String,
 }
 
+fn authority(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    params
+}
+
 impl Company {
     fn new(names: &[&str], last_year: i32) -> Self {
         Self::with_intermediate(names, last_year, 4000)
     }
 
     fn with_intermediate(names: &[&str], last_year: i32, intermediates_last_year: i32) -> Self {
-        let authority = |name: &str| {
-            let mut params = CertificateParams::default();
-            params.distinguished_name.push(DnType::CommonName, name);
-            params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-            params
-        };
         let [root, middle, key] = [(); 3].map(|()| KeyPair::generate().unwrap());
         let older = CertifiedIssuer::self_signed(authority("older"), KeyPair::generate().unwrap());
         let mut params = authority("root");
@@ -68,6 +69,51 @@ async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() 
     let checked = until(async || site.run("status --check").await, is_settled).await;
     assert!(checked.code != Some(0), "the check passes");
     checked.says(3, "company certificate on a expired at 2021-01-01");
+}
+
+/// What the check says of a gateway whose certificate begins in `first_year`, and has `rest` for its chain.
+async fn check_with(issuer: &CertifiedIssuer<'_, KeyPair>, first_year: i32, rest: &str) -> Ran {
+    let mut site = Site::new(ALL).await;
+    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
+    site.run(&init).await.says(0, "Wrote");
+    let mut own = CertificateParams::new([NAME.into()]).unwrap();
+    own.not_before = date_time_ymd(first_year, 1, 1);
+    own.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate().unwrap();
+    let both = own.signed_by(&key, issuer).unwrap().pem() + rest + &key.serialize_pem();
+    fs::write(site.scratch.path().join("both.pem"), both).unwrap();
+    site.up("a", "--found --gateway-cert both.pem");
+    let is_settled = |it: &Ran| it.code == Some(0) || it.stdout.contains("its company certificate");
+    until(async || site.run("status --check").await, is_settled).await
+}
+
+fn self_signed(last_year: i32) -> CertifiedIssuer<'static, KeyPair> {
+    let mut params = authority("root");
+    params.not_after = date_time_ymd(last_year, 1, 1);
+    CertifiedIssuer::self_signed(params, KeyPair::generate().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn the_check_fails_while_a_companys_certificate_is_not_yet_valid() {
+    check_with(&self_signed(4000), 3000, "").await.says(3, "is not valid yet");
+}
+
+#[tokio::test]
+async fn an_issuers_renewal_under_another_key_does_not_hide_its_expiry() {
+    let root = self_signed(4000);
+    let [expired, renewed] = [2021, 4000].map(|last_year| {
+        let mut params = authority("middle");
+        params.not_after = date_time_ymd(last_year, 1, 1);
+        CertifiedIssuer::signed_by(params, KeyPair::generate().unwrap(), &root).unwrap()
+    });
+    let checked = check_with(&expired, 2020, &(expired.pem() + &renewed.pem())).await;
+    checked.says(3, "company certificate on a expired at 2021-01-01");
+}
+
+#[tokio::test]
+async fn a_companys_own_root_earns_a_warning() {
+    let root = self_signed(2021);
+    check_with(&root, 2020, &root.pem()).await.says(0, "certificate on a expired at 2021-01-01");
 }
 
 #[tokio::test]
