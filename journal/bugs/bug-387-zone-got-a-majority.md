@@ -33,3 +33,13 @@
 **Cause and fix.** Only `shrink` told the plan which machines were down. Both now do, so `replace` too can wait for a dead machine.
 
 **Test.** `replace_waits_for_a_machine_that_is_down_rather_than_give_another_two_seats`.
+
+## After an interrupted move
+
+**Found by** the same tester. With one machine dead, a `move` was interrupted, and `shrink` then left two seats on one machine for good.
+
+**Cause.** The plan finished that move, and then took the seat back. The second step was judged by where the seat was now, so it looked done and was put first.
+
+**Fix.** Only a seat's first step can be put ahead of others.
+
+**Test.** `shrink_after_an_interrupted_move_gives_no_machine_two_seats`.

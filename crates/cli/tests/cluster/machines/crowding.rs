@@ -71,6 +71,25 @@ async fn replace_waits_for_a_machine_that_is_down_rather_than_give_another_two_s
 }
 
 #[tokio::test]
+async fn shrink_after_an_interrupted_move_gives_no_machine_two_seats() {
+    let mut site = Site::new(&["a", "b", "c", "d", "e", "f"]).await;
+    let machines = Vec::from_iter(ALL.iter().map(|name| site.spec(name))).join(" ");
+    let init = format!("init {machines} --shards 1 --replicas 5 --base-port 12401 {SETTINGS}");
+    site.run(&init).await.says(0, "--found");
+    ALL.iter().for_each(|name| site.up(name, "--found"));
+    site.healthy().await;
+    site.list_spare("f").await;
+    site.start_spare("f").await;
+    site.stop("c", Signal::TERM).await;
+    let mut moving = Daemon::start(site.command("move 0.0 --to f"));
+    moving.prints("or move it first").await;
+    moving.signal(Signal::KILL);
+    site.run("shrink c").await.says(0, "Done");
+    let seats = ["a", "b", "d", "e", "f"].map(|name| nodes_on(&site.cluster(), name).len());
+    assert_eq!(seats, [1; 5]);
+}
+
+#[tokio::test]
 async fn a_move_says_so_if_somebody_else_has_given_its_destination_a_seat_of_that_shard() {
     let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
     let mut first = Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
