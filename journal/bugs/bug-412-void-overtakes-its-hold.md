@@ -13,3 +13,5 @@
 **Tests.** `a_void_that_overtakes_its_hold_leaves_nothing_held`, as a story and over HTTP. The simulator's oracle demands that each such 404 leaves the ID decided.
 
 Seed 265 with `--lost` then failed the history checker. Two different authorisations under one key had both been answered `cancelled` by the same void, which the checker took for two decisions. It now allows that only for holds that were both cancelled, held nothing, and have no event of their own. Asking for the void's event too did not work, since no reader need have seen it.
+
+**A side effect.** An independent tester of the clients (a model) found that `hold void` of an unknown hold then exited 4, as if its outcome were unknown, because the leader answers `Undecided` while it uses up the key. The client now takes the final `NotFound` as the verdict. The test is `the_void_of_an_unknown_hold_is_refused_and_not_in_doubt`.

@@ -32,9 +32,14 @@ impl Client {
 
     /// Ends a hold, and releases what it has left. If it has ended already, the outcome says how.
     pub async fn void(&self, id: TransferId) -> Result<Outcome, Error> {
-        match self.ask(self.shard_of(id.wallet), Request::Void(id)).await? {
-            Reply::Answer(answer) => Outcome::of_lookup(answer).ok_or_else(Error::wrong_reply),
-            _ => Err(Error::wrong_reply()),
+        match self.ask(self.shard_of(id.wallet), Request::Void(id)).await {
+            Ok(Reply::Answer(answer)) => Outcome::of_lookup(answer).ok_or_else(Error::wrong_reply),
+            Ok(_) => Err(Error::wrong_reply()),
+            // This is a verdict on the earlier tries too.
+            Err(error) if error.refusal() == Some(&Refusal::NotFound) => {
+                Err(refused(Refusal::NotFound))
+            }
+            Err(error) => Err(error),
         }
     }
 

@@ -166,6 +166,13 @@ async fn authorizing_a_hold_that_has_ended_is_no_success() {
 }
 
 #[tokio::test]
+async fn the_void_of_an_unknown_hold_is_refused_and_not_in_doubt() {
+    let dev = Dev::start(1, 3).await;
+    let alice = dev.wallet(0, 100).await;
+    dev.run(&format!("hold void {alice}:cart")).await.says(3, "no such");
+}
+
+#[tokio::test]
 async fn a_void_that_overtakes_its_hold_leaves_nothing_held() {
     let dev = Dev::start(1, 1).await;
     let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
