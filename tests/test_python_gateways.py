@@ -174,3 +174,28 @@ def test_a_dead_shards_503_sends_no_call_to_a_silent_gateway(connect):
         with pytest.raises(TollgateError, match="unavailable"):
             ledger.wallet(2)
         assert ledger.transfer(**ORDER).status == "completed"
+
+
+@both_clients
+def test_nor_does_a_refused_stream(connect):
+    def without_streams(request):
+        return reply(outcome(request.json) if request.json else refusals.pop())
+
+    refusals = [{**UNAVAILABLE, "status": 410, "code": "cursor_expired"}, UNAVAILABLE]
+    with stub_gateway(without_streams) as first, socket.create_server(("127.0.0.1", 0)) as silent:
+        ledger = connect([first.url, f"http://127.0.0.1:{silent.getsockname()[1]}"], deadline_s=0)
+        with pytest.raises(TollgateError, match="cursor_expired"):
+            next(ledger.events())
+        assert ledger.transfer(**ORDER).status == "completed"
+
+
+@both_clients
+def test_nor_does_a_slow_answer_of_the_hinted_gateway(connect):
+    def naming_itself(request):
+        time.sleep(1 if len(first.requests) == 2 else 0)
+        hint = f"\r\nTollgate-Leader: {first.url.removeprefix('http://')}; shard=0; shards=1\r\n"
+        return reply(outcome(request.json)).replace(b"\r\n", hint.encode(), 1)
+
+    with stub_gateway(naming_itself) as first, socket.create_server(("127.0.0.1", 0)) as silent:
+        ledger = connect([first.url, f"http://127.0.0.1:{silent.getsockname()[1]}"], deadline_s=10)
+        assert [ledger.transfer(**ORDER).status for _ in range(3)] == ["completed"] * 3

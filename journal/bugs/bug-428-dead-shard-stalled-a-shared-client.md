@@ -11,3 +11,5 @@
 **Tests.** `test_a_dead_shards_503_sends_no_call_to_a_silent_gateway`, and its like in `recovery.test.ts`.
 
 The first fix moved only TypeScript's single calls, so a batch or a stream that was refused whole stayed on a cut-off gateway. Another independent tester (a model) found that. All three now share the one rule, and `recovery.test.ts` shows it.
+
+A third tester (a model) found two more ways in Python: any refused stream moved the client on, and so did a hinted gateway that took 0.5 s while it waited for a dead payee's shard. Both now follow the rule. The tests are the two `test_nor_does_…` in `tests/test_python_gateways.py`.

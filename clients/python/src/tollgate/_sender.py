@@ -144,7 +144,10 @@ class Sender:
                 response = await self._open_stream(gateway, path)
                 break
             except TollgateError as error:
-                self._gateways.shun(gateway)
+                if _is_gateways_fault(error):
+                    self._gateways.shun(gateway)
+                elif error.transient:
+                    await self._leave_for_one_that_answers(gateway, inf)
                 gateway = self._next_or_raise(gateway, first, error)
         return response, gateway
 
@@ -160,11 +163,11 @@ class Sender:
         is_better = partial(_reaches, lambda it: {wallet % it["shards"] for wallet in wallets})
         await self._search(self._gateways.usual, is_better, deadline.end)
 
-    async def _leave_for_one_that_answers(self, gateway: int, deadline: Deadline) -> None:
+    async def _leave_for_one_that_answers(self, gateway: int, limit: float) -> None:
         """A shard is usually down because machines are, and this gateway serves the others."""
         self._gateways.ignore_hints_of(gateway)
         if gateway == self._gateways.usual:
-            await self._search(gateway, lambda _: True, deadline.end)
+            await self._search(gateway, lambda _: True, limit)
 
     async def _search(
         self, current: int, is_better: Callable[[Response], bool], limit: float
@@ -202,9 +205,11 @@ class Sender:
             request.is_in_doubt = error.may_have_happened = (
                 request.is_in_doubt or error.may_have_happened
             )
-            if error.code == "unavailable":
-                await self._leave_for_one_that_answers(gateway, deadline)
-            elif error.code == "unreachable" or not 400 <= (error.status or 0) < 500:
+            # A hinted gateway may only have been waiting for the payee's shard.
+            was_hurried = error.code == "unreachable" and patience_s == _HINTED_PATIENCE_S
+            if error.code == "unavailable" or was_hurried:
+                await self._leave_for_one_that_answers(gateway, deadline.end)
+            elif _is_gateways_fault(error):
                 self._gateways.shun(gateway)
             raise
         self._gateways.learn(response.leader)
@@ -280,6 +285,11 @@ def _read(response: Response, is_answer: Callable[[Any, Json], bool], subject: A
     if refusal:
         raise refusal
     return answer
+
+
+def _is_gateways_fault(error: TollgateError) -> bool:
+    is_refusal = error.code == "unavailable" or 400 <= (error.status or 0) < 500
+    return error.code == "unreachable" or not is_refusal
 
 
 def _reaches(wanted: Callable[[Json], set[int]], readiness: Response) -> bool:
