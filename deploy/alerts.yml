@@ -33,6 +33,17 @@ groups:
             Bring its replicas back. `tollgate status` says what they wait for, and names the safest remedy first.
             `tollgate vouch` is the last resort, since money can be spent twice if a volume was rolled back.
 
+      - alert: TollgateShardStalled
+        expr: max by (shard) (tollgate_stalled) == 1 unless on (shard) tollgate_leader > tollgate_stalled
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disks of shard {{ $labels.shard }} keep it from committing"}
+
+      - alert: TollgateDiskFull
+        expr: max by (instance) (max_over_time(tollgate_disk_full[2m])) == 1
+        labels: {severity: page}
+        annotations: {summary: "The volume of {{ $labels.instance }} has no room left"}
+
       # Every other page about a shard needs the metrics of one of its own machines.
       - alert: TollgateSilent
         expr: absent(tollgate_replica_up) or count(count by (shard) (tollgate_replica_up)) < max(tollgate_shards)

@@ -23,6 +23,20 @@ tests:
       - {expr: *pages, eval_time: 10m, exp_samples: []}
       - {expr: *pages, eval_time: 12m, exp_samples: [{value: 1, labels: '{alertname="TollgateSilent"}'}]}
       - {expr: *pages, eval_time: 23m, exp_samples: []}
+  # A follower's disk hangs from the start. So does the leader's from the 11th minute to the 20th, and then one fills.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_replica_up{shard="0",seat="0"}', values: 1x30}
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 1x30}
+      - {series: 'tollgate_leader{shard="0",seat="1"}', values: 0x30}
+      - {series: 'tollgate_stalled{shard="0",seat="0"}', values: 0x10 1x9 0x9}
+      - {series: 'tollgate_stalled{shard="0",seat="1"}', values: 1x30}
+      - {series: 'tollgate_disk_full{shard="0",seat="1"}', values: 0x25 1x4}
+    promql_expr_test:
+      - {expr: *pages, eval_time: 10m, exp_samples: []}
+      - {expr: *pages, eval_time: 13m, exp_samples: [{value: 1, labels: '{alertname="TollgateShardStalled"}'}]}
+      - {expr: *pages, eval_time: 23m, exp_samples: []}
+      - {expr: *pages, eval_time: 27m, exp_samples: [{value: 1, labels: '{alertname="TollgateDiskFull"}'}]}
   # A new release is installed after an hour. Finalizing it stops halfway after 30, and ends after 32.
   - interval: 5m
     input_series:

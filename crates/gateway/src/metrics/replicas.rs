@@ -8,7 +8,9 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter},
 };
 use tollgate_ledger::Tier;
-use tollgate_wire::{Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings};
+use tollgate_wire::{
+    Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings, Trouble,
+};
 
 use super::bounds_s;
 use crate::survey::Survey;
@@ -20,6 +22,17 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
     ("leader", "1 if it leads its shard", |of| of.leader.is_some().into()),
     ("rejoining", "1 until it is sure of its disk", |of| (of.role == Role::Rejoining).into()),
     ("diverged", "1 if most of its peers have other books", |of| of.diverged.into()),
+    (
+        "stalled",
+        "1 if its disk, or its followers', would keep it from committing as a leader",
+        |of| {
+            use Trouble::{ArchiveBehind, SlowDisk, Stalled};
+            matches!(of.trouble, Some(Stalled { .. } | SlowDisk { .. } | ArchiveBehind)).into()
+        },
+    ),
+    ("disk_full", "1 if its volume has no room", |of| {
+        (of.trouble == Some(Trouble::DiskFull)).into()
+    }),
     ("term", "Its term", |of| of.leadership.term),
     ("applied_index", "Its last log entry applied; lag is the gap to its shard's highest", |of| {
         of.applied_index
