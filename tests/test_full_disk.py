@@ -1,6 +1,7 @@
 """The status tells of a full disk, even while the replicas on it serve."""
 
 import os
+import re
 import subprocess
 from pathlib import Path
 
@@ -23,12 +24,15 @@ def test_the_check_fails_while_a_disk_is_full(tmp_path: Path) -> None:
             )
         fleet.wait_until_healthy()
 
-        ballast = Path(f"/proc/{fleet._running['b'].pid}/cwd/b/ballast")
+        ballast = Path(f"/proc/{fleet._running['a'].pid}/cwd/a/ballast")
         subprocess.run(["dd", "if=/dev/zero", f"of={ballast}", "bs=1M"], capture_output=True)
         # With a little room the replica goes on serving.
         os.truncate(ballast, ballast.stat().st_size - 2**21)
         wait_until("the status tells", lambda: "Its disk is full" in fleet.run("status"))
         fleet.refusal(3, "status", "--check")
+        with fleet.connect() as gateway:
+            is_full = re.compile(r"^tollgate_disk_full\{.*\} 1$", re.MULTILINE).search
+            wait_until("a metric tells", lambda: bool(is_full(gateway.get("/metrics").text)))
 
         ballast.unlink()
         fleet.wait_until_healthy()
