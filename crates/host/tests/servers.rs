@@ -832,17 +832,23 @@ fn the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_i
     assert_eq!(servers.hosts[1].cluster(), &servers.cluster, "it has believed the removed machine");
 }
 
-/// Bug 367. Only a follower's server is small.
-#[test]
-fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
+/// Only a follower's server is small. Opens 100 wallets on each of `shards`, and gives one of shard 0.
+fn beside_a_small_follower(shards: &[u16]) -> (Servers, WalletId) {
     let pools = [10_000, 10_000, 320].map(|wallets| Pools { wallets, ..Pools::default() });
     let mut servers =
         Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_18));
     let payer = servers.new_wallets(0).next().unwrap();
-    for shard in [0, 1, 2, 2, 0] {
+    for &shard in shards {
         servers.open_wallets(shard, 100);
         servers.run(SECOND);
     }
+    (servers, payer)
+}
+
+/// Bug 367.
+#[test]
+fn a_shard_stops_growing_once_any_of_its_servers_is_full() {
+    let (mut servers, payer) = beside_a_small_follower(&[0, 1, 2, 2, 0]);
     assert_eq!([0, 1, 2].map(|shard| servers.wallets(shard)), [100, 100, 200]);
     servers.run(10 * SECOND);
     servers.open_wallets(0, 1);
@@ -872,14 +878,7 @@ fn ask_for_holds(servers: &mut Servers, payer: WalletId, count: u32, gap: usize)
 
 #[test]
 fn a_burst_of_holds_overshoots_a_full_follower_only_until_its_next_report() {
-    let pools = [10_000, 10_000, 320].map(|wallets| Pools { wallets, ..Pools::default() });
-    let mut servers =
-        Servers::uneven(3, &pools, Limits::default().evicted_entries, Some(VERSION_18));
-    let payer = servers.new_wallets(0).next().unwrap();
-    for shard in [0, 1, 2, 2] {
-        servers.open_wallets(shard, 100);
-        servers.run(SECOND);
-    }
+    let (mut servers, payer) = beside_a_small_follower(&[0, 1, 2, 2]);
     // Four fill it, it reports once a second, and ten come in that time.
     let holds = ask_for_holds(&mut servers, payer, 60, SECOND / 10);
     assert!((4..=4 + 10).contains(&holds), "{holds}");

@@ -424,6 +424,31 @@ mod tests {
 
     use super::*;
 
+    /// From a replica that has nothing.
+    fn first_ask(urgency: Urgency) -> Ask {
+        Ask {
+            copied: None,
+            stream: 1,
+            least_index: 1,
+            committed: Position::default(),
+            books_end: Default::default(),
+            last_event: 0,
+            bound: None,
+            urgency,
+        }
+    }
+
+    fn issues_with_long_references(count: u32) -> (Books, MemoryArchive) {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
+        for key in 0..count {
+            let issue = Transfer::new(format!("1:{key}").parse().unwrap(), Kind::Issue, Amount(1));
+            let issue = issue.with_reference("x".repeat(128).parse().ok());
+            books.apply(&Op::Post(issue, Acceptance::Durable), 0, &mut archive).unwrap();
+        }
+        (books, archive)
+    }
+
     #[test]
     fn a_paced_snapshot_transfer_keeps_to_its_rate_in_small_pieces() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
@@ -432,16 +457,7 @@ mod tests {
         let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut snapshot_transfers, lent) =
             (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
-        let ask = Ask {
-            copied: None,
-            stream: 1,
-            least_index: 1,
-            committed: Position::default(),
-            books_end: Default::default(),
-            last_event: books.last_event(),
-            bound: None,
-            urgency: Urgency::Routine,
-        };
+        let ask = Ask { last_event: books.last_event(), ..first_ask(Urgency::Routine) };
         snapshot_transfers.lend(start, (1, ask), lent);
         snapshot_transfers.pace(1, 1);
 
@@ -474,16 +490,7 @@ mod tests {
         issue(&mut books, &mut archive, 50_000);
         let mut snapshot_transfers = SnapshotTransfers::new(PIECE_BYTES);
         let (last_event, bound, urgency) = (0, None, Urgency::Routine);
-        let ask = Ask {
-            copied: None,
-            stream: 1,
-            least_index: 1,
-            committed: Position::default(),
-            books_end: Default::default(),
-            last_event,
-            bound,
-            urgency,
-        };
+        let ask = Ask { last_event, bound, ..first_ask(urgency) };
         snapshot_transfers.lend(start, (1, ask), Some((position, &books)));
         snapshot_transfers.pace(1, 1);
 
@@ -514,16 +521,7 @@ mod tests {
         let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut snapshot_transfers, lent) =
             (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
-        let ask = |stream| Ask {
-            copied: None,
-            stream,
-            least_index: 1,
-            committed: Position::default(),
-            books_end: Default::default(),
-            last_event: 0,
-            bound: None,
-            urgency: Urgency::Needed,
-        };
+        let ask = |stream| Ask { stream, ..first_ask(Urgency::Needed) };
         snapshot_transfers.lend(now, (1, ask(1)), lent);
         let (disk, pending) = std::sync::mpsc::channel();
         let snapshot_transfer = snapshot_transfers.by_asker.get_mut(&1).unwrap();
@@ -543,28 +541,11 @@ mod tests {
     /// A connection drops what a replica sends beyond 8 MiB.
     #[test]
     fn events_with_long_references_do_not_overfill_a_connection() {
-        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
-        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
-        for key in 0..70_000 {
-            let issue = Transfer::new(format!("1:{key}").parse().unwrap(), Kind::Issue, Amount(1));
-            let op =
-                Op::Post(issue.with_reference("x".repeat(128).parse().ok()), Acceptance::Durable);
-            books.apply(&op, 0, &mut archive).unwrap();
-        }
+        let (books, archive) = issues_with_long_references(70_000);
         let (now, lent) =
             (Instant::now(), Some((Position { term: 1, index: 1, nonce: 0 }, &books)));
-        let (committed, books_end, urgency) =
-            (Position::default(), Default::default(), Urgency::Needed);
-        let ask = Ask {
-            copied: None,
-            stream: 1,
-            least_index: 1,
-            committed,
-            books_end,
-            last_event: 0,
-            bound: None,
-            urgency,
-        };
+        let urgency = Urgency::Needed;
+        let ask = first_ask(urgency);
         let (mut snapshot_transfers, mut sizes) = (SnapshotTransfers::new(PIECE_BYTES), Vec::new());
         snapshot_transfers.lend(now, (1, ask), lent);
         while snapshot_transfers.next_wake().is_some() {
@@ -605,24 +586,9 @@ mod tests {
     /// Bug 384. Four streams share 3 Mbit/s, and a heartbeat waits behind one whole piece.
     #[test]
     fn no_piece_holds_up_the_heartbeats_of_a_slow_path_for_long() {
-        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
-        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
-        for key in 0..5_000 {
-            let issue = Transfer::new(format!("1:{key}").parse().unwrap(), Kind::Issue, Amount(1));
-            let issue = issue.with_reference("x".repeat(128).parse().ok());
-            books.apply(&Op::Post(issue, Acceptance::Durable), 0, &mut archive).unwrap();
-        }
+        let (books, archive) = issues_with_long_references(5_000);
         let lent = Some((Position { term: 1, index: 1, nonce: 0 }, &books));
-        let ask = Ask {
-            copied: None,
-            stream: 1,
-            least_index: 1,
-            committed: Position::default(),
-            books_end: Default::default(),
-            last_event: 0,
-            bound: None,
-            urgency: Urgency::Routine,
-        };
+        let ask = first_ask(Urgency::Routine);
         let (mut donor, mut now) = (SnapshotTransfers::new(PIECE_BYTES), Instant::now());
         let (mut path, mut taken) = (VecDeque::new(), 0);
         donor.lend(now, (1, ask), lent);
@@ -650,16 +616,7 @@ mod tests {
             (SnapshotTransfers::new(PIECE_BYTES_MIN), Vec::new());
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));
-        let ask = Ask {
-            copied: None,
-            stream: 1,
-            least_index: 1,
-            committed: Position::default(),
-            books_end: Default::default(),
-            last_event,
-            bound,
-            urgency: Urgency::Routine,
-        };
+        let ask = Ask { last_event, bound, ..first_ask(Urgency::Routine) };
         snapshot_transfers.lend(now, (1, ask), lent);
         while sent.is_empty() {
             snapshot_transfers.poll(now, lent, &archive, |_, piece| sent.push(piece));

@@ -32,9 +32,17 @@ fn a_file_reads_the_same_however_it_was_saved() {
     }
 }
 
+#[track_caller]
+fn assert_refused(texts_and_causes: &[(&str, &str)]) {
+    for &(text, cause) in texts_and_causes {
+        let error = read(text).unwrap_err();
+        assert!(error.contains(cause), "{text:?}: {error}");
+    }
+}
+
 #[test]
 fn what_could_be_misread_is_refused_with_its_cause() {
-    for (text, cause) in [
+    assert_refused(&[
         ("", "is empty"),
         ("\u{feff}\r\n \r\n", "is empty"),
         ("Payroll\n\nwhen,tier\n1,a\n", "as in at_us,tier: it has no `at_us`"),
@@ -50,10 +58,7 @@ fn what_could_be_misread_is_refused_with_its_cause() {
         ("at_us;tier\n1.200;a\n", "`at_us` is \"1.200\": write a whole number"),
         ("at_us,tier\n1.2E+11,a\n", "`at_us` is \"1.2E+11\""),
         ("at_us,tier\n,a\n", "`at_us` is empty"),
-    ] {
-        let error = read(text).unwrap_err();
-        assert!(error.contains(cause), "{text:?}: {error}");
-    }
+    ]);
     assert!(read(b"at_us,note\n1,caf\xe9\n").unwrap_err().contains("save it as UTF-8"));
 }
 
@@ -70,15 +75,12 @@ fn a_title_and_utf_16_read_as_a_clean_file_does() {
 
 #[test]
 fn no_row_is_lost_in_a_title_or_between_quotes() {
-    for (text, cause) in [
+    assert_refused(&[
         ("1,a\nat_us,tier\n2,b\n", "line 1 of"),
         ("at_us,note\n1,a\n2,\"\n3,\"\n", "ditto mark"),
         ("note;at_us\r\na;1\r\n\";2\r\n\";3\r\n", "ditto mark"),
         ("tier,note,at_us\na,b,1\na,\",2\na,c,3\na,\",4\n", "ditto mark"),
         ("at_us,note\n1,\"big\n2,5\"\n", "ditto mark"),
-    ] {
-        let error = read(text).unwrap_err();
-        assert!(error.contains(cause), "{text:?}: {error}");
-    }
+    ]);
     assert_eq!(read("at_us,address\n1,\"5 High St\nLeeds, UK\"\n").unwrap().len(), 1);
 }

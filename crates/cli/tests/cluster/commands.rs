@@ -5,12 +5,11 @@ use std::{fs::File, process::Stdio, time::Duration};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::sleep;
-use tollgate_client::Error;
 use tollgate_ledger::{Amount, Tier};
 use tollgate_local::Action;
 use tollgate_wire::{BATCH_MAX, Call, Cluster, Node, Refusal, Request};
 
-use crate::harness::{Daemon, Dev, Raw, patiently, payment, tollgate, until};
+use crate::harness::{Daemon, Dev, Raw, patiently, tollgate};
 
 #[tokio::test]
 async fn a_wallets_life_with_tls_and_a_token() {
@@ -230,12 +229,7 @@ async fn a_watch_that_lasts_through_an_outage_skips_nothing_when_the_shard_retur
 async fn a_watch_from_the_start_begins_with_the_oldest_event_that_is_kept() {
     let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(0.001)).await;
     let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
-        dev.client.history(alice, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.pay_until_forgotten((alice, bob), alice).await;
 
     // A shard never forgets its last event.
     let mut watch = Daemon::start(dev.command("watch --from-start"));

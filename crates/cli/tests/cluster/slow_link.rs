@@ -1,6 +1,7 @@
 //! Bug 375: a backup over a link that is slow but steady.
 
 use std::{
+    path::Path,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -13,9 +14,9 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::{Tier, WalletId};
-use tollgate_wire::{Cluster, Refusal};
+use tollgate_wire::Cluster;
 
-use crate::harness::{Dev, files_in, payment, until};
+use crate::harness::{Dev, files_in, payment};
 
 const STEP_BYTES: usize = 1 << 10;
 /// So much of the first piece of books takes 13 s, for which a leader would not keep them by itself.
@@ -66,6 +67,13 @@ async fn a_backup_over_a_slow_link_fetches_nothing_twice() {
     assert!(downloaded < stored as usize + (20 << 10), "{downloaded} bytes for {stored}");
 }
 
+async fn poll_until_books_are_begun(mut backup: impl Future + Unpin, dir: &Path) {
+    while !dir.join("shard-0.books").exists() {
+        assert!(futures::FutureExt::now_or_never(&mut backup).is_none());
+        sleep(Duration::from_millis(5)).await;
+    }
+}
+
 /// Bug 400. The backup is not polled for longer than the retention, as on a slow disk, but its reminders run.
 #[tokio::test]
 async fn a_backup_may_take_longer_than_the_retention() {
@@ -73,10 +81,7 @@ async fn a_backup_may_take_longer_than_the_retention() {
     let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
     let dir = dev.folder().path().join("backup");
     let mut backup = Box::pin(Backup::take(&dev.client, &dir));
-    while !dir.join("shard-0.books").exists() {
-        assert!(futures::FutureExt::now_or_never(&mut backup).is_none());
-        sleep(Duration::from_millis(5)).await;
-    }
+    poll_until_books_are_begun(&mut backup, &dir).await;
     let last_event = dev.client.feed(0, None, None).await.unwrap().cursor.event;
     for _ in 0..70 {
         dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
@@ -93,15 +98,8 @@ async fn a_backup_that_fails_lets_the_horizon_go() {
     let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
     let dir = dev.folder().path().join("backup");
     let mut backup = Box::pin(Backup::take(&dev.client, &dir));
-    while !dir.join("shard-0.books").exists() {
-        assert!(futures::FutureExt::now_or_never(&mut backup).is_none());
-        sleep(Duration::from_millis(5)).await;
-    }
+    poll_until_books_are_begun(&mut backup, &dir).await;
     std::fs::create_dir(dir.join("shard-0.events")).unwrap();
     backup.await.unwrap_err();
-    let read_from_zero = async || {
-        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
-        dev.client.history(alice, Some(2), 1).await.err()?.refusal().cloned()
-    };
-    until(read_from_zero, |it| matches!(it, Some(Refusal::Forgotten(..)))).await;
+    dev.pay_until_forgotten((alice, bob), alice).await;
 }

@@ -3,7 +3,10 @@
 use tollgate_consensus::{Disk, Record, Recovered, Standing};
 use tollgate_ledger::{Amount, Kind, MemoryArchive, Op, Reason, Transfer};
 
-use super::{tests::cluster, *};
+use super::{
+    tests::{cluster, run_together},
+    *,
+};
 
 fn reject(at_ms: u64, number: u8) -> (u64, Op) {
     let id = format!("1:00000000-{at_ms:04x}-7000-8000-{number:012x}");
@@ -48,19 +51,7 @@ fn is_stopped(own: &[(u64, Op)], peers: &[(u64, Op)], is_lost: fn(&CatchUp) -> b
         2 => start(begun, seat, &[at(1, 1, 7), at(2, 5, 7)], own),
         _ => start(begun, seat, &with_gap, peers),
     });
-    for now in (0..2_000).map(|step| begun + step * Duration::from_millis(5)) {
-        for seat in 0..replicas.len() {
-            let (from, mut out) = (replicas[seat].node, Output::default());
-            replicas[seat].poll(now, 0, &mut out);
-            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
-            out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
-            for (to, message) in out.peers {
-                if !matches!(&message.0, Body::CatchUp(it) if is_lost(it)) {
-                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
-                }
-            }
-        }
-    }
+    run_together(&mut replicas, begun, 2_000, |_, it| is_lost(it));
     let [.., returned] = replicas;
     let is_stopped = returned.consensus.recovering() == Some(Recovering::Diverged);
     assert!(if is_stopped { returned.applied.index == 5 } else { returned.applied.index >= 900 });

@@ -158,20 +158,32 @@ fn so_does_one_whose_books_have_such_an_event_before_a_seam_that_fits() {
                 ops.iter().for_each(|op| books.apply(op, 0, archive).unwrap());
                 replica
             });
-        for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
-            for seat in 0..replicas.len() {
-                let (from, mut out) = (replicas[seat].node, Output::default());
-                replicas[seat].poll(now, 0, &mut out);
-                out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
-                out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
-                for (to, message) in out.peers {
+        run_together(&mut replicas, start, 1_000, |_, _| false);
+        let [.., asker] = replicas;
+        assert_eq!(asker.applied.index == 5, is_lost, "a lost key counts as decided");
+        assert_eq!(asker.consensus.recovering(), is_lost.then_some(Recovering::Diverged));
+    }
+}
+
+/// Runs a shard for so many steps of 5 ms. `is_lost` gets each message about catching up, and its sender's seat.
+pub(super) fn run_together(
+    replicas: &mut [Replica<MemoryArchive>],
+    start: Instant,
+    steps: u32,
+    is_lost: impl Fn(usize, &CatchUp) -> bool,
+) {
+    for now in (0..steps).map(|step| start + step * Duration::from_millis(5)) {
+        for seat in 0..replicas.len() {
+            let (from, mut out) = (replicas[seat].node, Output::default());
+            replicas[seat].poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
+            out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
+            for (to, message) in out.peers {
+                if !matches!(&message.0, Body::CatchUp(it) if is_lost(seat, it)) {
                     replicas[usize::from(to.seat)].handle_peer(now, from, message);
                 }
             }
         }
-        let [.., asker] = replicas;
-        assert_eq!(asker.applied.index == 5, is_lost, "a lost key counts as decided");
-        assert_eq!(asker.consensus.recovering(), is_lost.then_some(Recovering::Diverged));
     }
 }
 
@@ -188,19 +200,7 @@ fn beside_a_gap(index: u64, key: &str) -> [Replica<MemoryArchive>; 3] {
         fact: Fact::Term(1, 0, Vec::new()),
     });
     replicas[1].consensus.retire();
-    for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
-        for seat in 0..replicas.len() {
-            let (from, mut out) = (replicas[seat].node, Output::default());
-            replicas[seat].poll(now, 0, &mut out);
-            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
-            out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
-            for (to, message) in out.peers {
-                if seat != 0 || !matches!(message.0, Body::CatchUp(_)) {
-                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
-                }
-            }
-        }
-    }
+    run_together(&mut replicas, start, 1_000, |seat, _| seat == 0);
     replicas
 }
 

@@ -10,7 +10,7 @@ use std::{
 use tollgate_client::{Client, Handle, Outcome, new_key};
 use tollgate_ledger::{Amount, Kind, ShardId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, Config, FaultRequest, LocalCluster};
-use tollgate_wire::{Balance, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{Balance, Node, Refusal, ReplicaStatus, Reply, Request, Role};
 
 use super::{BINARY, PATIENCE, Ran, Scratch, patiently, settings, tollgate, until};
 
@@ -89,6 +89,15 @@ impl Dev {
             assert_eq!(issued.unwrap().status, Status::Completed);
         }
         wallet
+    }
+
+    /// Keeps paying until the start of `wallet`'s history has been forgotten.
+    pub async fn pay_until_forgotten(&self, (from, to): (WalletId, WalletId), wallet: WalletId) {
+        let read_from_zero = async || {
+            self.client.submit(payment(from, to, 1), Tier::Fast, false);
+            self.client.history(wallet, Some(2), 1).await.err()?.refusal().cloned()
+        };
+        until(read_from_zero, |it| matches!(it, Some(Refusal::Forgotten(..)))).await;
     }
 
     /// Pays at exactly `tier`, and gives the acknowledgment and the handle.

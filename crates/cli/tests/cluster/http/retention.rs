@@ -155,12 +155,7 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
     };
     let dev = start(0.001).await;
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
-        dev.client.history(bob, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.pay_until_forgotten((bob, alice), bob).await;
     dev.stop().await;
 
     // From here on nothing is forgotten, however slowly the test runs.
@@ -190,12 +185,7 @@ async fn nor_does_it_if_the_other_shard_fails_just_as_it_is_opened() {
     };
     let dev = start(0.001).await;
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
-        dev.client.history(bob, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.pay_until_forgotten((bob, alice), bob).await;
     dev.stop().await;
 
     let dev = start(1.0).await;
@@ -373,12 +363,7 @@ async fn a_stream_from_the_start_does_not_expire_if_the_leaders_disk_is_slow() {
     };
     let dev = start(0.001).await;
     let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
-        dev.client.history(alice, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.pay_until_forgotten((alice, bob), alice).await;
     dev.stop().await;
 
     // A full block of events, two snapshots and a restart leave the second term's start only on disk.
@@ -408,12 +393,7 @@ async fn a_stream_from_the_start_does_not_expire_if_the_leaders_disk_is_slow() {
 async fn a_shard_that_only_receives_forgets_too() {
     let dev = Dev::start_with(2, 1, |config| config.settings.retention_hours = Some(0.001)).await;
     let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(1, 0).await);
-    let read_from_zero = async || {
-        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
-        dev.client.history(bob, Some(2), 1).await
-    };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
-    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.pay_until_forgotten((alice, bob), bob).await;
 }
 
 #[tokio::test]

@@ -57,11 +57,17 @@ impl Site {
     }
 }
 
-#[tokio::test]
-async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() {
-    let mut site = Site::new(ALL).await;
+/// The files for a cluster of one machine, `a`, which has not started.
+async fn one_machine() -> Site {
+    let site = Site::new(ALL).await;
     let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
     site.run(&init).await.says(0, "Wrote");
+    site
+}
+
+#[tokio::test]
+async fn the_check_fails_once_a_companys_intermediate_certificate_has_expired() {
+    let mut site = one_machine().await;
     let Company { chain, key, .. } = Company::with_intermediate(&[NAME], 3000, 2021);
     fs::write(site.scratch.path().join("both.pem"), chain + &key).unwrap();
     site.up("a", "--found --gateway-cert both.pem");
@@ -118,9 +124,7 @@ async fn a_companys_own_root_earns_a_warning() {
 
 #[tokio::test]
 async fn an_expired_cross_signed_root_earns_a_warning_and_blocks_no_renewal() {
-    let mut site = Site::new(ALL).await;
-    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
-    site.run(&init).await.says(0, "Wrote");
+    let mut site = one_machine().await;
     let path = site.scratch.path().join("both.pem");
     let renew_until = |year| {
         let Company { chain, key, cross_signed, .. } = Company::new(&[NAME], year);
@@ -136,9 +140,7 @@ async fn an_expired_cross_signed_root_earns_a_warning_and_blocks_no_renewal() {
 
 #[tokio::test]
 async fn a_companys_certificate_is_served_and_renewed_with_no_restart() {
-    let mut site = Site::new(ALL).await;
-    let init = format!("init {} --shards 1 --replicas 1 --base-port 12401", site.spec("a"));
-    site.run(&init).await.says(0, "Wrote");
+    let mut site = one_machine().await;
     let (dir, machine) = (site.scratch.path().to_owned(), site.cluster().machines.remove(0));
     let save = |name: &str, text: &str| fs::write(dir.join(name), text).unwrap();
     let is_served = async |root: &str, host: &str| {

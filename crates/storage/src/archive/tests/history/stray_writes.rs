@@ -75,30 +75,41 @@ fn as_released(dir: &Path) -> Vec<Vec<u8>> {
     (0..).zip(table.chunks(PAGE_BYTES)).map(convert).collect()
 }
 
+/// Opens an archive with the earlier release's index, and kills that after so many syncs. Gives whether it
+/// opened, unless it was killed, and the folders that the kill and a power cut leave.
+fn cut_indexing_short(
+    syncs: usize,
+    edit: impl Fn(&mut [Vec<u8>]),
+) -> (Option<bool>, [tempfile::TempDir; 2]) {
+    let (root, image) = (folder_in_memory(), folder_in_memory());
+    let (dir, kill_at) = (root.path().join("archive"), Some(usize::MAX));
+    CRASHES.set(Some(Crashes { root: root.path().into(), kill_at, ..Crashes::default() }));
+    fill(&dir, ours);
+    let (table, mut pages) = (dir.join(RUN_TABLES).join("0-1"), as_released(&dir));
+    edit(&mut pages);
+    fs::write(&table, pages.concat()).unwrap();
+    note_sync(&table, true);
+
+    let crashes = CRASHES.take().unwrap();
+    CRASHES.set(Some(Crashes { kill_at: Some(crashes.syncs + syncs), ..crashes }));
+    let opened = panic::catch_unwind(|| History::open(&dir, ours).is_ok());
+    CRASHES.take().unwrap().copy(root.path(), image.path(), &|_| false, false);
+    (opened.ok(), [root, image])
+}
+
 #[test]
 fn an_earlier_index_that_holds_a_stray_block_is_made_again_whenever_that_is_cut_short() {
     let other = folder_in_memory();
     fill(other.path(), theirs);
     for syncs in 0.. {
-        let (root, image) = (folder_in_memory(), folder_in_memory());
-        let (dir, kill_at) = (root.path().join("archive"), Some(usize::MAX));
-        CRASHES.set(Some(Crashes { root: root.path().into(), kill_at, ..Crashes::default() }));
-        fill(&dir, ours);
-        let (table, mut pages) = (dir.join(RUN_TABLES).join("0-1"), as_released(&dir));
-        pages[0] = as_released(other.path()).remove(0);
-        fs::write(&table, pages.concat()).unwrap();
-        note_sync(&table, true);
-
-        let crashes = CRASHES.take().unwrap();
-        CRASHES.set(Some(Crashes { kill_at: Some(crashes.syncs + syncs), ..crashes }));
-        let opened = panic::catch_unwind(|| History::open(&dir, ours).map(drop));
-        CRASHES.take().unwrap().copy(root.path(), image.path(), &|_| false, false);
-        for survivor in [dir, image.path().join("archive")] {
+        let (opened, folders) =
+            cut_indexing_short(syncs, |pages| pages[0] = as_released(other.path()).remove(0));
+        for survivor in folders.iter().map(|it| it.path().join("archive")) {
             let history = History::open(&survivor, ours).unwrap();
             find_all(&history).and(history.scrub()).unwrap();
         }
-        if let Ok(opened) = opened {
-            return assert!(opened.is_ok() && syncs > 20);
+        if let Some(has_opened) = opened {
+            return assert!(has_opened && syncs > 20);
         }
     }
 }
@@ -125,27 +136,16 @@ fn the_earlier_release_can_take_over_whenever_the_new_indexing_is_cut_short() {
     let pool = ArchivePool::new(MIB, 1).shared;
     let pacing = || Pacing::new(&pool, &Arc::default());
     for syncs in 0.. {
-        let (root, image) = (folder_in_memory(), folder_in_memory());
-        let (dir, kill_at) = (root.path().join("archive"), Some(usize::MAX));
-        CRASHES.set(Some(Crashes { root: root.path().into(), kill_at, ..Crashes::default() }));
-        fill(&dir, ours);
-        let table = dir.join(RUN_TABLES).join("0-1");
-        fs::write(&table, as_released(&dir).concat()).unwrap();
-        note_sync(&table, true);
-
-        let crashes = CRASHES.take().unwrap();
-        CRASHES.set(Some(Crashes { kill_at: Some(crashes.syncs + syncs), ..crashes }));
-        let opened = panic::catch_unwind(|| History::open(&dir, ours).map(drop));
-        CRASHES.take().unwrap().copy(root.path(), image.path(), &|_| false, false);
-        for dir in [dir, image.path().join("archive")] {
+        let (opened, folders) = cut_indexing_short(syncs, |_| {});
+        for dir in folders.iter().map(|it| it.path().join("archive")) {
             let disk = Disk { dir, archive: 0, cache: pool.cache.clone() };
             disk.clear_cache();
             let events = crate::archive::events::Events::open(disk.clone(), pacing()).unwrap();
             let head = events.head();
             Store::open_index(&disk, events, head, &pacing).unwrap();
         }
-        if opened.is_ok() {
-            return assert_eq!(fs::read_dir(root.path()).unwrap().count(), 1);
+        if opened.is_some() {
+            return assert_eq!(fs::read_dir(folders[0].path()).unwrap().count(), 1);
         }
     }
 }
