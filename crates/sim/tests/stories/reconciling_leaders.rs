@@ -34,6 +34,23 @@ fn even_if_that_follower_is_cut_from_the_leader() {
     only_seat_1_reaches_the_other_shard("cut 0 of alice from 1 of alice");
 }
 
+/// Its new process uses the numbers of its floods again, and those are dropped. But the leader's own get through.
+#[test]
+fn or_has_restarted_after_many_floods() {
+    tollgate_sim::tell(&format!(
+        "
+        {REBOOT}; separate alice from bob
+        wait 60000ms
+        trouble of seat 0 of alice     => awaits_shards
+        stop seat 1 of alice; start seat 1 of alice; wait 1000ms
+        reconnect; cut 0,2 of alice from 0,1,2 of bob; cut 0 of alice from 1 of alice
+        wait 5000ms
+        trouble of seat 2 of alice     => none
+        redeem alice 1                 => completed
+        "
+    ));
+}
+
 /// Seat 2 misses the end of the reconciliation, and later skips that part of the log.
 fn the_leader_is_lost_after_a_skip(delay: &str) {
     tollgate_sim::tell(&format!(

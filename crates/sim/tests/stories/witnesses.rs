@@ -208,8 +208,13 @@ stories! {
 }
 
 fn only_a_superseded_disk_has_a_commit(ending: &str) {
+    only_a_superseded_disk_has_it_in("", ending);
+}
+
+fn only_a_superseded_disk_has_it_in(version: &str, ending: &str) {
     tollgate_sim::tell(&format!(
         "
+        {version}
         fund alice 100
         fund bob 1
         fund carol 1
@@ -528,6 +533,17 @@ fn a_replica_may_restart_again_behind_a_broken_path() {
 #[test]
 fn a_superseded_disk_gets_its_confirmation_through_its_peers() {
     only_a_superseded_disk_has_a_commit("reconnect; cut 0 of bob from 0,1,2 of alice");
+}
+
+/// What is left of bug 277 until the upgrade is finalized, since version 17 has no floods.
+#[test]
+#[should_panic(expected = "left: \"superseded_log\"")]
+fn it_gets_that_confirmation_in_version_17_too() {
+    only_a_superseded_disk_has_it_in(
+        "version 17",
+        "reconnect; cut 0 of bob from 0,1,2 of alice; wait 10000ms
+        trouble of seat 0 of bob       => none",
+    );
 }
 
 /// Only floods reach seat 2 of his shard, and it gives its first answer before it has met its peers.
