@@ -11,4 +11,7 @@ That only adds doubts and a condition, so every answer that counts now would hav
 
 **Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. The hole remains while such a shard runs `288e0d4b`.
 
-**Test.** `even_if_the_fourth_has_no_leader`, which was expected to fail.
+**Test.** `even_if_the_fourth_has_no_leader`, which was expected to fail. The tester's script pays twice without the fix, and not with it.
+
+Generated stories varied that case, once [bug 303](bug-303-lineage-through-a-third-shard.md)'s fix was back: three or five seats, a log-only replica or a minority of bad disks in Dave's shard, wrong clocks, cuts and further reboots.
+Without the fix Carol redeemed the money in 42 of the first 100. With it she did in none of 600, of which 569 got as far as her attempt.
