@@ -601,6 +601,19 @@ fn no_transfer_in_a_block_has_the_rights_of_an_earlier_one() {
     assert_eq!(refusals, [None, None, Some(forbidden), None, Some(unknown)]);
 }
 
+/// Bug 371.
+#[test]
+fn a_follower_that_has_just_resumed_calls_no_token_invalid() {
+    let mut shard = Shard::start();
+    let follower = (shard.leader() + 1) % SEATS;
+    (shard.cut_off, shard.is_paused) = (Some(follower), true);
+    shard.ask(OPERATOR, grant("reader", &[Scope::Read])).unwrap();
+    let calls = vec![Call::Token(Some("reader".into())), Call::Request(101, Request::Status)];
+    shard.replicas[follower].handle_calls(shard.now, THIEF, calls);
+    shard.is_paused = false;
+    assert_eq!(shard.answer(101), Err(Refusal::Undecided));
+}
+
 /// Bug 366. By the time that a token's first grant arrives, it has been revoked and forgotten.
 #[test]
 fn a_grant_that_was_held_up_does_not_bring_a_forgotten_token_back() {
