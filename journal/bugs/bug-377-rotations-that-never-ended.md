@@ -12,3 +12,5 @@
 
 An independent tester of this fix (a model) ran `expand` during a rotation, which then succeeded and locked the new machines out. It now fails if it learns of other members.
 Another (a model) found that it still waited for a machine that had been removed, because it compared only those that the new file lists. It now compares those of both files. `a_rotation_gives_up_once_a_machine_has_been_removed_or_added` shows both cases.
+
+**An added machine without seats.** An independent tester of the operator's tools (a model) added a machine during a rotation, and started it late. The rotation succeeded and locked it out, because it compared the members only once a port was silent. It now does so after every step. The test is `a_rotation_notices_an_added_machine_that_has_no_seat_yet`.

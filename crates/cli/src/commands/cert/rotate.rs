@@ -24,6 +24,7 @@ const QUIET_WAIT: Duration = Duration::from_secs(3);
 const SETTLING: Duration = Duration::from_secs(2);
 /// That of the step which comes before any new certificate.
 const ANY_SERIES: Series = 0;
+const AGAIN: &str = "the rotation is not finished, so run it again";
 
 #[derive(clap::Args)]
 pub struct Plan {
@@ -134,7 +135,6 @@ impl Rollout<'_> {
 
     /// Waits until every process has the folder's `ca.pem`, and a certificate of at least this series.
     async fn deliver(&mut self, series: Series) -> Result<()> {
-        const AGAIN: &str = "the rotation is not finished, so run it again";
         if let Some(command) = &self.plan.copy {
             let mut shell = std::process::Command::new("sh");
             shell.args(["-ec", command]).env("TOLLGATE_MACHINES", self.names().join(" "));
@@ -155,7 +155,7 @@ impl Rollout<'_> {
             let awaited = String::from_iter(machines.filter_map(line));
             if awaited.is_empty() {
                 sleep(SETTLING).await;
-                return Ok(());
+                return self.refresh().await;
             }
             ensure!(
                 start.elapsed() < self.plan.timeout,
@@ -168,16 +168,21 @@ impl Rollout<'_> {
             }
             sleep(if is_long { 4 * POLL_INTERVAL } else { POLL_INTERVAL }).await;
             if may_have_moved {
-                self.cluster = self.site.latest(self.cluster.clone()).await?;
-                let (now, before) = (&self.cluster, &self.site.cluster);
-                let is_as_before =
-                    |it: &Machine| now.has_member(&it.name) == before.has_member(&it.name);
-                ensure!(
-                    now.machines.iter().chain(&before.machines).all(is_as_before),
-                    "a machine has been added or removed; {AGAIN}"
-                );
+                self.refresh().await?;
             }
         }
+    }
+
+    /// Learns where the seats are now. It fails if the members have changed.
+    async fn refresh(&mut self) -> Result<()> {
+        self.cluster = self.site.latest(self.cluster.clone()).await?;
+        let (now, before) = (&self.cluster, &self.site.cluster);
+        let is_as_before = |it: &Machine| now.has_member(&it.name) == before.has_member(&it.name);
+        ensure!(
+            now.machines.iter().chain(&before.machines).all(is_as_before),
+            "a machine has been added or removed; {AGAIN}"
+        );
+        Ok(())
     }
 
     /// What the processes of each machine show.

@@ -309,6 +309,15 @@ async fn a_rotation_gives_up_once_a_machine_has_been_removed_or_added() {
 }
 
 #[tokio::test]
+async fn a_rotation_notices_an_added_machine_that_has_no_seat_yet() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    let add =
+        format!("{} move 9.0 --to {} || true", env!("CARGO_BIN_EXE_tollgate"), site.spec("d"));
+    site.rotate("--timeout 60s", &add).await.says(1, "has been added or removed");
+}
+
+#[tokio::test]
 async fn a_machine_that_could_not_be_added_before_a_rotation_can_be_added_after_it() {
     let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
     load.finish().await;
