@@ -83,6 +83,8 @@ export async function* follow(
         }
       }
       pending.clear();
+      // Each gateway has its own limit on streams.
+      if (error.code === "overloaded") await router.leaveForOneThatAnswers(gateway, deadline);
       const mayPass = await router.noteFailure(gateway, error, misconfigured, deadline);
       if (!mayPass || !(await deadline.pause())) throw error;
     }

@@ -101,7 +101,7 @@ export class Router {
     if (isGatewaysFault(error)) {
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
-      if (error.code === "unavailable") await this.#leaveForOneThatAnswers(gateway, deadline);
+      if (error.code === "unavailable") await this.leaveForOneThatAnswers(gateway, deadline);
       else if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
     }
     if (error.code !== "bad_gateway") return error.transient;
@@ -136,7 +136,7 @@ export class Router {
   }
 
   /** A shard is usually down because machines are, and this gateway still serves the others. */
-  async #leaveForOneThatAnswers(current: Gateway, deadline: Deadline): Promise<void> {
+  async leaveForOneThatAnswers(current: Gateway, deadline: Deadline): Promise<void> {
     const at = this.#gateways.indexOf(current);
     for (const other of [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, at)]) {
       if (this.#usual !== current) return;

@@ -239,3 +239,15 @@ test("batches and streams leave a gateway that refuses them whole", async () => 
   assert.equal(result?.status, 404);
   await assert.rejects(connect(options).events().next(), { code: "not_found" });
 });
+
+test("a stream leaves a gateway that has no room for it", async () => {
+  const full = await serve((_, response) => {
+    response.writeHead(429, { "content-type": "application/problem+json" });
+    response.end(JSON.stringify({ ...NOT_FOUND, code: "overloaded", status: 429 }));
+  });
+  const other = await serve((_, response) => {
+    refuse(response);
+  });
+  const events = connect({ url: [full, other], deadlineMs: 10_000 }).events();
+  await assert.rejects(events.next(), { code: "not_found" });
+});
