@@ -1,5 +1,16 @@
 //! Holds and freezes, and their races.
 
+/// Alice's hold has 50 left, and her next payment to Bob must wait.
+const A_CAPTURE_FILLS_THE_WINDOW: &str = "
+    set window 1
+    fund alice 60
+    fund bob 1
+    open carol beside alice
+    authorise alice 60 for 60000ms     => active, 60 left
+    slow disks of bob by 150ms
+    capture alice:1 bob 10 fast keep   => debited
+";
+
 stories! {
     a_void_that_overtakes_its_hold_leaves_nothing_held: "
         fund alice 100
@@ -11,24 +22,12 @@ stories! {
         balance alice                       => final 100
     "
     a_payment_waits_for_what_an_earlier_final_capture_releases: "
-        set window 1
-        fund alice 60
-        fund bob 1
-        open carol beside alice
-        authorise alice 60 for 60000ms     => active, 60 left
-        slow disks of bob by 150ms
-        capture alice:1 bob 10 fast keep   => debited
+        {A_CAPTURE_FILLS_THE_WINDOW}
         begin to capture alice:1 bob 10 fast
         pay alice carol 40 safe            => completed
     "
     a_void_waits_for_earlier_captures: "
-        set window 1
-        fund alice 60
-        fund bob 1
-        open carol beside alice
-        authorise alice 60 for 60000ms     => active, 60 left
-        slow disks of bob by 150ms
-        capture alice:1 bob 10 fast keep   => debited
+        {A_CAPTURE_FILLS_THE_WINDOW}
         begin to capture alice:1 bob 10 fast keep
         void alice:1                       => voided, 40 released
     "

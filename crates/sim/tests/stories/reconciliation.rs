@@ -1,16 +1,10 @@
 //! Disks are exchanged after they have answered another shard, so that two shards' books do not fit.
 
+use crate::witnesses::A_CREDIT_ON_ONE_DISK;
+
 stories! {
     a_disk_that_returns_to_peers_who_have_forgotten_its_stand_in_brings_no_credit_back: "
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
+        {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop shard of bob; reconnect
         separate bob from carol        # so that his shard elects nobody yet
         save seat 0 of bob; save seat 1 of bob; save seat 2 of bob

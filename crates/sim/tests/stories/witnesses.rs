@@ -1,5 +1,18 @@
 //! Every volume of Alice's shard goes back, and Bob's shard, which knows better, has trouble of its own.
 
+/// Alice's disks are saved, and she then pays Bob while his leader is isolated.
+pub const A_CREDIT_ON_ONE_DISK: &str = "
+    fund alice 100
+    fund bob 1
+    fund carol 1
+    pay alice bob 1 safe           => completed
+    wait 200ms
+    save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+    isolate leader of bob
+    send alice bob 80 safe         # only seat 0 has the credit
+    restart the client
+";
+
 stories! {
     a_witness_that_gives_a_term_again_takes_no_frame_that_was_sent_to_its_namesake: "
         stop the wall clocks
@@ -107,15 +120,7 @@ stories! {
         pay alice bob 10 safe          => completed
     "
     a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back: "
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
+        {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop shard of bob; reconnect
         separate bob from carol        # so that his shard elects nobody yet
         save seat 0 of bob
@@ -136,15 +141,7 @@ stories! {
     "
     an_empty_disk_is_no_witness_until_it_has_claimed_its_seat: "
         version 17                     # in which the broken path holds up the claim
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
+        {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop shard of bob; reconnect
         cut 0 of bob from 2 of bob
         save seat 0 of bob
@@ -158,15 +155,7 @@ stories! {
         it waits for good
     "
     nor_until_every_peer_has_synced_that_claim: "
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
+        {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop shard of bob; reconnect
         slow disks 2 of bob by 4000ms  # so that it has yet to sync the claim
         save seat 0 of bob
@@ -181,15 +170,7 @@ stories! {
     "
     an_empty_disk_that_has_read_no_report_is_not_taken_for_one_at_its_first_start: "
         set rejoin_grace_ms 5000       # so that his shard elects nobody yet
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
+        {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob; reconnect
         save seat 0 of bob
         cut 0 of bob towards 1,2 of bob
