@@ -24,6 +24,8 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | A closing lands after its resend was refused | 424 |
 | Any `TOLLGATE_LOG` lets callers fill the log | 429 |
 | Any local program can inject faults into `dev --secure` | 430 |
+| A leader hands over with no strain, and stays away | 443 |
+| A wallet with thousands of stale lots stalls its shard | 446 |
 
 ## Real, and open
 
@@ -40,6 +42,7 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | Most seats return to earlier disks that kept their marks, and commits are lost | They look exactly as if their copies had never run. See [no-fix](no-fix.md) |
 | Another shard's record does not prevent a lost commit if its only disk is away | Likewise. No money is created |
 | A lagging replica gives a revoked token the status | It cannot tell that token from a valid one. It gives nothing else |
+| A replaced leader with a slow clock acknowledges a revoked token's instant payment | An instant answer asks nobody, so [only the lease](no-fix.md) says that it still leads. With its clock 500 times too slow, a leader that was cut off said `tentative` after the revocation. The ticket ended `reverted`, and no money moved. With a right clock the answer was a 503 |
 | `chown -R` without a mark makes sound disks doubted (read) | An old copy that was written in place leaves the same metadata |
 | After most clocks ran ahead, periods read complete and empty (read) | They were answered as complete, and a complete period never changes |
 | With most clocks wrong, far keys are taken or right ones refused | [Bug 213](bugs/bug-213-most-clocks-wrong.md) |
@@ -62,6 +65,8 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | An admin can push its acts out of the audit log, or grant a dropped token again (read) | The guide promises the last 10,000 acts, and an admin can make any token |
 | A revoked token keeps its connections for a while | Its stream ended within 2 s, and showed nothing from after the revocation |
 | A tied token sees totals, and the payer's key, hold and token in its events (read) | Those are events of its own wallet. The guide names them |
+| A spend is rejected after its funding was acknowledged | That happens if the funding was only `tentative`, and was lost with its leader. Staged so, the funding read `reverted`, and without the loss the spend completed. In 1.3 million payments under kills and wipes, 18 spends were rejected that acknowledged money would have covered, and each time that money had been reverted. The records of one early case, and of two that `bench` counted in a further run with reverts, were not kept |
+| A wallet's history has rejections from before it was opened | They are payments from that very number, which need a token that may spend from it, and they have used up keys that its owner may try. A token that was tied elsewhere got `forbidden`, and its rejected payment to the number left nothing there |
 | Rotating a log loses lines, and a second damage replaces the files in `aside/` (read) | Neither holds data of the ledger |
 | A shard's live `escrow` and `pending` add up assets | The guide says so. Checkpoints are by asset |
 | The kubelet gets every machine's key (read) | Any one replica's key is as powerful |
@@ -71,13 +76,14 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 ## Not real
 
 - **One loop on a hung read stops payments.** With one of two loops hung for 40 s, the longest safe payment took 2.0 s.
+- **A wiped replica that catches up causes false declines.** `bench` once counted three. Twenty wipes of followers under 3,000 payments a second caused none. Twenty of any machine caused three, each of a spend whose funding was lost with a killed leader. The first run's record was not kept.
+- **`bench --via http` hangs while machines are killed.** With bug 439 fixed, seven runs over both versions of HTTP had 130 kills of one or two machines. Each ended within 0.3 s of its time, with every transfer decided.
+- **A rotation of certificates causes elections.** Twelve rotations of five shared servers under 3,000 payments a second caused none. The earlier ones whose logs were read were handovers, with 40 processes on two cores.
 - **Exchanged disks create money.** The 540 stories of bug 279 were not kept. In 750 new ones, no served balance showed money created or destroyed. None of the 150 with one bad seat a shard lost a commit. Of the 600 with any disks exchanged, 99 did.
 
 ## Not settled
 
-- The one violation under overload, and three declines that `bench` once counted while a wiped replica caught up.
+- The one violation under overload.
 - Runs whose records were not kept: two openings of wallets that hung, two probes' errors, and five seeds in which a leader stayed on a slow machine.
-- Stalls of 300 to 500 ms without a fault, elections during a rotation, and the drills' missed times.
-- `bench --via http` may hang while machines are killed. Bug 439 could explain that.
+- Stalls of 300 to 500 ms without a fault, and the drills' missed times. They need quiet machines to tell from a busy host. The longest stall during those rotations was 21 ms, at a far lower rate.
 - A power cut just after a move may leave a shard of five waiting for its old replica, if the only disk with the new cluster file is lost.
-- Not examined: a spend that was twice rejected after an acknowledged funding, a wallet with thousands of stale lots, rejections that a wallet's history shows from before it was opened, and a replaced leader with a bad clock acknowledging a revoked token's payment.
