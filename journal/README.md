@@ -590,3 +590,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [441](bugs/bug-441-new-indexes-filled-the-disk.md) | The first start after an upgrade could still fill the disk |
 | [442](bugs/bug-442-unreadable-log-without-seats.md) | An unreadable log kept a machine without seats down for good |
 | [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |
+| [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stops a shard of three (open) |

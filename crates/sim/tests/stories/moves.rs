@@ -381,3 +381,32 @@ fn a_healthy_shard_moves_most_of_its_seats_while_another_is_away() {
         ",
     );
 }
+
+/// The leader dies this long after a joiner has been given a seat.
+fn a_death_during_a_move(shape: &str, delay: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        {shape}
+        fund alice 100
+        slow disks of alice by 50ms
+        copy and move seat 2 of alice
+        wait for a move of alice; wait {delay}; kill seat 0 of alice
+        wait 10000ms
+        trouble of seat 1 of alice     => none
+        redeem alice 1                 => completed
+        "
+    ));
+}
+
+#[test]
+fn a_shard_outlives_its_leader_soon_after_a_move_and_at_once_if_it_has_five_seats() {
+    a_death_during_a_move("", "1000ms");
+    a_death_during_a_move("five seats", "1ms");
+}
+
+/// A known issue (bug 447). The old holder is fenced out before the new one may vote.
+#[test]
+#[should_panic(expected = "at `trouble of seat 1 of alice`")]
+fn a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands() {
+    a_death_during_a_move("", "1ms");
+}
