@@ -70,3 +70,32 @@ What holds for any design is that some disk is too slow. So this stays an open b
 
 Two assumptions above were wrong. A wallet packs into 6 to 8 bytes, and saving only the changed wallets is far more compact than the log. With [both](../increments.md), servers of 62 million wallets in eight shards
 read 580 MiB, and served 6.5 s after a power cut on an imitated disk of 125 MiB a second. A server of 64 small shards gains only the packing under load, and was not measured again. The bug stays open for slower disks.
+
+## A small server
+
+Three real machines with four shards and 20,000 transfers were killed, and started with `up` and without their marks. A preloaded library made each sync take a second. The times are until 200 safe payments across the shards had completed.
+
+These syncs came one after another:
+
+| syncs | what for | needed? |
+|--:|---|---|
+| 2 | The server's folder, and the log's last frame | Yes, since a killed process may have left either unsynced. They could overlap |
+| 1 | Each replica's first write, which holds nothing new | No |
+| 2 | Its claim on its seat, and its peers' claims | Yes |
+| 1 or more | Claims that just miss a sync, since replicas load and meet at different moments. Every shard waits for the last | No |
+| 3 | The vote, the term's first entry, and the entry that records its commit | Yes |
+| 1 | The entry that ends the reconciliation | A payment could share it, but is resent too late |
+| 2 | The debit and the credit | Yes |
+
+**The attempt** left out the first write of a replica that has yet to claim its seat. It also delayed a server's first sync as later ones are delayed, by how long opening its log had taken, so that more claims would share it.
+
+| | runs | least | median | most |
+|---|--:|--:|--:|--:|
+| unchanged | 16 | 13.0 s | 14.1 s | 17.4 s |
+| without the first write | 4 | 14.2 s | 16.2 s | 17.9 s |
+| and with the first sync delayed | 16 | 10.9 s | 13.2 s | 17.4 s |
+
+So it gained one sync, and no run kept the promise. Nine syncs are needed, and with their delays they alone take 9.6 s. That gain did not justify a change to how replicas rejoin, and it was taken out. With its marks, the changed cluster took 7.7 s in one run.
+
+**Few operations did not show the bug.** The library charged 25 ms, in one queue, for each sync and for each 512 KiB that had not been read before. Unchanged servers with 4 or 16 shards and up to 200,000 transfers took 1.5 to 5.4 s. Nearly all their small reads are of bytes that the start has just read whole.
+That model charges nothing for folders and inodes, so a real disk of 40 operations a second will take longer.
