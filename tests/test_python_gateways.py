@@ -199,3 +199,13 @@ def test_nor_does_a_slow_answer_of_the_hinted_gateway(connect):
     with stub_gateway(naming_itself) as first, socket.create_server(("127.0.0.1", 0)) as silent:
         ledger = connect([first.url, f"http://127.0.0.1:{silent.getsockname()[1]}"], deadline_s=10)
         assert [ledger.transfer(**ORDER).status for _ in range(3)] == ["completed"] * 3
+
+
+@both_clients
+def test_a_call_outlasts_two_silent_gateways(connect):
+    with stub_gateway(healthy) as last, socket.create_server(("127.0.0.1", 0)) as silent:
+        url = f"http://127.0.0.1:{silent.getsockname()[1]}"
+        assert (
+            connect([url, f"{url}/too", last.url], deadline_s=30).transfer(**ORDER).status
+            == "completed"
+        )

@@ -14,4 +14,4 @@
 
 **Batches had the same regression**, found by another such tester. One row's 503 sent the next request to a dead URL, which ended the round, so 999 of 2,999 healthy rows were paid. A batch now finishes its round, and then moves only to a gateway whose `/readyz` reaches a failed row's shard. Each client tests a batch beside silent gateways.
 
-**A full gateway.** An independent tester of the clients (a model) found that a TypeScript stream stayed on a gateway that had no room for streams. It now moves to one that answers, as Python's does. The test is the last in `recovery.test.ts`.
+**A full gateway.** An independent tester of the clients (a model) found that a TypeScript stream stayed on a gateway that had no room for streams. It now moves to one that answers, as Python's does. The test is in `recovery.test.ts`.

@@ -13,3 +13,5 @@
 The first fix moved only TypeScript's single calls, so a batch or a stream that was refused whole stayed on a cut-off gateway. Another independent tester (a model) found that. All three now share the one rule, and `recovery.test.ts` shows it.
 
 A third tester (a model) found two more ways in Python: any refused stream moved the client on, and so did a hinted gateway that took 0.5 s while it waited for a dead payee's shard. Both now follow the rule. The tests are the two `test_nor_does_…` in `tests/test_python_gateways.py`.
+
+That tester also paused the first two of five gateways. Each got 15 s, which used up a call's 30 s in both clients. With more than two URLs, a client now asks `/readyz` after any failure of its gateway. The tests are `test_a_call_outlasts_two_silent_gateways` and its like.

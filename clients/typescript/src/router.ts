@@ -101,8 +101,9 @@ export class Router {
     if (isGatewaysFault(error)) {
       this.#avoidedUntil.set(gateway, performance.now() + AVOID_MS);
       const next = (this.#gateways.indexOf(gateway) + 1) % this.#gateways.length;
-      if (error.code === "unavailable") await this.leaveForOneThatAnswers(gateway, deadline);
-      else if (gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
+      const serves = error.code === "unavailable";
+      if (serves || this.#gateways.length > 2) await this.leaveForOneThatAnswers(gateway, deadline);
+      if (!serves && gateway === this.#usual) this.#usual = this.#gateways[next] ?? gateway;
     }
     if (error.code !== "bad_gateway") return error.transient;
     return misconfigured.add(gateway).size < this.#gateways.length;

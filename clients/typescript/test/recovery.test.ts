@@ -251,3 +251,12 @@ test("a stream leaves a gateway that has no room for it", async () => {
   const events = connect({ url: [full, other], deadlineMs: 10_000 }).events();
   await assert.rejects(events.next(), { code: "not_found" });
 });
+
+test("a call outlasts two silent gateways", async () => {
+  const silent = await serve(() => undefined);
+  const last = await serve((_, response) => {
+    refuse(response);
+  });
+  const client = connect({ url: [silent, `${silent}/too`, last], deadlineMs: 12_000 });
+  await assert.rejects(client.wallet(1), { code: "not_found" });
+});

@@ -145,7 +145,7 @@ class Sender:
                 break
             except TollgateError as error:
                 if _is_gateways_fault(error):
-                    self._gateways.shun(gateway)
+                    await self._leave(gateway, inf)
                 elif error.transient:
                     await self._leave_for_one_that_answers(gateway, inf)
                 gateway = self._next_or_raise(gateway, first, error)
@@ -162,6 +162,14 @@ class Sender:
         """Likewise leaves the usual gateway, for one that reaches the shard of one of `wallets`."""
         is_better = partial(_reaches, lambda it: {wallet % it["shards"] for wallet in wallets})
         await self._search(self._gateways.usual, is_better, deadline.end)
+
+    async def _leave(self, gateway: int, limit: float) -> None:
+        """Moves on in any case. If there is a choice, it goes to a gateway that answers."""
+        if self._gateways.count > 2:
+            # Each search ends at a silent gateway, and the next begins after it.
+            for _ in range(1, self._gateways.count):
+                await self._leave_for_one_that_answers(gateway, limit)
+        self._gateways.shun(gateway)
 
     async def _leave_for_one_that_answers(self, gateway: int, limit: float) -> None:
         """A shard is usually down because machines are, and this gateway serves the others."""
@@ -210,7 +218,7 @@ class Sender:
             if error.code == "unavailable" or was_hurried:
                 await self._leave_for_one_that_answers(gateway, deadline.end)
             elif _is_gateways_fault(error):
-                self._gateways.shun(gateway)
+                await self._leave(gateway, deadline.end)
             raise
         self._gateways.learn(response.leader)
         if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
