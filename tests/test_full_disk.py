@@ -16,7 +16,8 @@ def test_the_check_fails_while_a_disk_is_full(tmp_path: Path) -> None:
         pytest.skip("a small disk needs a mount namespace")
     with Fleet(BINARY, tmp_path) as fleet:
         fleet.init("--shards=1")
-        script = 'mount --mkdir -t tmpfs -o size=300M tmpfs $1 && exec "$0" up $2 $3 --found'
+        mount = "mount --mkdir -t tmpfs -o size=300M,nr_inodes=10000 tmpfs $1"
+        script = f'{mount} && exec "$0" up $2 $3 --found'
         for name in fleet.machines:
             words = [BINARY, name, f"--machine={name}", f"--dir={name}/data"]
             fleet._running[name] = subprocess.Popen(
@@ -36,3 +37,9 @@ def test_the_check_fails_while_a_disk_is_full(tmp_path: Path) -> None:
 
         ballast.unlink()
         fleet.wait_until_healthy()
+
+        ballast.mkdir()
+        subprocess.run(["touch", *map(str, range(10_000))], cwd=ballast, capture_output=True)
+        for number in range(20):
+            (ballast / str(number)).unlink()
+        wait_until("so do its inodes", lambda: "Its disk is full" in fleet.run("status"))

@@ -27,3 +27,5 @@
 **Fix.** `/readyz` gives the start too, and an issuer's key identifier must match. A root in the file earns the warning and the alert. It cannot fail the check, since callers may have a renewed copy.
 
 **Tests.** Three more in `machines::company`.
+
+The same tester saw that a volume without inodes did not count as full. It does now, and `tests/test_full_disk.py` shows it.

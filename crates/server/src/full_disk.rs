@@ -7,6 +7,7 @@ use crate::events::{Event, Notifier};
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A write that fails gives some room back, so a full volume need not be at zero.
 const ROOM_BYTES_MIN: u64 = 16 << 20;
+const ROOM_FILES_MIN: u64 = 64;
 
 /// Tells every loop when the volume of `dir` fills up or gets room, from a thread of its own.
 pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
@@ -25,6 +26,8 @@ pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
 
 fn is_full(dir: &Path) -> bool {
     rustix::fs::statvfs(dir).is_ok_and(|it| {
-        it.f_bavail < it.f_blocks / 100 && it.f_bavail.saturating_mul(it.f_frsize) < ROOM_BYTES_MIN
+        let bytes = it.f_bavail.saturating_mul(it.f_frsize);
+        (it.f_bavail < it.f_blocks / 100 && bytes < ROOM_BYTES_MIN)
+            || it.f_favail < ROOM_FILES_MIN.min(it.f_files / 100)
     })
 }
