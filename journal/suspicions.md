@@ -24,6 +24,7 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | A closing lands after its resend was refused | 424 |
 | Any `TOLLGATE_LOG` lets callers fill the log | 429 |
 | Any local program can inject faults into `dev --secure` | 430 |
+| A power cut just after a move leaves a shard waiting for its old replica | 445 |
 | A leader hands over with no strain, and stays away | 443 |
 | A wallet with thousands of stale lots stalls its shard | 446 |
 
@@ -86,4 +87,3 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 - The one violation under overload.
 - Runs whose records were not kept: two openings of wallets that hung, two probes' errors, and five seeds in which a leader stayed on a slow machine.
 - Stalls of 300 to 500 ms without a fault, and the drills' missed times. They need quiet machines to tell from a busy host. The longest stall during those rotations was 21 ms, at a far lower rate.
-- A power cut just after a move may leave a shard of five waiting for its old replica, if the only disk with the new cluster file is lost.

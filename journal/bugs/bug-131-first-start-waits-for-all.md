@@ -47,4 +47,6 @@ The test passed with each. A probe then made one replica deaf at each of 60 mome
 
 So each of the six moments that they gain is one of bug 94, and both failed seven seeds of `a_first_start_ends_whatever_has_interrupted_it`. Both were taken out. What is missing is still a mark for a disk that has not joined.
 
-Liveness seed 2476 also misses the 10 s, in the first term of a shard that has a replica with syncs of 2.5 s. That looks like this bug, and was not traced.
+Liveness seed 2476 is this bug too. A replica outside the majority has syncs of 2.5 s. The first wait ends at 5.0 s and the second at 8.6 s, and the leader's own syncs of a second take the rest.
+
+**A seventh attempt** put off a replica's first write until it claims its seat, so that a slow founder needs one sync less. Seeds 2,000 to 2,999 then all passed. But that write also records the doubt against a disk, and three tests failed, among them `a_second_restart_does_not_launder_a_copy`. The expected failure still failed. It was taken out.
