@@ -26,6 +26,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 340](bug-340-late-unfreeze.md) | `a_late_freeze_undoes_no_unfreeze_before_version_18` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
+| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 424](bug-424-late-closing.md) | `nor_one_before_version_18` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |

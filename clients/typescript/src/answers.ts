@@ -75,6 +75,7 @@ export const problem = z.object({
   cap: text.nullish(),
   shard: count.nullish(),
   existing: outcome.nullish(),
+  close_version: count.nullish(),
 });
 export type Problem = z.infer<typeof problem>;
 

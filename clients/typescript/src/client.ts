@@ -130,7 +130,16 @@ export class Client {
 
   /** Closes an empty wallet, for good. */
   async closeWallet(id: Whole, options?: CallOptions): Promise<void> {
-    await this.#call({ ...aboutWallet(id), method: "DELETE", answer: answers.closed }, options);
+    const deadline = this.#deadline(options);
+    const call = { ...aboutWallet(id), method: "DELETE", answer: answers.closed } as const;
+    try {
+      await this.#router.call(call, deadline);
+    } catch (error) {
+      const version = caught(error).close_version;
+      if (!version) throw error;
+      const path = `${call.path}?close_version=${String(version)}`;
+      await this.#router.call({ ...call, path }, deadline);
+    }
   }
 
   /** A wallet's balances. */

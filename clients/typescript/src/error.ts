@@ -21,6 +21,8 @@ export class TollgateError extends Error {
   readonly shard: number | null;
   /** With `conflict`: the transfer that has the key, if the token may read it. */
   readonly existing: Outcome | null;
+  /** With the `conflict` of a closing: the number to send with it. */
+  readonly close_version: number | null;
 
   constructor(fields: Fields, options?: ErrorOptions) {
     super(`${fields.detail} (${fields.code})`, options);
@@ -32,6 +34,7 @@ export class TollgateError extends Error {
     this.cap = fields.cap ?? null;
     this.shard = fields.shard ?? null;
     this.existing = fields.existing ?? null;
+    this.close_version = fields.close_version ?? null;
   }
 
   /** Whether the same request may succeed later. A cap is what `downgrade: false` asks for. */

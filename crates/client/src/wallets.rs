@@ -2,9 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_ledger::{Asset, Event, ShardId, TokenNames, WalletId};
-use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Reply, Request};
+use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Refusal, Reply, Request};
 
-use crate::{Client, Effect, Error};
+use crate::{Client, Effect, Error, ErrorKind, router::Route};
 
 /// How many batches of one bulk request may be under way for each shard, on average.
 const BATCHES_PER_SHARD_MAX: usize = 2;
@@ -81,7 +81,34 @@ impl Client {
 
     /// Closes an empty wallet, for good.
     pub async fn close(&self, wallet: WalletId) -> Result<(), Error> {
-        self.ask(self.shard_of(wallet), Request::Close(wallet)).await.map(drop)
+        self.close_by(Route::Leader, wallet, None).await
+    }
+
+    /// The same, but it [insists](Self::insist).
+    pub async fn close_patiently(&self, wallet: WalletId) -> Result<(), Error> {
+        self.close_by(Route::LeaderPatiently, wallet, None).await
+    }
+
+    /// The same, for a request that may be late. It gets `StaleClose` unless that would give this `version`.
+    pub async fn close_after(&self, wallet: WalletId, version: u64) -> Result<(), Error> {
+        self.close_by(Route::Leader, wallet, Some(version)).await
+    }
+
+    async fn close_by(
+        &self,
+        route: Route,
+        wallet: WalletId,
+        named: Option<u64>,
+    ) -> Result<(), Error> {
+        let ask = |request| self.exchange(self.shard_of(wallet), route, request);
+        match ask(Request::Close(wallet)).await {
+            Err(Error { kind: ErrorKind::Refused(Refusal::StaleClose(present)), .. })
+                if named.is_none_or(|it| it == present) =>
+            {
+                ask(Request::CloseAfter(wallet, present)).await.map(drop)
+            }
+            answer => answer.map(drop),
+        }
     }
 
     /// A wallet's balance, read linearizably. None if it was never opened.

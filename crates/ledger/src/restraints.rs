@@ -31,6 +31,17 @@ const CHANGED_EXPIRY: &str = "a hold's expiry has changed in memory; test this m
 
 type Trie<K, V> = GenericHashMap<K, V, RandomState, DefaultSharedPtr>;
 
+/// The requests without a key that are counted for each wallet, so that a late one can be told.
+#[derive(Clone, Copy)]
+pub(crate) enum Counted {
+    Freezes,
+    RefusedClosings,
+}
+
+impl Counted {
+    pub const ALL: [Self; 2] = [Self::Freezes, Self::RefusedClosings];
+}
+
 /// What keeps one wallet from spending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Restraint {
@@ -83,8 +94,8 @@ pub(crate) struct Restraints {
     held: Trie<WalletId, Amount>,
     /// The number of each frozen wallet, behind its hash.
     frozen: OrdSet<(u64, u64)>,
-    /// Each [freeze version](crate::Books::freeze_version) that is not 0, under the same kind of key.
-    freeze_versions: OrdMap<(u64, u64), u64>,
+    /// For each thing [`Counted`], the counts that are not 0, under the same kind of key.
+    counts: [OrdMap<(u64, u64), u64>; Counted::ALL.len()],
 }
 
 /// A frozen copy is the last owner of every node that has been written since. Freeing those one by one
@@ -106,8 +117,10 @@ impl Restraints {
         keyed.seed = xxh3_64(secret);
         self.holds_by_expiry(None).for_each(|hold| keyed.insert(hold.clone()));
         self.frozen().for_each(|id| keyed.set_frozen(id, true));
-        for (id, version) in (0..BUCKETS).flat_map(|bucket| self.freeze_versions_beside(bucket)) {
-            keyed.set_freeze_version(id, version);
+        for what in Counted::ALL {
+            for (id, count) in (0..BUCKETS).flat_map(|bucket| self.counts_beside(what, bucket)) {
+                keyed.set_count(what, id, count);
+            }
         }
         keyed
     }
@@ -222,21 +235,31 @@ impl Restraints {
     }
 
     #[inline]
-    pub fn freeze_version(&self, id: WalletId) -> u64 {
-        if self.freeze_versions.is_empty() {
+    pub fn count(&self, what: Counted, id: WalletId) -> u64 {
+        let counts = &self.counts[what as usize];
+        if counts.is_empty() {
             return 0;
         }
-        self.freeze_versions.get(&(self.hash(&id), id.get())).copied().unwrap_or(0)
+        counts.get(&(self.hash(&id), id.get())).copied().unwrap_or(0)
     }
 
-    pub fn set_freeze_version(&mut self, id: WalletId, version: u64) {
-        self.freeze_versions.insert((self.hash(&id), id.get()), version);
+    pub fn set_count(&mut self, what: Counted, id: WalletId, count: u64) {
+        let key = (self.hash(&id), id.get());
+        self.counts[what as usize].insert(key, count);
     }
 
-    /// The freeze versions that are listed on the page of this bucket.
-    pub fn freeze_versions_beside(&self, bucket: usize) -> impl Iterator<Item = (WalletId, u64)> {
-        let entries = self.freeze_versions.range(wallet_keys(bucket));
-        entries.filter_map(|(&(_, id), &version)| Some((WalletId::new(id)?, version)))
+    pub fn wallets_with(&self, what: Counted) -> u64 {
+        self.counts[what as usize].len() as u64
+    }
+
+    /// The counts that are listed on the page of this bucket.
+    pub fn counts_beside(
+        &self,
+        what: Counted,
+        bucket: usize,
+    ) -> impl Iterator<Item = (WalletId, u64)> {
+        let entries = self.counts[what as usize].range(wallet_keys(bucket));
+        entries.filter_map(|(&(_, id), &count)| Some((WalletId::new(id)?, count)))
     }
 
     fn bucket_of(&self, id: &TransferId) -> usize {

@@ -209,6 +209,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Open(_)
         | Request::OpenAs(..)
         | Request::Close(_)
+        | Request::CloseAfter(..)
         | Request::Void(_)
         | Request::Freeze(..)
         | Request::Balances(_)
@@ -250,6 +251,7 @@ fn requests() -> Vec<Request> {
         Request::Open(vec![wallet(4)]),
         Request::OpenAs(vec![wallet(5)], "EUR".parse().unwrap()),
         Request::Close(wallet(3)),
+        Request::CloseAfter(wallet(3), 0),
         Request::Void(id("cart")),
         Request::Freeze(wallet(1), tollgate_wire::Freeze { frozen: true, version: 0 }),
         Request::Balances(vec![wallet(1)]),
@@ -765,4 +767,31 @@ fn a_closing_that_was_held_up_does_not_land_after_its_resend_was_refused() {
     shard.ask(OPERATOR, back).unwrap();
     let late = shard.send(leader, THIEF, close);
     assert_eq!(shard.answer(late), Err(Refusal::Undecided));
+}
+
+/// Bug 424. The late sending is asked twice, as by a gateway that had been paused.
+#[test]
+fn nor_does_one_whose_resend_found_no_wallet() {
+    let mut shard = Shard::start_at_18();
+    let from_before_the_upgrade = Request::Close(wallet(3));
+    assert_eq!(shard.ask(THIEF, from_before_the_upgrade), Err(Refusal::StaleClose(1)));
+
+    let (leader, close) = (shard.leader(), Request::CloseAfter(wallet(4), 1));
+    let resend = shard.send(leader, OPERATOR, close.clone());
+    assert_eq!(shard.answer(resend), Err(Refusal::NotFound));
+    shard.ask(OPERATOR, Request::Open(vec![wallet(4)])).unwrap();
+    shard.cut_off = Some(leader);
+    assert_eq!(shard.ask(THIEF, close), Err(Refusal::StaleClose(2)));
+    assert_eq!(shard.ask(OPERATOR, Request::CloseAfter(wallet(4), 2)), Ok(Reply::Done));
+}
+
+/// A known issue (bug 424).
+#[test]
+#[should_panic(expected = "it has closed")]
+fn nor_one_before_version_18() {
+    let mut shard = Shard::start();
+    let close = Request::Close(wallet(4));
+    assert_eq!(shard.ask(OPERATOR, close.clone()), Err(Refusal::NotFound));
+    shard.ask(OPERATOR, Request::Open(vec![wallet(4)])).unwrap();
+    assert!(shard.ask(THIEF, close).is_err(), "it has closed");
 }

@@ -3,7 +3,9 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
+use tollgate_ledger::{
+    Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, VERSION_18, WalletId,
+};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request};
 
@@ -34,6 +36,8 @@ pub(crate) struct Admin {
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
     requests: VecDeque<(Permit, Option<Opening>)>,
+    /// One for each uncommitted `RefuseClose`, in log order.
+    refused_closings: VecDeque<(Permit, WalletId, Refusal)>,
     /// What has been asked for once since the last change was proposed.
     asked: VecDeque<(Instant, (Session, Request))>,
     /// Whether a `Set` is uncommitted.
@@ -76,6 +80,42 @@ impl Admin {
         commons.collect_urgent(cx.now);
         self.begin(permit, None);
         Ok(())
+    }
+
+    /// Refuses a closing. From version 18 that is counted first, so that no other sending of it can follow.
+    pub fn refuse_close(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        permit: Permit,
+        id: WalletId,
+        refusal: Refusal,
+    ) -> Result<(), Refusal> {
+        if cx.books.version() < VERSION_18 {
+            return Err(refusal);
+        }
+        commons.proposer.push_urgent(Op::RefuseClose(id));
+        self.refused_closings.push_back((permit, id, refusal));
+        Ok(())
+    }
+
+    pub fn finish_refusal(&mut self, cx: &mut Context) {
+        let (permit, _, refusal) = self.refused_closings.pop_front().expect("it was proposed");
+        cx.answer(permit.caller, Err(refusal));
+    }
+
+    /// Fails unless a closing that names `version` was made after the wallet's last one was refused.
+    pub fn check_close_version(
+        &self,
+        books: &Books,
+        id: WalletId,
+        version: u64,
+    ) -> Result<(), Refusal> {
+        if self.refused_closings.iter().any(|&(_, wallet, _)| wallet == id) {
+            return Err(Refusal::Undecided);
+        }
+        let present = books.close_version(id);
+        if version == present { Ok(()) } else { Err(Refusal::StaleClose(present)) }
     }
 
     pub fn set(
@@ -241,7 +281,9 @@ impl Admin {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.mover.into_iter().chain(self.requests.into_iter().map(|(permit, _)| permit.caller))
+        let refused = self.refused_closings.into_iter().map(|(permit, ..)| permit);
+        let permits = self.requests.into_iter().map(|(permit, _)| permit).chain(refused);
+        self.mover.into_iter().chain(permits.map(|permit| permit.caller))
     }
 }
 

@@ -313,6 +313,7 @@ impl Leader {
             | Request::AdminActs
             | Request::CutFrom { .. }
             | Request::Close(_)
+            | Request::CloseAfter(..)
             | Request::Freeze(..)
             | Request::Void(_) => {
                 let request = fit_page(&mut self.commons.budgets, request);
@@ -693,6 +694,7 @@ impl Leader {
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
+            Op::RefuseClose(_) => self.admin.finish_refusal(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
                 self.subscriptions.dismiss();
@@ -821,18 +823,24 @@ impl Leader {
         &mut self,
         cx: &Context,
         permit: Permit,
-        id: WalletId,
+        (id, version): (WalletId, u64),
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let Commons { speculation, peers, .. } = &self.commons;
-        if admin::is_closed(cx.books, speculation, id)? {
+        let exists = cx.books.wallet(id).is_some();
+        if exists && admin::is_closed(cx.books, speculation, id)? {
             return Ok(Some(Reply::Done));
         }
         self.transfers.check_load(cx, &self.commons)?;
         *cost += admin::closing_cost(cx.books);
         if self.transfers.has_line(id) || !speculation.is_closable(cx.books, peers, id) {
-            return Err(Refusal::NotEmpty);
+            let refusal = if exists { Refusal::NotEmpty } else { Refusal::NotFound };
+            return self
+                .admin
+                .refuse_close(cx, &mut self.commons, permit, id, refusal)
+                .map(|()| None);
         }
+        self.admin.check_close_version(cx.books, id, version)?;
         self.admit_change(permit.caller, Request::Close(id))?;
         self.admin.close(cx, &mut self.commons, permit, id).map(|()| None)
     }
@@ -861,8 +869,9 @@ impl Leader {
                 let need = self.transfers.inflight().lookup(cx, permit, id, ticket, wait)?;
                 self.transfers.meet(cx, &mut self.commons, need);
             }
-            Request::Close(id) => {
-                let result = self.close(cx, permit, id, cost);
+            Request::Close(id) | Request::CloseAfter(id, _) => {
+                let version = if let Request::CloseAfter(_, named) = request { named } else { 0 };
+                let result = self.close(cx, permit, (id, version), cost);
                 if result.as_ref().is_err_and(|it| *it != Refusal::Undecided) {
                     self.admin.forget_askings_about(&request);
                 }

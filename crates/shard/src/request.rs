@@ -74,6 +74,7 @@ pub fn check_read(books: &Books, request: &Request) -> Result<(Class, usize), Re
         }
         Request::Feed { wallet, .. } => (wallet.as_slice(), Class::Feed, 0),
         Request::Close(wallet)
+        | Request::CloseAfter(wallet, _)
         | Request::Freeze(wallet, _)
         | Request::Void(TransferId { wallet, .. }) => (one(wallet), Class::Wallets, 0),
         _ => (&[][..], Class::Audit, 0),

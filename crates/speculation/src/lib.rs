@@ -429,6 +429,7 @@ impl Speculation {
             | Op::Cut(_)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::RefuseClose(_)
             | Op::Keep(..)
             | Op::RecordedBy(..)
             | Op::Witness(..)

@@ -33,7 +33,9 @@ impl Request {
                 check(changed, &[id.wallet])
             }
             Self::Open(wallets) | Self::OpenAs(wallets, _) => check(changed, wallets),
-            Self::Close(wallet) | Self::Freeze(wallet, _) => check(changed, &[*wallet]),
+            Self::Close(wallet) | Self::CloseAfter(wallet, _) | Self::Freeze(wallet, _) => {
+                check(changed, &[*wallet])
+            }
             Self::Lookup { id, ticket: None, .. } => check(read, &[id.wallet]),
             Self::Balances(wallets) => check(read, wallets),
             Self::History { wallet, .. } | Self::Feed { wallet: Some(wallet), .. } => {

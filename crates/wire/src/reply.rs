@@ -347,6 +347,12 @@ pub enum Refusal {
         .0.name()
     )]
     Recovering(tollgate_ledger::Reason),
+    /// With the wallet's [count of refused closings](tollgate_ledger::Books::close_version).
+    #[error(
+        "this could be a late sending of a closing that was refused; \
+         if you mean to close the wallet now, ask again, over HTTP with ?close_version={0}"
+    )]
+    StaleClose(u64),
 }
 
 impl Refusal {

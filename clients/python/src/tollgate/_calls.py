@@ -93,7 +93,15 @@ class Calls:
 
     async def close_wallet(self, id: int) -> None:
         """Closes an empty wallet, for good."""
-        await self._sender.call(Request("DELETE", wallet_path(id), matching.is_for_wallet, id))
+        deadline = Deadline(self._sender.deadline_s)
+        path = wallet_path(id)
+        try:
+            await self._sender.call(Request("DELETE", path, matching.is_for_wallet, id), deadline)
+        except TollgateError as error:
+            if not (version := error.problem.get("close_version")):
+                raise
+            path = with_query(path, close_version=format(version))
+            await self._sender.call(Request("DELETE", path, matching.is_for_wallet, id), deadline)
 
     async def wallet(self, id: int) -> Wallet:
         """A wallet's balances."""

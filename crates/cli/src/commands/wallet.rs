@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tollgate_client::{Client, Effect, Error};
 use tollgate_gateway::api;
 use tollgate_ledger::{Asset, Period, WalletId};
-use tollgate_wire::{Balance, Order, Refusal, Request, StatementQuery};
+use tollgate_wire::{Balance, Order, Refusal, StatementQuery};
 
 use crate::{
     exit::Exit,
@@ -158,7 +158,7 @@ fn describe(wallet: WalletId, balance: &Balance) -> String {
 async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
     for wallet in wallets.chunks(CHUNK).flatten() {
         // To be refused as overloaded would tell a script that no wallet at all has been closed.
-        let reply = client.insist(client.shard_of(wallet), Request::Close(wallet)).await;
+        let reply = client.close_patiently(wallet).await;
         reply.with_context(|| format!("cannot close wallet {wallet}"))?;
         let closed = api::Closed { id: wallet.into(), closed: true };
         format.report(&closed, format_args!("wallet {wallet}  closed"));

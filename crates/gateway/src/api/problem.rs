@@ -51,7 +51,7 @@ pub enum Code {
     UnknownPath,
     /// The path does not take this method.
     MethodNotAllowed,
-    /// The ID belongs to a transfer with another payee, amount or reference, or `freeze_version` is old.
+    /// The ID belongs to a transfer with another payee, amount or reference, or a wallet's version is old.
     Conflict,
     /// The wallet has a balance, or transfers under way, or is frozen.
     WalletNotEmpty,
@@ -158,6 +158,10 @@ pub struct Problem {
     /// answers in time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub existing: Option<Box<Outcome>>,
+    /// With the `conflict` of a closing: the number to send with it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub close_version: Option<std::num::NonZeroU64>,
 }
 
 impl Problem {
@@ -176,6 +180,7 @@ impl Problem {
             cap: None,
             shard: None,
             existing: None,
+            close_version: None,
         }
     }
 
@@ -242,6 +247,12 @@ impl From<Refusal> for Problem {
             }
             Refusal::FundsPending(shard) => {
                 return Self { shard, ..Self::new(Code::FundsPending, refusal) };
+            }
+            Refusal::StaleClose(version) => {
+                return Self {
+                    close_version: version.try_into().ok(),
+                    ..Self::new(Code::Conflict, refusal)
+                };
             }
             Refusal::NotLeader(_)
             | Refusal::Deposed(_)

@@ -191,16 +191,25 @@ pub async fn change(
     Ok(Json(Wallet::new(id.into(), balance)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Closing {
+    /// The number that a `conflict` has just given. Keep it the same when you resend.
+    close_version: Option<u64>,
+}
+
 /// Close a wallet, for good
 ///
-/// It must be empty, with no transfer under way. Needs the `transfer` scope.
+/// It must be empty, with no transfer under way. If an earlier closing may have been refused, this gets
+/// `conflict` with a `close_version` to send, so a late one closes nothing. Needs the `transfer` scope.
 #[utoipa::path(delete, path = "/v1/wallets/{id}", tag = "wallets",
-    params(("id" = Positive, Path, description = "The wallet's number")),
+    params(("id" = Positive, Path, description = "The wallet's number"), Closing),
     responses((status = 200, description = "It is closed", body = Closed)))]
 pub async fn close(
     Caller(client): Caller,
     Path(id): Path<Positive>,
+    Query(Closing { close_version }): Query<Closing>,
 ) -> Result<Json<Closed>, Problem> {
-    client.close(id.into()).await?;
+    client.close_after(id.into(), close_version.unwrap_or(0)).await?;
     Ok(Json(Closed { id, closed: true }))
 }

@@ -7,7 +7,7 @@
 use super::{Books, Breach, require};
 use crate::{
     Amount, Archive, Expiry, Fact, Hold, HoldEnd, HoldState, Mark, Release, Restraint, Step,
-    Takeover, Transfer, TransferId, VERSION_18, Wallet, WalletId,
+    Takeover, Transfer, TransferId, VERSION_18, Wallet, WalletId, restraints::Counted,
 };
 
 const NOT_ACTIVE: Breach = Breach("no such active hold");
@@ -80,7 +80,7 @@ impl Books {
     #[inline]
     pub fn freeze_version(&self, id: WalletId) -> u64 {
         // All those from before version 18 count as one, since the requests of that time name 0.
-        self.restraints.freeze_version(id).max(self.front.has_uncounted_freezes.into())
+        self.restraints.count(Counted::Freezes, id).max(self.front.has_uncounted_freezes.into())
     }
 
     /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.
@@ -181,7 +181,7 @@ impl Books {
     ) -> Result<(), Breach> {
         self.open_wallet(id)?;
         if self.version() >= VERSION_18 {
-            self.restraints.set_freeze_version(id, self.freeze_version(id) + 1);
+            self.restraints.set_count(Counted::Freezes, id, self.freeze_version(id) + 1);
         }
         if self.is_frozen(id) != frozen {
             self.restraints.set_frozen(id, frozen);

@@ -61,6 +61,7 @@ enum StoredOp {
     Pace(u64),
     Keep(std::ops::Range<u64>, Vec<TransferId>),
     RecordedBy(u16, u64),
+    RefuseClose(WalletId),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -19,6 +19,7 @@ use crate::{
     Books, Escrowed, Hold, ShardId, Wallet, WalletId,
     books::Front,
     kept::Unnamed,
+    restraints::Counted,
     restraints::Restraints,
     sums::WalletSums,
     wallets::{BUCKETS, Wallets},
@@ -52,6 +53,7 @@ mod tag {
     pub const UNNAMED_IDS: Tag = 14;
     pub const RECORDED_BY: Tag = 15;
     pub const UNCOUNTED_FREEZES: Tag = 19;
+    pub const UNCOUNTED_CLOSINGS: Tag = 20;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -66,6 +68,7 @@ mod tag {
     pub const FROZEN: Tag = 67;
     pub const WALLET_COLUMNS: Tag = 68;
     pub const FREEZE_VERSIONS: Tag = 69;
+    pub const CLOSE_VERSIONS: Tag = 70;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -97,7 +100,7 @@ pub(super) struct Share {
     pub receipts: Vec<(ShardId, Escrowed)>,
     pub holds: Vec<Hold>,
     pub frozen: Vec<WalletId>,
-    pub freeze_versions: Vec<(WalletId, u64)>,
+    pub counts: [Vec<(WalletId, u64)>; Counted::ALL.len()],
 }
 
 impl Books {
@@ -129,7 +132,9 @@ impl Books {
         page.put_each(tag::RECEIPTS, self.receipts_beside(bucket));
         page.put_each(tag::HOLDS, self.restraints.holds_beside(bucket));
         page.put_each(tag::FROZEN, self.restraints.frozen_beside(bucket));
-        page.put_each(tag::FREEZE_VERSIONS, self.restraints.freeze_versions_beside(bucket));
+        let counts = |what| self.restraints.counts_beside(what, bucket);
+        page.put_each(tag::FREEZE_VERSIONS, counts(Counted::Freezes));
+        page.put_each(tag::CLOSE_VERSIONS, counts(Counted::RefusedClosings));
         page
     }
 
@@ -172,6 +177,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref assets,
         ref setbacks,
         ref has_uncounted_freezes,
+        ref has_uncounted_closings,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -199,6 +205,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::ASSETS, assets);
     page.put(tag::SETBACKS, setbacks);
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
+    page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -234,6 +241,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         assets: page.take(tag::ASSETS)?,
         setbacks: page.take(tag::SETBACKS)?,
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
+        has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
     };
     page.finish().map(|()| front)
 }
@@ -247,7 +255,7 @@ fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
         receipts: page.take_each(tag::RECEIPTS)?,
         holds: page.take_each(tag::HOLDS)?,
         frozen: page.take_each(tag::FROZEN)?,
-        freeze_versions: page.take_each(tag::FREEZE_VERSIONS)?,
+        counts: [page.take_each(tag::FREEZE_VERSIONS)?, page.take_each(tag::CLOSE_VERSIONS)?],
     };
     page.finish().map(|()| share)
 }
@@ -314,11 +322,11 @@ impl Binder {
             share = read_share(page)?;
             share.wallets.iter().for_each(|&(id, wallet)| self.wallets.put(id, wallet));
         }
-        let Share { wallets: _, receipts, holds, frozen, freeze_versions } = share;
+        let Share { wallets: _, receipts, holds, frozen, counts } = share;
         holds.into_iter().for_each(|hold| self.restraints.insert(hold));
         frozen.into_iter().for_each(|id| self.restraints.set_frozen(id, true));
-        for (id, version) in freeze_versions {
-            self.restraints.set_freeze_version(id, version);
+        for (what, counts) in Counted::ALL.into_iter().zip(counts) {
+            counts.into_iter().for_each(|(id, count)| self.restraints.set_count(what, id, count));
         }
         for (peer, escrowed) in receipts {
             let channel = self.front.channels.get_mut(usize::from(peer));

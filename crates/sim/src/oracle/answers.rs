@@ -111,7 +111,7 @@ impl Oracle {
             }
             (Request::Open(ids), Ok(_)) => self.check_opened(ids, Asset::DEFAULT),
             (Request::OpenAs(ids, asset), Ok(_)) => self.check_opened(ids, *asset),
-            (&Request::Close(id), Ok(_)) => {
+            (&Request::Close(id) | &Request::CloseAfter(id, _), Ok(_)) => {
                 let closed =
                     self.truth.looked_so(shard, asked, |at| at(id).is_some_and(|it| it.closed));
                 ensure!(closed, "P4", "wallet {id} was said to be closed, and is not");

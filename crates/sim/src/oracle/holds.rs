@@ -138,6 +138,14 @@ impl Oracle {
         self.truth.books_of(wallet).freeze_version(wallet)
     }
 
+    /// The request that would close this wallet now.
+    pub fn closing(&self, wallet: WalletId) -> Request {
+        match self.truth.books_of(wallet).close_version(wallet) {
+            0 => Request::Close(wallet),
+            version => Request::CloseAfter(wallet, version),
+        }
+    }
+
     /// Whether a wallet's shard did not yet go by version 18 at that time.
     pub(super) fn was_before_18(&self, wallet: WalletId, tick: Tick) -> bool {
         let upgraded = self.truth.holds.upgraded.get(&self.truth.books_of(wallet).shard());

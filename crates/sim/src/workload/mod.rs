@@ -301,7 +301,7 @@ impl Workload {
             Chore::Refund(payment) => self.refund(world, payment),
             Chore::Unfreeze(wallet) => self.freeze(world, wallet, false),
             Chore::Close(id) => {
-                self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
+                self.ask(world, world.shard_of(id), world.oracle.closing(id), Purpose::Errand);
             }
         }
     }
