@@ -116,6 +116,8 @@ def test_a_wallets_life_keeps_every_digit(dev):
     with pytest.raises(TollgateError, match="conflict") as refused:
         ledger.redeem(key="in", payer=wallet, amount=amount)
     assert not refused.value.may_have_happened
+    with pytest.raises(TollgateError, match="wallet_not_empty"):
+        ledger.close_wallet(wallet)
     ledger.redeem(key="out", payer=wallet, amount=amount)
     ledger.close_wallet(wallet)
     assert [event.type for event in ledger.history(wallet)] == ["completed", "rejected", "credited"]

@@ -26,7 +26,13 @@ async fn a_wallet_is_opened_funded_emptied_and_closed() {
     let redeemed =
         http.post("/v1/redemptions", json!({"key": "out", "from": 7, "amount": 50})).await;
     has(&redeemed.ok(), json!({"status": "completed", "to": null}));
-    http.send("DELETE /v1/wallets/7", "").await.ok();
+    // Bug 424: the first could be a late sending of the closing that was refused.
+    for query in ["", "?close_version=2"] {
+        let late = http.send(&format!("DELETE /v1/wallets/7{query}"), "").await;
+        assert_eq!(late.problem(409, "conflict")["close_version"], 1);
+    }
+    has(&http.get("/v1/wallets/7").await.ok(), json!({"closed": false}));
+    http.send("DELETE /v1/wallets/7?close_version=1", "").await.ok();
     has(&http.get("/v1/wallets/7").await.ok(), json!({"final": 0, "closed": true}));
 
     let range = json!({"range": {"first": 1, "last": 25_000}});
