@@ -30,7 +30,7 @@ struct Question {
 
 impl Payees {
     /// Whether all the payees of a transfer that arrived at `since` have been opened, or else a shard that
-    /// has yet to say. A split passes as it is if the operator has said that its legs may come back.
+    /// has yet to say. A split or a capture passes if the operator has said that its money may come back.
     #[cold]
     pub fn are_opened(
         &mut self,
@@ -39,7 +39,8 @@ impl Payees {
         transfer: &Transfer,
         since: Instant,
     ) -> Result<bool, ShardId> {
-        if transfer.kind == Kind::Split && cx.books.overrides().contains_key(Books::RETURN_LEGS) {
+        let cannot_be_left_out = transfer.kind == Kind::Split || transfer.capture().is_some();
+        if cannot_be_left_out && cx.books.overrides().contains_key(Books::RETURN_LEGS) {
             return Ok(true);
         }
         let mut verdict = Ok(true);

@@ -115,6 +115,32 @@ async fn a_partly_refunded_split_comes_back_with_the_ids_of_its_legs() {
     assert_eq!(dev.finals([alice, bob]).await, [97, 3]);
 }
 
+/// Bug 453.
+#[tokio::test]
+async fn a_capture_that_had_come_back_takes_from_its_hold_again() {
+    let dev = Dev::start(2, 1).await;
+    let (alice, nobody) = (dev.wallet(0, 100).await, dev.unopened(1));
+    Http::new(&dev)
+        .post("/v1/holds", json!({"key": "cart", "from": alice, "amount": 100}))
+        .await
+        .ok();
+    let kept = back_up(&dev).await;
+    let (dev, http) = restore(dev, &kept).await;
+
+    dev.run("set return_legs=1").await.says(0, "");
+    for (key, keep, held) in [("part", true, 70), ("rest", false, 0)] {
+        let capture = json!({"key": key, "from": alice, "to": nobody, "amount": 30, "tier": "safe",
+            "hold": format!("{alice}:cart"), "keep": keep});
+        let send = async || http.post("/v1/transfers", &capture).await;
+        let answer = until(send, |it| it.status == 409 || it.status == 200).await;
+        has(&answer.ok(), json!({"status": "refunded", "reason": "unknown_payee"}));
+        has(
+            &http.get(&format!("/v1/wallets/{alice}")).await.ok(),
+            json!({"final": 100, "held": held}),
+        );
+    }
+}
+
 #[tokio::test]
 async fn a_capture_comes_back_although_its_hold_has_expired() {
     let dev = Dev::start(1, 3).await;
