@@ -16,6 +16,7 @@
 
 **Cost.** The books of shards with escrow are read up to twice more. A backup fails if five checkpoints in a row cannot be amended.
 
-**Not covered.** Backups that an earlier release took. And a payment that was sent before its payee was opened or closed, and was still in escrow when `backup` looked: that opening is after the backup, which cannot know of it.
+**What remains.** Backups that an earlier release took are not amended. And another tester (a model) showed that a payment can stay in escrow until after the backup, if its two shards are cut apart. If its payee is opened or closed meanwhile, the backup cannot know. The restored cluster delivers its escrow before the operator can repeat that step, so the payment ends the other way. No money is lost or created.
+A fix would hold all escrow back until the operator has repeated those steps, and so would add a step to every restore. It has not been tried. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
 
 **Tests.** `crates/cli/tests/cluster/backup_escrow.rs`. They replace an expected failure that asked the books alone for the first option above.

@@ -12,7 +12,7 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::{Reason, Status, Tier, WalletId};
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Fault, Node, Request};
 
 use crate::{
     backup::replace,
@@ -96,4 +96,34 @@ async fn a_payment_to_a_wallet_that_is_opened_between_two_cuts_stays_completed()
 async fn and_one_to_a_wallet_that_is_closed_between_them_stays_refunded() {
     let close = async |dev: &Dev, wallet| dev.client.close(wallet).await.map(|()| wallet).unwrap();
     ends_alike_after_a_restore(close, Status::Refunded(Reason::PayeeClosed)).await;
+}
+
+/// A known issue (bug 433).
+#[tokio::test]
+#[should_panic(expected = "it has come back")]
+async fn so_does_one_whose_payee_is_opened_after_the_backup() {
+    let (dev, kept) = (Dev::start(2, 1).await, TempDir::new().unwrap());
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(1));
+    let carol = dev.wallet(1, 0).await;
+    dev.pay(alice, carol, 1, Tier::Safe).await;
+    let [payers, payees] = [0, 1].map(|shard| Node { shard, seat: 0 });
+    let inject = async |fault| dev.client.ask_node(payers, Request::Fault(fault)).await.unwrap();
+    let resend = async |dev: &Dev, payment| {
+        dev.client.submit(payment, Tier::Safe, false).acknowledged().await.unwrap().status
+    };
+
+    inject(Fault::CutOff(payees)).await;
+    let (payment, dir) =
+        (dev.pay(alice, bob, 5, Tier::Fast).await.0.transfer, kept.path().join("backup"));
+    Backup::take(&dev.client, &dir).await.unwrap();
+    dev.run(&format!("wallet open {bob}")).await.says(0, "");
+    inject(Fault::Heal).await;
+    assert_eq!(resend(&dev, payment.clone()).await, Status::Completed);
+
+    let dev = replace(dev, &dir).await;
+    // No operator is quicker than the shards' first contact.
+    _ = tokio::time::timeout(PATIENCE, dev.client.lookup(payment.id.clone(), None, Tier::Safe))
+        .await;
+    dev.run(&format!("wallet open {bob}")).await.says(0, "");
+    assert_eq!(resend(&dev, payment).await, Status::Completed, "it has come back");
 }
