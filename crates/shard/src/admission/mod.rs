@@ -180,11 +180,13 @@ impl Admission {
     /// What the transfers that wait ahead of this one mean for it.
     fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
         let wallet = transfer.id.wallet;
-        let coming = self.delayed.due_to(wallet).map_or(Amount::ZERO, |(amount, _)| amount);
-        let Some(line) = self.lines.get(&wallet) else { return Mode { coming, ..Mode::default() } };
+        let delayed = self.delayed.due_to(wallet).map_or(Amount::ZERO, |(amount, _)| amount);
+        let Some(line) = self.lines.get(&wallet) else {
+            return Mode { delayed, ..Mode::default() };
+        };
         let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
-        let coming = unshown.chain([coming]).fold(line.fundings.coming(), Amount::saturating_add);
-        Mode { coming, ..line.reserved(transfer) }
+        let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
+        Mode { coming, delayed, ..line.reserved(transfer) }
     }
 
     /// Whether a transfer in line is to grant this hold, or to draw on it.
@@ -259,7 +261,7 @@ impl Admission {
         let until = match delay {
             Delay::Blocked(Obstacle::Turn) => Some(now + PATIENCE),
             // With a time of its own, two such payments could keep each other expected for ever.
-            Delay::Blocked(Obstacle::PendingFunds) => {
+            Delay::Blocked(Obstacle::PendingFunds | Obstacle::DelayedFunds) => {
                 self.delayed.due_to(transfer.id.wallet).map(|(_, until)| until)
             }
             Delay::Blocked(_) | Delay::Capped(_) | Delay::Payment(_) => None,
@@ -442,7 +444,9 @@ impl Admission {
                     Course::Wait => {
                         review.awaits_lots |= matches!(
                             delay,
-                            Delay::Blocked(Obstacle::PendingFunds | Obstacle::Turn)
+                            Delay::Blocked(
+                                Obstacle::PendingFunds | Obstacle::DelayedFunds | Obstacle::Turn
+                            )
                         );
                         self.line(wallet).push(waiter);
                         return None;

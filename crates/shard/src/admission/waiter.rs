@@ -68,9 +68,12 @@ impl Delay {
             Self::Blocked(Obstacle::Turn) if submission.transfer.capture().is_some() => {
                 Class::ThrottledPayment
             }
-            Self::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds | Obstacle::Turn) => {
-                Class::FundedPayment
-            }
+            Self::Blocked(
+                Obstacle::PendingFunds
+                | Obstacle::DelayedFunds
+                | Obstacle::ReservedFunds
+                | Obstacle::Turn,
+            ) => Class::FundedPayment,
             Self::Blocked(Obstacle::Window | Obstacle::Expiry) | Self::Capped(_) => {
                 Class::ThrottledPayment
             }
@@ -128,6 +131,8 @@ impl Waiter {
         let until = match delay {
             // If one kept place could lead to the next, a busy wallet might never pay again.
             Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) => return None,
+            // Nor would wallets that pay each other, if each kept a place for what the others hold up.
+            Delay::Blocked(Obstacle::DelayedFunds) => return None,
             // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
             Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry) | Delay::Payment(_) => {
                 self.placed_at + wait
@@ -164,7 +169,12 @@ impl Waiter {
         self.retry_at = now + ((now - since) / RETRY_SHARE).clamp(RETRY_MIN, RETRY_MAX);
 
         let refusal = match delay {
-            Delay::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds | Obstacle::Turn) => {
+            Delay::Blocked(
+                Obstacle::Shortfall
+                | Obstacle::PendingFunds
+                | Obstacle::DelayedFunds
+                | Obstacle::Turn,
+            ) => {
                 let short = delay == Delay::Blocked(Obstacle::Shortfall);
                 return self.wait_for_money(now, short, prospect, wait, roll, peers);
             }

@@ -137,6 +137,18 @@ stories! {
         wait 260ms
         heard bob:3                             => debited
     "
+    no_place_is_kept_for_money_that_is_itself_waiting_for_its_turn: "
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        fund dave 600
+        slow disks of dave by 400ms
+        pay dave alice 600 instant              => tentative
+        send alice carol 700 safe
+        send alice bob 100 safe
+        pay bob carol 110 safe                  => refused, FundsPending
+        pay bob carol 10 safe                   => completed
+    "
     a_claim_ends_if_no_resend_comes: "
         fund alice 600
         fund bob 100

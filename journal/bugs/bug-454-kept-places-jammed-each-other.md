@@ -1,0 +1,13 @@
+# Bug 454: wallets that pay each other stopped paying
+
+**Found by** the simulator, at seed 298 with `--cancels`.
+
+**How it showed.** A leader stayed on a slow machine, because no shard committed enough to measure its strain. Sixteen wallets paid each other about 300 times a second, with some overdrafts. After three seconds almost nothing completed, and about 230 a second got `funds_pending` for as long as the load lasted.
+
+**Cause.** Two fixes met. Since [bug 418](bug-418-waiting-funding-was-ignored.md), a payment that only waits for its turn counts as coming to its payee, so an overdraft there is refused and not rejected. Since the last fix of [bug 339](bug-339-later-payment-takes-the-money.md), a refused payment keeps its place for 1.25 s. That held up its wallet's next payments, which then counted as coming to further overdrafts. No release had this.
+
+**Fix.** A payment keeps no place if it needs money that is itself only waiting for its turn. Nobody has acknowledged that money. The same seed now completes 250 to 300 payments in each second.
+
+**Cost.** A later payment can pass such a refused one, unless that names its funding in `after`.
+
+**Tests.** The story `no_place_is_kept_for_money_that_is_itself_waiting_for_its_turn` and that seed both fail without the fix.
