@@ -591,3 +591,8 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [442](bugs/bug-442-unreadable-log-without-seats.md) | An unreadable log kept a machine without seats down for good |
 | [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |
 | [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stops a shard of three (open) |
+| [448](bugs/bug-448-recovered-payroll-paid-twice.md) | A recovered payroll paid twice |
+| [449](bugs/bug-449-overlapping-payrolls-paid-a-correction-twice.md) | Overlapping runs paid a corrected row twice |
+| [450](bugs/bug-450-extract-took-a-payrolls-money.md) | Another file spent or released a payroll's money |
+| [451](bugs/bug-451-rerun-took-a-debit-for-paid.md) | A rerun took a debit for a payment |
+| [452](bugs/bug-452-retention-stopped-a-payroll.md) | A retention stopped a payroll, and its advice paid twice |

@@ -113,6 +113,11 @@ The only remedy is to keep `288e0d4b` from leading, and that is what finalizing 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
 and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bugs/bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
 
+## Payrolls
+
+**A file whose payers have all been corrected.** Wallet A pays a payee under `--key jan`, and then wallet B does. If B is a correction of A, the second run must pay nothing. If B is another firm, it must pay. The commands, the files and the ledger are the same in both cases, and one operator or two may have run them in either.
+A record that does not depend on the payer, such as the payee's history, finds A's payment in both cases, and so refuses the other firm. [We tried that](bugs/bug-353-payroll-paid-again.md). It would also let any wallet stop another's payroll.
+
 ## Finding the cluster
 
 **A machine that has missed a removal believes the removed machine until one that knows has answered it.** Let B have a file that lists it with C, and let no message pass between B and any third machine.

@@ -33,4 +33,10 @@ Another tester showed that the first two fixes did more harm than their faults, 
 
 **A corrected payer.** Before the question to the payees was undone, we tried matching any amount if the payroll had paid another row, and asking 256 payees at once. That caught such corrections and was quick, but would still refuse an unrelated firm. If no other row is paid, no rule can do both: `two_firms_may_pay_one_payee_under_one_name` and `a_row_whose_payer_and_amount_are_both_corrected_pays_once` run the same commands, and want opposite results.
 
-**Still open.** A paid row is paid again if its payer has left the file, with either kind of key. The command of `288e0d4b` cannot finish a payroll that this release began. A run of `288e0d4b` looks for no other hold, and its own does not say how it is keyed. So it can still pay beside a run with the other kind of key, if it comes second or stalls for about 2 s.
+**A ring of payers.** Each payer's hold now names the next payer of the file. A payer that needs no hold records a new neighbour in a cancelled one. So one payer that stays leads a run to all that have left, and never to an unrelated firm. With a `key` column, that payer must keep a row, since nothing else names the payroll. A due row is ambiguous if its key has paid its payee from another of those payers.
+
+That costs a read of each former payer's history, and with a `key` column and several payers, a second read of each present one's. A token that cannot read a former payer needs `--pay-ambiguous`.
+
+**What has [no fix](../no-fix.md#payrolls).** A file whose payers have all been corrected pays again. So can a payroll that the command of `288e0d4b` runs or has paid, because that command looks for no other hold, and records neither its payers nor its kind of key.
+
+**An upgrade step.** The command of `288e0d4b` cannot finish a payroll that this release began. It refuses and pays nothing, and this release's command finishes the payroll, also on machines that have gone back. So no promise is broken, and the changelog has the step.

@@ -30,7 +30,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
-| [A payroll pays twice](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_paid_rows_corrected_payer_pays_only_when_told_to`, `until_finalizing_a_payrolls_hold_has_the_reference_of_version_17` |
+| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_file_whose_payers_are_all_corrected_pays_once` |
 | [Only the leader checks the limit of a first refund](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_first_refund_above_its_payment` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A tie of three edits shortens a retention](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 341](bug-341-replicas-on-different-settings.md) | `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first` |

@@ -4,7 +4,7 @@
 //! cannot tell whether the row is that payment or another, so the user must.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{HashMap, HashSet},
     pin::pin,
 };
@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, Period, Step, Tier, Transfer, TransferId};
+use tollgate_ledger::{Fact, Period, Step, Transfer, TransferId};
 use tollgate_wire::{Order, StatementQuery};
 
 use super::{
@@ -20,18 +20,17 @@ use super::{
     label::Label,
     payer::remaining,
     recent::Recent,
-    survey::{look_up, without_effect},
+    survey::{look_up, look_up_former_hold, without_effect},
+    tries::Tries,
 };
 
-/// How many of a row's keys are looked for in the history, from the first that is unused.
-const TRIES_AHEAD: u32 = 4;
-
 impl Payroll {
+    /// Says whether the survey has seen every hold. If not, it must begin again.
     pub(super) async fn compare_with_histories(
         &mut self,
         client: &Client,
         terms: &Terms,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let is_named = self.name.is_some();
         let seeks_ambiguous = !terms.pays_ambiguous && self.rows.iter().any(Row::is_due);
         let mut by_payer = HashMap::<_, Vec<_>>::new();
@@ -39,7 +38,7 @@ impl Payroll {
             by_payer.entry(row.payer()).or_default().push(row);
         }
         let payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, by_payer.remove(id)?)));
-        let removed = RefCell::new(Vec::new());
+        let (removed, is_whole) = (RefCell::new(Vec::new()), Cell::new(true));
         for_each("comparing", payers, async |(payer, mut rows)| {
             let due = HashSet::from_iter(rows.iter().filter(|it| it.is_due()).map(|it| it.payee()));
             let mut recent = Recent::default();
@@ -47,12 +46,16 @@ impl Payroll {
                 recent =
                     Recent::read(client, payer.wallet, &due, rows.len(), seeks_ambiguous).await?;
             }
+            if payer.finds_holds_beyond_a_gap(&recent) {
+                is_whole.set(false);
+                return Ok(());
+            }
             payer.rivals.note_survey(&recent);
-            find_later_tries(client, &mut rows, &recent, terms.tier).await?;
+            find_later_tries(client, &mut rows, &recent).await?;
             if payer.active_hold().is_none() {
                 find_renamed_hold(client, payer, &rows, &recent).await?;
             }
-            payer.note_whose_hold(rows.iter().map(|row| &row.payment.id.key));
+            payer.note_whose_hold(&rows);
             if seeks_ambiguous {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
                 mark_rekeyed(client, &mut rows).await?;
@@ -65,8 +68,14 @@ impl Payroll {
         })
         .await
         .context("cannot compare the file with earlier payments")?;
+        if !is_whole.get() {
+            return Ok(false);
+        }
         self.mark_corrected(&removed.into_inner());
-        Ok(())
+        if seeks_ambiguous {
+            self.mark_paid_by_another(client).await?;
+        }
+        Ok(true)
     }
 
     /// Any due row may be the correction of a paid row that has left the file. If each of those has
@@ -86,22 +95,18 @@ impl Payroll {
 
 /// The recovery after a restore brings back a row's payment, but not the failures before it. So a row
 /// can be paid although an earlier key of its series is unused.
-async fn find_later_tries(
-    client: &Client,
-    rows: &mut [&mut Row],
-    recent: &Recent,
-    tier: Tier,
-) -> Result<()> {
+async fn find_later_tries(client: &Client, rows: &mut [&mut Row], recent: &Recent) -> Result<()> {
     if recent.payments.is_empty() {
         return Ok(());
     }
-    let paid = HashSet::<_>::from_iter(recent.payments.iter().map(|it| &it.id.key));
+    let known =
+        HashSet::<_>::from_iter(rows.iter().filter(|row| !row.is_due()).map(|row| row.id()));
+    let tries = Tries::among(recent.payments.iter().filter(|it| !known.contains(&it.id)));
     let found = rows.iter_mut().filter(|row| row.is_due()).filter_map(|row| {
-        let has_paid = |&failed: &u32| paid.contains(&keys::of_try(&row.payment.id.key, failed));
-        row.failed = (row.failed..row.failed + TRIES_AHEAD).find(has_paid)?;
+        row.failed = tries.find(row, row.failed)?.0;
         Some(row)
     });
-    for_each("checking", found, async |row| row.find(client, tier).await).await
+    for_each("checking", found, async |row| row.find(client).await).await
 }
 
 /// With a `key` column, holds are named after the least key, which a correction may change. A hold is
@@ -120,7 +125,8 @@ async fn find_renamed_hold(
     // The holds of its own series were read before the rows, and must not be read anew after them.
     let is_unseen = |key| !payer.captured.contains_key(key);
     for key in Vec::from_iter(own.into_iter().chain(paid_from).filter(|key| is_unseen(*key))) {
-        if let Some(hold) = look_up(client, TransferId { wallet, key: key.clone() }).await?
+        if let Some(hold) =
+            look_up_former_hold(client, TransferId { wallet, key: key.clone() }).await?
             && Label::of(&hold.transfer).is_some()
             && !remaining(&hold).is_zero()
         {

@@ -157,7 +157,8 @@ fn name_rows(rows: &mut [Row], name: &Key) -> BTreeMap<WalletId, Payer> {
         }
         let digest = (repeats.count() > 0).then(|| repeats.finalize());
         let wallet = rows[0].1.payer();
-        (wallet, Payer::new(wallet, name.clone(), Label::named(digest)))
+        let label = Label::named(rows.iter().map(|(_, row)| &row.payment.id.key), digest);
+        (wallet, Payer::new(wallet, name.clone(), label))
     };
     sorted.chunk_by_mut(|a, b| a.0.0 == b.0.0).map(of_payer).collect()
 }

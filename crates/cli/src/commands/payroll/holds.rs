@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use tollgate_client::Client;
 use tollgate_ledger::{Amount, WalletId};
 
-use super::{Payer, Payroll, Row, Secured, for_each};
+use super::{Payer, Payroll, Row, Secured, for_each, payer::remaining};
 use crate::output::warn;
 
 impl Payroll {
@@ -28,6 +28,12 @@ impl Payroll {
             let too_much =
                 || format!("the rows of wallet {} add up to more than {}", row.payer(), u64::MAX);
             *sum = sum.checked_add(row.payment.amount).with_context(too_much)?;
+        }
+        // An earlier run may yet pay a due row from the hold of a payer that has none left.
+        if !sums.is_empty() {
+            for hold in self.payers.values().filter_map(Payer::active_hold) {
+                sums.entry(hold.transfer.id.wallet).or_insert(remaining(hold));
+            }
         }
         // Every request is seen through, so that no hold is granted unnoticed.
         let (failure, secured) = (OnceCell::new(), Cell::new(Secured::Held));

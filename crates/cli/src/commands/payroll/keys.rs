@@ -5,6 +5,8 @@ use tollgate_ledger::{Key, WalletId};
 use uuid::{Builder, Uuid, Version};
 
 const PREFIX: &str = "pay-";
+/// A recovery brings back no failures. So many of them in a row may be missing from a series of keys.
+pub const GAP_MAX: u32 = 1_000;
 
 /// That of a row in the payroll with this `name`, which is the payee's `nth`, from 1.
 pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
@@ -16,9 +18,31 @@ pub fn of_try(row: &Key, failed: u32) -> Key {
     if failed == 0 { row.clone() } else { derive(row, &format!("try{}", failed + 1)) }
 }
 
+/// What a key for a later try shows of the row's first.
+#[derive(PartialEq, Eq, Hash)]
+pub enum Origin {
+    Text(String),
+    DateMs(u64),
+}
+
+pub fn origin(key: &Key) -> Origin {
+    match key.to_string().rsplit_once(".try") {
+        Some((first, _)) => Origin::Text(first.into()),
+        None => Origin::DateMs(key.date_ms()),
+    }
+}
+
 /// That of a payer's `nth` hold, from 1.
 pub fn of_hold(name: &Key, nth: u32) -> Key {
     derive(name, &format!("hold{nth}"))
+}
+
+/// False if it is surely not the key of a hold under this `name`.
+pub fn may_be_hold_of(name: &Key, key: &Key) -> bool {
+    match key.to_string().rsplit_once(".hold") {
+        Some((base, _)) => base == name.to_string(),
+        None => key.date_ms() == name.date_ms(),
+    }
 }
 
 /// Whether the keys that were `paid` from a `hold` seem to be derived from one name with it. Only the

@@ -10,6 +10,7 @@
 //! Each run pays from a hold of its own, which takes over that of the run before in one step (`payer`).
 //! So the money is never free in between, and no run takes another's payment for its own.
 //! Runs with different kinds of key share no keys or holds, and take turns instead (`rivals`).
+//! Each payer's holds name another, so a run finds the payers that have left the file (`ring`).
 
 mod ambiguity;
 mod file;
@@ -21,9 +22,11 @@ mod pay;
 mod payer;
 mod recent;
 mod report;
+mod ring;
 mod rivals;
 mod survey;
 mod totals;
+mod tries;
 
 use std::{
     collections::BTreeMap,
@@ -96,6 +99,8 @@ enum State {
     Ambiguous(Box<Transfer>),
     /// It is not sent, because whoever cancelled its key may have paid it under another.
     Cancelled,
+    /// It is unpaid, and a retention has since barred the payroll's keys.
+    Undated,
     Unanswered(Box<Error>),
 }
 
@@ -108,8 +113,9 @@ pub struct Terms {
 
 impl Payroll {
     pub async fn run(mut self, client: &Client, terms: Terms, format: Format) -> Result<Exit> {
+        self.form_ring();
         let result = self.settle(client, &terms).await;
-        let exit = self.report(format, terms.tier, result.is_ok());
+        let exit = self.report(format, result.is_ok());
         let Err(error) = result else { return Ok(exit) };
         if !self.rows.iter().any(Row::is_sent) {
             return Err(error);
@@ -139,6 +145,7 @@ impl Payroll {
             // Another run pays nothing while it surveys, which takes it about as long as it took this one.
             let quiet = QUIET + 2 * began.elapsed();
             if self.secure(client, terms.hold_for, quiet).await? == Secured::Held
+                && self.record_ring(client).await? == Secured::Held
                 && (terms.pays_ambiguous
                     || self.await_rivals(client, quiet).await? == Secured::Held)
             {
@@ -183,7 +190,8 @@ impl Row {
             | State::Conflict(_)
             | State::KeyTaken(_)
             | State::Ambiguous(_)
-            | State::Cancelled => true,
+            | State::Cancelled
+            | State::Undated => true,
             State::Due | State::Earlier(_) | State::Sent(_) | State::Unanswered(_) => false,
         }
     }

@@ -2,16 +2,25 @@
 
 use std::{
     cell::Cell,
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, bail};
 use tollgate_client::{Client, Outcome, authorization};
-use tollgate_ledger::{Amount, Hold, Key, Kind, Reason, TransferId, WalletId};
+use tollgate_ledger::{Amount, Hold, Key, Kind, Reason, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
-use super::{file::NamedAsset, keys, label::Label, patiently, rivals::Rivals, survey::look_up};
+use super::{
+    Row,
+    file::NamedAsset,
+    keys,
+    label::Label,
+    patiently,
+    recent::Recent,
+    rivals::Rivals,
+    survey::{is_undated, look_up},
+};
 use crate::exit::Declined;
 
 const POLL: Duration = Duration::from_millis(100);
@@ -21,8 +30,14 @@ pub struct Payer {
     /// What its holds are named after.
     name: Key,
     /// That of this run's holds.
-    label: Label,
+    pub label: Label,
+    /// The other payers that its holds name.
+    pub leads_to: HashSet<WalletId>,
+    /// The runs that have named them.
+    pub runs: HashSet<String>,
     pub asset: Option<NamedAsset>,
+    /// Whether a retention refuses new holds under its name.
+    pub is_undated: bool,
     /// How many holds all runs have asked for under that name.
     asked: u32,
     /// The last that was granted, as it was last seen.
@@ -56,7 +71,10 @@ impl Payer {
             wallet,
             name,
             label,
+            leads_to: HashSet::new(),
+            runs: HashSet::new(),
             asset: None,
+            is_undated: false,
             asked: 0,
             hold: None,
             granted_at_ms: None,
@@ -88,11 +106,27 @@ impl Payer {
         TransferId { wallet: self.wallet, key: keys::of_hold(&self.name, number) }
     }
 
+    pub fn next_hold_id(&self) -> TransferId {
+        self.hold_id(self.asked + 1)
+    }
+
     pub async fn find_holds(&mut self, client: &Client) -> Result<()> {
         self.hold = None;
         for number in 1.. {
-            let Some(hold) = look_up(client, self.hold_id(number)).await? else { break };
-            self.asked = number;
+            let hold = match look_up(client, self.hold_id(number)).await {
+                Err(error) if is_undated(&error) => {
+                    self.is_undated = true;
+                    None
+                }
+                found => found?,
+            };
+            let hold = match hold {
+                Some(hold) => hold,
+                None if number < self.asked => continue,
+                None => break,
+            };
+            self.asked = self.asked.max(number);
+            self.note_label_of(&hold.transfer);
             let (Some(state), Some(label), Kind::Hold { expires_in_ms }) =
                 (&hold.hold, Label::of(&hold.transfer), hold.transfer.kind)
             else {
@@ -109,13 +143,53 @@ impl Payer {
             }
             self.granted_at_ms.get_or_insert(state.expires_at_ms.saturating_sub(expires_in_ms));
             self.captured.insert(hold.transfer.id.key.clone(), captured);
-            self.hold = Some(hold.into());
+            // An extract may have a hold in the same series.
+            let is_own = |it: &Outcome| {
+                Label::of(&it.transfer).is_some_and(|it| !it.has_other_rows_than(&self.label))
+            };
+            if self.active_hold().is_none_or(|it| !state.remaining.is_zero() && !is_own(it)) {
+                self.hold = Some(hold.into());
+            }
         }
         Ok(())
     }
 
-    /// Ends a survey of the file with these `keys`.
-    pub fn note_whose_hold<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) {
+    pub fn note_label_of(&mut self, hold: &Transfer) {
+        if let Some(label) = Label::of(hold)
+            && let Some(next) = label.next_payer()
+        {
+            self.leads_to.insert(next);
+            self.runs.insert(label.run().into());
+        }
+    }
+
+    /// The recovery after a restore leaves out the holds that were rejected.
+    pub fn finds_holds_beyond_a_gap(&mut self, recent: &Recent) -> bool {
+        if recent
+            .labels
+            .keys()
+            .all(|key| self.captured.contains_key(key) || !keys::may_be_hold_of(&self.name, key))
+        {
+            return false;
+        }
+        let was_granted = |&number: &u32| recent.labels.contains_key(&self.hold_id(number).key);
+        let last = (self.asked + 2..=self.asked + keys::GAP_MAX).rfind(was_granted);
+        last.inspect(|&number| self.asked = number).is_some()
+    }
+
+    /// Ends a survey of the file with these `rows`.
+    pub(super) fn note_whose_hold(&mut self, rows: &[&mut Row]) {
+        let keys = rows.iter().map(|row| &row.payment.id.key);
+        let due = rows.iter().filter(|row| row.is_due()).map(|row| &row.payment.id.key);
+        // A wider file's money pays only rows that are known to be that file's.
+        if let Some(hold) = self.active_hold()
+            && let Some(label) = Label::of(&hold.transfer).filter(|it| *it != self.label)
+            && label.is_wider_than(keys.clone())
+            && label.count_among(due.clone()) < due.count()
+        {
+            self.other_holds.push(hold.transfer.id.clone());
+            self.hold = None;
+        }
         self.at_rest.get_or_insert(self.active_key());
         let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
         if let Some(label) = label.filter(|it| *it != self.label)
@@ -142,14 +216,16 @@ impl Payer {
         lifetime: Duration,
         quiet: Duration,
     ) -> Result<Secured> {
-        let (id, reference) = (self.hold_id(self.asked + 1), Some(self.label.reference()));
+        let (id, reference) = (self.next_hold_id(), Some(self.label.reference()));
         let ask = |sum, lifetime| authorization(id, sum, lifetime).with_reference(reference);
-        let (mut is_enough, mut if_granted) = (false, Secured::Held);
+        let (mut is_enough, mut may_share, mut if_granted) = (false, false, Secured::Held);
         let seen = self.active_hold().map_or(Amount::ZERO, remaining);
         let request = if let Some(old) = self.active_hold() {
             let label = Label::of(&old.transfer).expect("it is a payroll's");
             let (old, time_left) = (old.transfer.id.clone(), time_left(old));
             is_enough = seen >= sum;
+            may_share =
+                !label.has_other_rows_than(&self.label) || self.keeps_rest && label.is_keyed();
             if label == self.label && is_enough {
                 return Ok(Secured::Held);
             } else if label != self.label && self.has_new_hold() {
@@ -174,9 +250,9 @@ impl Payer {
             Ok(hold) => hold,
             Err(error) => match error.refusal() {
                 Some(Refusal::Conflict) => return await_other_run(client, request.id, quiet).await,
-                // Until version 18 is active, runs share a hold, and only a void makes way for a larger one.
+                // Until version 18 is active, runs of one file share a hold. Only a void stops another file's.
                 Some(Refusal::Invalid(_))
-                    if old.is_some() && is_enough && if_granted == Secured::Held =>
+                    if may_share && is_enough && if_granted == Secured::Held =>
                 {
                     return Ok(Secured::Held);
                 }
@@ -187,6 +263,7 @@ impl Payer {
             },
         };
         self.asked += 1;
+        self.note_label_of(&request);
         let reason = hold.status.reason();
         if reason.is_none() {
             self.hold = Some(hold.into());

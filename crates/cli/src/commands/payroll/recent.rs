@@ -29,6 +29,8 @@ pub struct Recent {
     /// The holds of payrolls, and those of them that are active, newest first.
     pub labels: HashMap<Key, Label>,
     pub active: Vec<Key>,
+    /// The other payers that any payroll's holds name, even those that were not granted.
+    pub leads_to: HashSet<WalletId>,
     /// The number of the latest event that was read.
     pub last_event: u64,
     /// Those whose refund or release has been read, but not yet their beginning.
@@ -91,12 +93,13 @@ impl Recent {
                 if transfer.id.wallet != payer || transfer.leg().is_some() {
                     continue;
                 }
-                let key = transfer.id.key.clone();
+                let (key, label) = (transfer.id.key.clone(), Label::of(&transfer));
+                self.leads_to.extend(label.as_ref().and_then(Label::next_payer));
                 match step {
                     Step::Refunded(_) | Step::Released(_) => _ = self.ended.insert(key),
                     Step::Completed | Step::Debited(_) | Step::Held(_) => {
                         let stands = !self.ended.remove(&key);
-                        if let Some(label) = Label::of(&transfer) {
+                        if let Some(label) = label {
                             self.active.extend(stands.then(|| key.clone()));
                             self.labels.insert(key, label);
                         } else if stands && is_sought(&transfer, sought) {

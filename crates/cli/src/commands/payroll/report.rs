@@ -87,6 +87,13 @@ impl Row {
                 "ambiguous",
                 Some(format!("{} has paid {}", other.id, movement(&(**other).clone().into()))),
             ),
+            State::Undated => (
+                "unpaid",
+                Some(
+                    "the retention needs a UUIDv7; put only such rows in a file with new keys"
+                        .into(),
+                ),
+            ),
             State::Cancelled => ("ambiguous", Some("its last key was cancelled".into())),
             State::Unanswered(_) if self.state.is_overtaken() => {
                 ("unknown", Some("another run has used its key".into()))
@@ -113,9 +120,9 @@ impl Row {
         )
     }
 
-    fn exit(&self, tier: Tier) -> Exit {
+    fn exit(&self) -> Exit {
         match &self.state {
-            State::Earlier(status) if !status.satisfies(tier) => Exit::Unknown,
+            State::Earlier(status) if !status.satisfies(Tier::Safe) => Exit::Unknown,
             State::Unanswered(error) if error.effect == Effect::Unknown => Exit::Unknown,
             State::Unanswered(error) if error.retry_after().is_some() => Exit::NotNow,
             State::Unanswered(_) if self.state.is_overtaken() => Exit::Unknown,
@@ -130,7 +137,7 @@ impl Row {
 impl Payroll {
     /// Prints every row. If the run has sent none, and has failed or has found rows that stop it, it
     /// prints only those.
-    pub(super) fn report(&self, format: Format, tier: Tier, has_ended: bool) -> Exit {
+    pub(super) fn report(&self, format: Format, has_ended: bool) -> Exit {
         let is_stopped = self.rows.iter().any(Row::stops_all);
         let shows_all = has_ended && !is_stopped || self.rows.iter().any(Row::is_sent);
         let shown = Vec::from_iter(self.rows.iter().filter(|row| shows_all || row.stops_all()));
@@ -159,7 +166,7 @@ impl Payroll {
         }
 
         let exits = [Exit::Unknown, Exit::NotNow, Exit::No];
-        let exit = exits.into_iter().find(|&it| self.rows.iter().any(|row| row.exit(tier) == it));
+        let exit = exits.into_iter().find(|&it| self.rows.iter().any(|row| row.exit() == it));
         let exit = exit.or(self.rows.iter().any(Row::is_due).then_some(Exit::NotNow));
         let keys = if self.name.is_some() { "a new --key" } else { "new keys" };
         if self.rows.iter().any(|row| matches!(row.state, State::Conflict(_))) {
@@ -174,7 +181,7 @@ impl Payroll {
         {
             warn(
                 "no more is paid, since these rows may repeat earlier payments: a paid row has left \
-                 the file, a key was cancelled or renamed, or the file has changed between --key and \
+                 the file or has another payer, a key was cancelled or renamed, or the file has changed between --key and \
                  a `key` column. Put it back as it was, take these rows out, or pay them as well \
                  with --pay-ambiguous",
             );

@@ -13,20 +13,55 @@ use crate::{exit::NoVerdict, output::warn};
 impl Payroll {
     /// Says whether every row that is due can be sent.
     pub(super) async fn survey(&mut self, client: &Client, terms: &Terms) -> Result<bool> {
+        self.find_rows(client).await?;
+        while !self.compare_with_histories(client, terms).await? {
+            self.find_rows(client).await?;
+        }
+        self.mark_undated(client).await?;
+        self.check_keys_differ();
+        self.is_surveyed = true;
+        self.check_wallets(client).await?;
+        Ok(!self.rows.iter().any(Row::stops_all))
+    }
+
+    async fn find_rows(&mut self, client: &Client) -> Result<()> {
         // The holds come first, so that each has no less than the rows that are found due.
-        for_each("finding holds", self.payers.values_mut(), async |it| it.find_holds(client).await)
-            .await?;
+        self.find_holds(client).await?;
         self.search_histories(client).await;
         // A row of a named payroll is only ever sent under one of its holds.
         let may_be_sent =
             |row: &Row| self.name.is_none() || self.payers[&row.payer()].granted_at_ms.is_some();
         let rows = self.rows.iter_mut().filter(|row| row.is_due() && may_be_sent(row));
-        for_each("checking", rows, async |row| row.find(client, terms.tier).await).await?;
-        self.compare_with_histories(client, terms).await?;
-        self.check_keys_differ();
-        self.is_surveyed = true;
-        self.check_wallets(client).await?;
-        Ok(!self.rows.iter().any(Row::stops_all))
+        for_each("checking", rows, async |row| match row.find(client).await {
+            Err(error) if is_undated(&error) && self.payers[&row.payer()].is_undated => Ok(()),
+            result => result,
+        })
+        .await
+    }
+
+    /// A retention refuses undated keys long before it forgets them. Until then, such a payroll's holds are found.
+    async fn find_holds(&mut self, client: &Client) -> Result<()> {
+        for_each("finding holds", self.payers.values_mut(), async |it| it.find_holds(client).await)
+            .await?;
+        if self.payers.values().any(|it| it.is_undated && it.hold.is_none()) {
+            return Err(Refusal::UndatedKey).context(
+                "if this payroll has ever run, take its paid rows out before you change its keys, or they are paid again",
+            );
+        }
+        Ok(())
+    }
+
+    async fn mark_undated(&mut self, client: &Client) -> Result<()> {
+        if self.payers.values().any(|it| it.is_undated) {
+            // A shard forgets all undated keys at once, so no row was forgotten if its hold is still there.
+            self.find_holds(client).await?;
+            let rows = self
+                .rows
+                .iter_mut()
+                .filter(|row| row.is_due() && self.payers[&row.payer()].is_undated);
+            rows.for_each(|row| row.state = State::Undated);
+        }
+        Ok(())
     }
 
     /// Two rows that came to the same key would both take one payment for their own.
@@ -106,11 +141,12 @@ async fn readable(
 
 impl Row {
     /// Goes through its keys, up to one that has paid or is unused.
-    pub(super) async fn find(&mut self, client: &Client, tier: Tier) -> Result<()> {
+    pub(super) async fn find(&mut self, client: &Client) -> Result<()> {
         while let Some(Outcome { transfer, mut status, .. }) = look_up(client, self.id()).await? {
-            // If its payee's shard is down it stays debited, and the other rows go on.
-            if !status.satisfies(tier)
-                && let Ok(later) = client.lookup(self.id(), None, tier).await
+            // Its run may not have checked its payee, so a debit is not enough at any tier. If that
+            // payee's shard is down it stays debited, and the other rows go on.
+            if !status.satisfies(Tier::Safe)
+                && let Ok(later) = client.lookup(self.id(), None, Tier::Safe).await
             {
                 status = later.status;
             }
@@ -145,6 +181,25 @@ pub(super) async fn look_up(client: &Client, id: TransferId) -> Result<Option<Ou
             _ => Err(without_effect(error)).context(NoVerdict(id)),
         },
     }
+}
+
+/// The same for a hold that is named after another file's key, which may have expired.
+pub(super) async fn look_up_former_hold(
+    client: &Client,
+    id: TransferId,
+) -> Result<Option<Outcome>> {
+    let has_expired = |error: &anyhow::Error| {
+        error.downcast_ref().and_then(Error::refusal) == Some(&Refusal::Expired)
+    };
+    match look_up(client, id).await {
+        Err(error) if is_undated(&error) || has_expired(&error) => Ok(None),
+        result => result,
+    }
+}
+
+/// Whether [`look_up`] has failed because a retention refuses the key for its lack of a date.
+pub(super) fn is_undated(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&Refusal::UndatedKey)
 }
 
 /// A read changes nothing, even if its answer is lost.

@@ -156,14 +156,41 @@ async fn a_move_spreads_no_edit_that_a_start_would_ignore() {
     assert!(!site.run("set").await.says(0, "holds_max").stdout.contains("holds_max = 7 "));
 }
 
-/// A known issue (bug 353). The earlier release takes any other reference for another file's.
 #[tokio::test]
-#[should_panic(expected = "payroll run ")]
-async fn until_finalizing_a_payrolls_hold_has_the_reference_of_version_17() {
+async fn a_payroll_can_be_finished_before_finalizing() {
     let site = Site::before_an_upgrade(ALL).await;
     site.run("wallet open 1 2").await.says(0, "");
     site.run("issue --to 1 --amount 9 --key funds").await.says(0, "");
     fs::write(site.scratch.path().join("p.csv"), "to,amount\n2,5\n").unwrap();
     site.run("transfer --csv p.csv --from 1 --key jan").await.says(0, "paid now: 1 row");
-    assert_eq!(site.run("lookup 1:jan.hold1 --json").await.json()["reference"], "payroll");
+    fs::write(site.scratch.path().join("p.csv"), "to,amount\n2,5\n3,4\n").unwrap();
+    site.run("wallet open 3").await.says(0, "");
+    site.run("transfer --csv p.csv --from 1 --key jan").await.says(0, "paid now: 1 row of 4");
+}
+
+#[tokio::test]
+async fn until_finalizing_only_runs_of_one_file_share_a_hold() {
+    let site = Site::before_an_upgrade(ALL).await;
+    site.run("wallet open 1-5").await.says(0, "");
+    let pay = async |from, to| {
+        fs::write(site.scratch.path().join("p.csv"), format!("to,amount\n{to},5\n")).unwrap();
+        site.run(&format!("transfer --csv p.csv --from {from} --key jan"))
+            .await
+            .says(0, "paid now: 1 row");
+    };
+    let hold = async |from| {
+        site.client().hold(format!("{from}:jan.hold1").parse().unwrap()).await.unwrap()
+    };
+    for from in 1..=3 {
+        site.run(&format!("issue --to {from} --amount 5 --key funds")).await.says(0, "");
+    }
+    pay(1, 4).await;
+    for (from, to, released) in [(2, 4, 0), (3, 5, 5)] {
+        // What a paused run of the first file would have left.
+        let mut paused = hold(1).await.transfer;
+        paused.id.wallet = from.to_string().parse().unwrap();
+        site.client().authorize(paused).await.unwrap();
+        pay(from, to).await;
+        assert_eq!(hold(from).await.hold.unwrap().released.0, released);
+    }
 }

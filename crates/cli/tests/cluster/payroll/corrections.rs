@@ -164,28 +164,82 @@ async fn a_row_whose_key_was_cancelled_or_renamed_is_paid_only_when_told_to() {
     firm.pay("key,to,amount\ninv,900001,5\n", "").await.says(0, "paid earlier: 1 row");
 }
 
+/// Wallets 10 to 15 may pay 900001 to 900003.
+struct Group(Dev, File);
+
+impl Group {
+    async fn new() -> Self {
+        let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+        dev.run("wallet open 10-15 900001-900003").await.says(0, "");
+        for payer in 10..=15 {
+            dev.run(&format!("issue --to {payer} --amount 900 --key funds")).await.says(0, "");
+        }
+        Self(dev, File::new())
+    }
+
+    /// The Nth of the `payers` pays the Nth payee 10 times N. Without `--key`, the rows have keys.
+    async fn pay(&self, payers: &[u64], flags: &str) -> Ran {
+        let mut text =
+            format!("from,to,amount,{}\n", if flags.contains("--key") { "note" } else { "key" });
+        for (nth, payer) in (1..).zip(payers) {
+            // A later row has a lesser key, and so renames its payer's holds.
+            text += &format!("{payer},90000{nth},{nth}0,row{}\n", 9 - nth);
+        }
+        self.0.run(&self.1.pay(&text, flags)).await
+    }
+}
+
+#[tokio::test]
+async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
+    for (flags, paid) in [("--key jan", "11:jan.to900002 has paid"), ("", "11:row7 has paid")] {
+        let group = Group::new().await;
+        group.pay(&[10, 11], flags).await.says(0, "");
+        for payers in [[10, 12], [10, 10], [12, 10], [11, 12], [11, 10]] {
+            let ran = group.pay(&payers, flags).await;
+            assert_eq!(finals(&group.0, 2).await, [10, 20], "both have paid");
+            ran.says(3, if payers[0] == 10 { paid } else { "has paid" });
+        }
+        group.pay(&[10, 12], &format!("{flags} --pay-ambiguous")).await.says(0, "paid now: 1 row");
+        group.pay(&[10, 12, 13], flags).await.says(0, "paid now: 1 row");
+        if !flags.is_empty() {
+            group.pay(&[10, 11], "--key feb").await.says(0, "paid now: 2 rows");
+            group.pay(&[12, 12], "--key mar").await.says(0, "paid now: 2 rows");
+        }
+    }
+}
+
+#[tokio::test]
+async fn also_if_that_payer_came_later_and_is_reached_through_one_that_has_left() {
+    for flags in ["--key jan", ""] {
+        let group = Group::new().await;
+        for count in 1..=3 {
+            group.pay(&[10, 11, 12][..count], flags).await.says(0, "paid now: 1 row");
+        }
+        group.pay(&[10, 11, 13], flags).await.says(3, " 12:");
+        group.pay(&[10, 14, 13], flags).await.says(3, " 11:").says(3, " 12:");
+        assert_eq!(finals(&group.0, 3).await, [10, 20, 30]);
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_cannot_read_a_former_payer_pays_nobody() {
+    let group = Group::new().await;
+    group.pay(&[10, 15], "--key jan").await.says(0, "");
+    let made =
+        group.0.run("token create clerk --scopes read,transfer --wallets 10-11 --json").await;
+    let flags = format!("--key jan --token {}", made.json()["token"].as_str().unwrap());
+    group.pay(&[10, 11], &flags).await.says(3, "wallet 15 may have paid");
+    assert_eq!(finals(&group.0, 2).await, [10, 20]);
+}
+
 /// A known issue (bug 353).
 #[tokio::test]
 #[should_panic(expected = "both have paid")]
-async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
-    let (dev, file) = (Dev::start(2, 1).await, File::new());
-    dev.run("wallet open 10-12 900001 900002").await.says(0, "");
-    for payer in 10..=12 {
-        dev.run(&format!("issue --to {payer} --amount 100 --key funds")).await.says(0, "");
-    }
-    let pay = async |[first, second]: [u64; 2], flags: &str| {
-        let text = format!("from,to,amount\n{first},900001,10\n{second},900002,20\n");
-        dev.run(&file.pay(&text, flags)).await
-    };
-    pay([10, 11], "--key jan").await.says(0, "");
-    for payers in [[10, 12], [10, 10], [12, 12]] {
-        let ran = pay(payers, "--key jan").await;
-        assert_eq!(finals(&dev, 2).await, [10, 20], "both have paid");
-        ran.says(3, "11:jan.to900002 has paid");
-    }
-    assert_eq!(finals(&dev, 2).await, [10, 20]);
-    pay([10, 12], "--key jan --pay-ambiguous").await.says(0, "paid now: 1 row");
-    pay([12, 12], "--key feb").await.says(0, "paid now: 2 rows");
+async fn a_file_whose_payers_are_all_corrected_pays_once() {
+    let group = Group::new().await;
+    group.pay(&[10, 11], "--key jan").await.says(0, "");
+    group.pay(&[12, 12], "--key jan").await;
+    assert_eq!(finals(&group.0, 2).await, [10, 20], "both have paid");
 }
 
 #[tokio::test]
@@ -234,4 +288,21 @@ async fn paid_by_two_payers_under_one_name() -> Vec<u64> {
 #[should_panic(expected = "both have paid")]
 async fn a_row_whose_payer_and_amount_are_both_corrected_pays_once() {
     assert_eq!(paid_by_two_payers_under_one_name().await, [10], "both have paid");
+}
+
+#[tokio::test]
+async fn a_payer_that_has_left_with_money_held_stops_the_payroll() {
+    let group = Group::new().await;
+    for (payer, next) in [(10, 11), (11, 10)] {
+        let hold = authorization(
+            format!("{payer}:jan.hold1").parse().unwrap(),
+            Amount(20),
+            Duration::from_secs(3_600),
+        );
+        let reference = format!("payroll run 1 with {next}").parse().ok();
+        group.0.client.authorize(hold.with_reference(reference)).await.unwrap();
+    }
+    group.pay(&[10, 12], "--key jan").await.says(3, "from 11:jan.hold1");
+    group.0.run("hold void 11:jan.hold1").await.says(0, "");
+    group.pay(&[10, 12], "--key jan").await.says(0, "paid now: 2 rows");
 }

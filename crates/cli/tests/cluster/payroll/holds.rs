@@ -152,3 +152,34 @@ async fn a_row_that_another_run_pays_during_the_survey_is_noticed() {
         tokio::join!(dev.run(&line), other_run).0.says(code, words);
     }
 }
+
+#[tokio::test]
+async fn a_file_with_some_rows_of_a_wider_one_neither_spends_its_money_nor_releases_it() {
+    let (dev, file) = (large_firm(MANY).await, File::new());
+    let rows = Vec::from_iter(wallets(MANY).map(|id| format!("pay-{id},{id},1\n")));
+    let pay = |rows: String| file.pay(&format!("key,to,amount\n{rows}"), "--from 90");
+    stopped_below(&dev, MANY, &pay(rows.concat())).await.stop(Signal::KILL).await;
+    let bonus = format!("bonus,900001,5\n{}", rows[rows.len() - 1]);
+    dev.run(&pay(bonus)).await.says(3, "insufficient_funds");
+
+    // It has the least key, and every key of the hold's sample.
+    let extract = String::from_iter(rows.iter().rev().step_by(10).chain(&rows[..1]).cloned());
+    dev.run(&format!("issue --to 90 --amount {MANY} --key spare")).await.says(0, "");
+    dev.run(&pay(extract)).await.says(0, "");
+    let left = dev.balance(id("any").wallet).await;
+    assert!(left.held.0 + MANY >= left.r#final.0, "{left:?}");
+    dev.run(&pay(rows.concat())).await.says(0, "");
+    assert!(finals(&dev, MANY).await.iter().all(|&it| it == 1));
+    assert_eq!(dev.balance(id("any").wallet).await.held.0, 0);
+}
+
+#[tokio::test]
+async fn the_hold_of_a_payer_without_due_rows_is_taken_over_before_any_row_is_paid() {
+    let (dev, file) = (half_paid(30, "jan.hold1", "jan.to900001").await, File::new());
+    dev.run("issue --to 900003 --amount 20 --key funds").await.says(0, "");
+    let text = "from,to,amount\n90,900001,10\n900003,900002,20\n";
+    dev.run(&file.pay(text, "--key jan")).await.says(0, "paid now: 1 row");
+    let hold = dev.client.hold(id("jan.hold2")).await.unwrap();
+    assert_eq!(hold.transfer.takeover().unwrap().hold, id("jan.hold1"));
+    assert_eq!(dev.balance(id("any").wallet).await.held.0, 0);
+}

@@ -1,0 +1,155 @@
+//! Finds the rows that another payer has paid, before the file was corrected.
+//!
+//! A file's payers form a ring, in the order of their numbers. Before any row is paid, each records the
+//! next in the [label](super::label) of a hold. So any payer that stays in the file leads to all that
+//! have left. A file with none of its former payers looks just like another firm's.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use tollgate_client::{Client, Error, authorization};
+use tollgate_ledger::{Amount, Transfer, TransferId, WalletId};
+use tollgate_wire::Refusal;
+
+use super::{
+    Payroll, Row, Secured, State, for_each, patiently, recent::Recent, survey::look_up_former_hold,
+    tries::Tries,
+};
+use crate::exit::Declined;
+
+impl Payroll {
+    pub(super) fn form_ring(&mut self) {
+        let wallets = Vec::from_iter(self.payers.keys().copied());
+        if wallets.len() > 1 {
+            for (payer, &next) in self.payers.values_mut().zip(wallets.iter().cycle().skip(1)) {
+                payer.label.lead_to(next);
+            }
+        }
+    }
+
+    /// Call it once every due row's money is held. A payer that needs no hold, and has yet to record
+    /// the next, does so in one that is cancelled.
+    pub(super) async fn record_ring(&mut self, client: &Client) -> Result<Secured> {
+        let (has_work, secured) = (self.rows.iter().any(Row::is_due), Cell::new(Secured::Held));
+        let payers = self.payers.values().filter(|payer| {
+            has_work && payer.label.next_payer().is_some_and(|it| !payer.leads_to.contains(&it))
+        });
+        let result = for_each("holding", payers, async |payer| {
+            let hold = authorization(payer.next_hold_id(), Amount(1), Duration::from_secs(1))
+                .with_reference(Some(payer.label.reference()));
+            match patiently(client, async || client.cancel(hold.clone()).await).await {
+                Err(error) if error.refusal() == Some(&Refusal::Conflict) => {
+                    secured.set(Secured::SurveyAgain)
+                }
+                result => _ = result.context("cannot record the payroll's payers")?,
+            }
+            Ok(())
+        })
+        .await;
+        if result.is_err() {
+            self.release_unused(client).await;
+        }
+        result.map(|()| secured.get())
+    }
+
+    /// Marks each due row whose key has paid its payee from another of the payroll's payers, unless that
+    /// payment is a row too.
+    pub(super) async fn mark_paid_by_another(&mut self, client: &Client) -> Result<()> {
+        self.read_renamed_holds(client).await?;
+        let payments = self.paid_around_ring(client).await?;
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let ids = HashSet::<_>::from_iter(self.rows.iter().map(Row::id));
+        let tries = Tries::among(payments.iter().filter(|it| !ids.contains(&it.id)));
+        for row in self.rows.iter_mut().filter(|row| row.is_due()) {
+            if let Some((_, payment)) = tries.find(row, 0) {
+                row.state = State::Ambiguous(payment.clone().into());
+            }
+        }
+        Ok(())
+    }
+
+    /// With a `key` column, a correction can rename the holds. The rows that they have paid still name them.
+    async fn read_renamed_holds(&mut self, client: &Client) -> Result<()> {
+        let mut renamed = HashMap::<_, HashSet<_>>::new();
+        for row in &self.rows {
+            if let Some(key) = &row.paid_from
+                && !self.payers[&row.payer()].captured.contains_key(key)
+            {
+                renamed.entry(row.payer()).or_default().insert(key);
+            }
+        }
+        let payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, renamed.remove(id)?)));
+        for_each("finding holds", payers, async |(payer, keys)| {
+            for key in keys {
+                let hold = look_up_former_hold(
+                    client,
+                    TransferId { wallet: payer.wallet, key: key.clone() },
+                )
+                .await?;
+                hold.inspect(|it| payer.note_label_of(&it.transfer));
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// What the payroll's present and former payers have paid to the due rows' payees.
+    async fn paid_around_ring(&self, client: &Client) -> Result<Vec<Transfer>> {
+        let mut unread = HashSet::<WalletId>::from_iter(
+            self.payers.values().flat_map(|it| &it.leads_to).copied(),
+        );
+        unread.extend(self.payers.keys().filter(|_| self.payers.len() > 1));
+        let runs = HashSet::<_>::from_iter(
+            self.payers.values().flat_map(|it| &it.runs).map(String::as_str),
+        );
+        let payees = self.rows.iter().filter(|row| row.is_due()).map(Row::payee).collect();
+        // The holds of a named payroll already tell what its present payers have paid.
+        let mut read =
+            HashSet::<_>::from_iter(self.payers.keys().copied().filter(|_| self.name.is_some()));
+        let (payments, further) = (RefCell::new(Vec::new()), RefCell::new(unread));
+        loop {
+            let wallets = Vec::from_iter(further.take().into_iter().filter(|&it| read.insert(it)));
+            if wallets.is_empty() {
+                return Ok(payments.into_inner());
+            }
+            for_each("comparing", wallets.into_iter(), async |wallet| {
+                let recent = read_payer(client, wallet, &payees).await?;
+                if !self.payers.contains_key(&wallet) {
+                    // Its run may only be paused.
+                    if let Some(key) = recent.active.iter().find(|&it| runs.contains(recent.labels[it].run())) {
+                        bail!(Declined(format!(
+                            "wallet {wallet} has left the file, but an earlier run may yet pay these \
+                             rows from {wallet}:{key}. Void that hold, or give --pay-ambiguous"
+                        )));
+                    }
+                    further.borrow_mut().extend(recent.leads_to);
+                }
+                payments.borrow_mut().extend(recent.payments);
+                Ok(())
+            })
+            .await?;
+        }
+    }
+}
+
+async fn read_payer(
+    client: &Client,
+    wallet: WalletId,
+    payees: &HashSet<WalletId>,
+) -> Result<Recent> {
+    let result = Recent::read(client, wallet, payees, 0, true).await;
+    let refusal = result.as_ref().err().and_then(|it| it.downcast_ref::<Error>()?.refusal());
+    if let Some(Refusal::OutOfRange(_)) = refusal {
+        bail!(Declined(format!(
+            "wallet {wallet} may have paid some of these rows before it left the file, and this token \
+             cannot read it. Use one that can, or give --pay-ambiguous"
+        )));
+    }
+    result
+}

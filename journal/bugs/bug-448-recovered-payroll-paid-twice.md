@@ -1,0 +1,15 @@
+# Bug 448: a recovered payroll paid twice
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** After a restore and a recovery, a paid row's corrected payee was paid too, if the payroll's first run had been unfunded. An unchanged row was paid again if it had failed four times before it was paid.
+
+**Cause.** A recovery brings back no failures, so the series of holds and of tries have gaps. A run stopped at the first unused hold, and looked only four tries ahead.
+
+**Fix.** A run finds both in its payer's history, across gaps of up to 1,000, and surveys again if it has missed a hold. Keys may be hashes, so the search needs some bound.
+
+**Cost.** Up to 1,000 hashes for each payer, and for each due row whose payee has a payment that may be of its series.
+
+**Tests.** `a_recovered_payroll_is_found_although_its_failures_are_missing`.
+
+**Not tried.** By reading, a capture that was recovered as a plain payment is found for its own row, but not once its payee has been corrected.

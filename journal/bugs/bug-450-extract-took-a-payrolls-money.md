@@ -1,0 +1,13 @@
+# Bug 450: another file spent or released a payroll's money
+
+**Found by** an independent tester of the clients (a model).
+
+**How it showed.** A file of bonuses that had one row of a half-paid payroll was paid from that payroll's hold. An extract of every tenth row released the rest.
+
+**Cause.** One shared row made a run take all its rows for the wider file's. And it told an extract by a sample of eight keys, all of which a regular extract can have.
+
+**Fix.** The reference also has the number of rows. A run uses a wider file's hold only if all its due rows are in the sample, and otherwise takes a hold of its own. Amounts cannot tell an extract, since one removed row may be most of the sum.
+
+**Cost.** An extract of a half-paid payroll usually needs free money of its own. Without that, run the whole file.
+
+**Tests.** `a_file_with_some_rows_of_a_wider_one_neither_spends_its_money_nor_releases_it`.
