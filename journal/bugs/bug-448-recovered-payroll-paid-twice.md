@@ -6,10 +6,8 @@
 
 **Cause.** A recovery brings back no failures, so the series of holds and of tries have gaps. A run stopped at the first unused hold, and looked only four tries ahead.
 
-**Fix.** A run finds both in its payer's history, across gaps of up to 1,000, and surveys again if it has missed a hold. Keys may be hashes, so the search needs some bound.
+**Fix.** A run finds both in its payer's history, across gaps of up to 1,000, and surveys again if it has missed a hold. Keys may be hashes, so the search needs some bound. If a hold has expired, its rows may have been recovered as plain payments, so the run looks among those too.
 
 **Cost.** Up to 1,000 hashes for each payer, and for each due row whose payee has a payment that may be of its series.
 
-**Tests.** `a_recovered_payroll_is_found_although_its_failures_are_missing`.
-
-**Not tried.** By reading, a capture that was recovered as a plain payment is found for its own row, but not once its payee has been corrected.
+**Tests.** `a_recovered_payroll_is_found_although_its_failures_are_missing` and `a_row_that_was_recovered_as_a_plain_payment_is_noticed_if_it_leaves_the_file`.

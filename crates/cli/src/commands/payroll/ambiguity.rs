@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, Period, Step, Transfer, TransferId};
+use tollgate_ledger::{Fact, Key, Period, Step, Transfer, TransferId};
 use tollgate_wire::{Order, StatementQuery};
 
 use super::{
@@ -60,8 +60,8 @@ impl Payroll {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
                 mark_rekeyed(client, &mut rows).await?;
             }
-            if seeks_ambiguous && is_named {
-                let found = removed_payments(client, payer, &rows).await?;
+            if seeks_ambiguous && let Some(name) = &self.name {
+                let found = removed_payments(client, name, payer, &rows).await?;
                 removed.borrow_mut().extend(found);
             }
             Ok(())
@@ -187,30 +187,38 @@ async fn mark_rekeyed(client: &Client, rows: &mut [&mut Row]) -> Result<()> {
     .await
 }
 
-/// What the holds of a named payroll have paid to payees that are no longer in the file.
+/// What a named payroll has paid to payees that are no longer in the file.
 async fn removed_payments(
     client: &Client,
+    name: &Key,
     payer: &Payer,
     rows: &[&mut Row],
 ) -> Result<Vec<Transfer>> {
     let Some(from_ms) = payer.granted_at_ms else { return Ok(Vec::new()) };
-    let payees = HashSet::<_>::from_iter(rows.iter().map(|row| row.payment.payee()));
+    let payees = HashSet::<_>::from_iter(rows.iter().map(|row| row.payee()));
     let mut unseen: u128 = payer.captured.values().map(|it| u128::from(it.0)).sum();
     let period = Period { from_ms: Some(from_ms), to_ms: None };
     let mut pages =
         pin!(client.statement_pages(StatementQuery::new(payer.wallet, period, Order::Oldest)));
     let mut debits = Vec::new();
-    while unseen > 0
+    // A recovery makes a plain payment of a capture whose hold has expired.
+    while (unseen > 0 || payer.has_expired)
         && let Some(page) = pages.try_next().await.map_err(without_effect)?
     {
         for line in page.lines {
             if let Fact::Transfer { transfer, step: Step::Completed | Step::Debited(_), .. } =
                 line.event.fact
                 && transfer.id.wallet == payer.wallet
-                && transfer.capture().is_some_and(|it| payer.captured.contains_key(&it.hold))
+                && let Some(payee) = transfer.payee()
             {
-                unseen = unseen.saturating_sub(transfer.amount.0.into());
-                if !payees.contains(&transfer.payee()) {
+                let is_captured =
+                    transfer.capture().is_some_and(|it| payer.captured.contains_key(&it.hold));
+                if is_captured {
+                    unseen = unseen.saturating_sub(transfer.amount.0.into());
+                }
+                let is_recovered =
+                    || payer.has_expired && keys::is_of_row(name, payee, &transfer.id.key);
+                if !payees.contains(&payee) && (is_captured || is_recovered()) {
                     debits.push(transfer);
                 }
             }

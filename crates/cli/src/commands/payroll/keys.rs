@@ -32,6 +32,19 @@ pub fn origin(key: &Key) -> Origin {
     }
 }
 
+/// Whether it is any try of the payee's first row in the payroll with this `name`.
+pub fn is_of_row(name: &Key, payee: WalletId, key: &Key) -> bool {
+    let first = of_row(name, payee, 1);
+    let is_derived = origin(key) != Origin::DateMs(0) || is_undated_hash(key);
+    let may_be_later =
+        is_derived && [1, GAP_MAX].iter().any(|&it| origin(&of_try(&first, it)) == origin(key));
+    *key == first || may_be_later && (1..=GAP_MAX).any(|failed| of_try(&first, failed) == *key)
+}
+
+fn is_undated_hash(key: &Key) -> bool {
+    Uuid::parse_str(&key.to_string()).is_ok_and(|it| it.get_version() == Some(Version::Custom))
+}
+
 /// That of a payer's `nth` hold, from 1.
 pub fn of_hold(name: &Key, nth: u32) -> Key {
     derive(name, &format!("hold{nth}"))
@@ -53,10 +66,8 @@ pub fn look_named(hold: &Key, paid: &[&Key]) -> bool {
     let prefix = text.rsplit_once(".hold").map(|(name, _)| format!("{name}.to"));
     paid.iter().all(|&key| {
         let text = key.to_string();
-        let is_hash =
-            Uuid::parse_str(&text).is_ok_and(|it| it.get_version() == Some(Version::Custom));
         let is_derived = match key.date_ms() {
-            0 => is_hash || prefix.as_ref().is_some_and(|it| text.starts_with(it)),
+            0 => is_undated_hash(key) || prefix.as_ref().is_some_and(|it| text.starts_with(it)),
             date_ms => date_ms == hold.date_ms(),
         };
         is_derived && (1..=HOLDS_TRIED).all(|nth| of_hold(key, nth) != *hold)

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tollgate_client::{Client, Outcome, authorization};
-use tollgate_ledger::{Amount, Hold, Key, Kind, Reason, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Hold, HoldEnd, Key, Kind, Reason, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
@@ -45,6 +45,8 @@ pub struct Payer {
     /// When the first was granted, and what each has paid.
     pub granted_at_ms: Option<u64>,
     pub captured: HashMap<Key, Amount>,
+    /// Whether any of them has expired.
+    pub has_expired: bool,
     /// Whether an earlier run had left money held.
     has_inherited: bool,
     /// From the first survey on, the active hold that this run has last seen to be at rest, if any.
@@ -79,6 +81,7 @@ impl Payer {
             hold: None,
             granted_at_ms: None,
             captured: HashMap::new(),
+            has_expired: false,
             has_inherited: false,
             at_rest: None,
             keeps_rest: false,
@@ -143,6 +146,7 @@ impl Payer {
             }
             self.granted_at_ms.get_or_insert(state.expires_at_ms.saturating_sub(expires_in_ms));
             self.captured.insert(hold.transfer.id.key.clone(), captured);
+            self.has_expired |= state.end == Some(HoldEnd::Expired);
             // An extract may have a hold in the same series.
             let is_own = |it: &Outcome| {
                 Label::of(&it.transfer).is_some_and(|it| !it.has_other_rows_than(&self.label))

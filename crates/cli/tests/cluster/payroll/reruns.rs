@@ -94,3 +94,18 @@ async fn a_row_outlasts_the_expired_hold_that_has_paid_it() {
     pay(new_key(), 900_003).await.says(0, "paid now: 1 row");
     assert_eq!(finals(&dev, 3).await, [10; 3]);
 }
+
+#[tokio::test]
+async fn a_row_that_was_recovered_as_a_plain_payment_is_noticed_if_it_leaves_the_file() {
+    let (dev, file) = (Dev::start(2, 1).await, File::new());
+    fund(&dev).await;
+    let hold = authorization("90:jan.hold1".parse().unwrap(), Amount(10), Duration::from_secs(1));
+    dev.client.authorize(hold.with_reference("payroll".parse().ok())).await.unwrap();
+    until(async || dev.balance("90".parse().unwrap()).await.held.0, |&held| held == 0).await;
+    dev.run("transfer --from 90 --to 900003 --amount 10 --key rent").await.says(0, "");
+    dev.run("transfer --from 90 --to 900001 --amount 10 --key jan.to900001.try2").await.says(0, "");
+    let pay =
+        async |rows| dev.run(&file.pay(&format!("to,amount\n{rows}"), "--from 90 --key jan")).await;
+    pay("900002,10\n").await.says(3, "90:jan.to900001.try2 has paid");
+    pay("900001,10\n900002,10\n").await.says(0, "paid now: 1 row");
+}
