@@ -11,3 +11,5 @@
 **Cost.** A later payment can pass such a refused one, unless that names its funding in `after`.
 
 **Tests.** The story `no_place_is_kept_for_money_that_is_itself_waiting_for_its_turn` and that seed both fail without the fix.
+
+**On real processes**, sixteen wallets paid each other 300 times a second, each naming its latest funding, and one server was paused for 0.6 s. Ten seconds later about 40 payments a second were accepted without the fix, and 240 with it, in one run each. About 60 a second still got `funds_pending` while that load lasted, where `288e0d4b` gave almost none and accepted 210. Without `after`, that run did not jam.
