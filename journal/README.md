@@ -596,3 +596,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [450](bugs/bug-450-extract-took-a-payrolls-money.md) | Another file spent or released a payroll's money |
 | [451](bugs/bug-451-rerun-took-a-debit-for-paid.md) | A rerun took a debit for a payment |
 | [452](bugs/bug-452-retention-stopped-a-payroll.md) | A retention stopped a payroll, and its advice paid twice |
+| [453](bugs/bug-453-recovered-hold-stays-active.md) | A recovery left an ended hold active |

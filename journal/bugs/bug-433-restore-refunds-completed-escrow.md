@@ -6,7 +6,8 @@
 
 **Cause.** Cuts are ordered only by the frames between shards, and not by what clients have seen.
 
-**Fix.** `backup` reads the payee of each payment in its escrow from the running cluster. If that wallet has been opened or closed since its cut, it looks up how the payment ended. A wallet that was paid is added to the backup's books, which changes no format. If any payment would still end differently, as when its payee was closed between the cuts, it takes a new checkpoint.
+**Fix.** `backup` reads the payee of each payment in its escrow from the running cluster. If that wallet has been opened or closed since its cut, it looks up how the payment ended. A wallet that was paid is added to the backup's books, which changes no format. One that was closed is closed there, unless it has been used since the cut. If any payment would still end differently, it takes a new checkpoint, and keeps the third as it is.
+Our first fix cut again for every closing, and failed after five tries. A tester (a model) made 10 of 12 backups fail that way.
 
 | Option not taken | Why |
 |---|---|
@@ -14,9 +15,9 @@
 | Answer an opening only once all shards have made the last cut | One shard that is down would stop all openings |
 | Always cut again | With steady openings and a slow path, 3 of 3 first backups showed the case |
 
-**Cost.** The books of shards with escrow are read up to twice more. A backup fails if five checkpoints in a row cannot be amended.
+**Cost.** The books of shards with escrow are read up to twice more.
 
-**What remains.** Backups that an earlier release took are not amended. And another tester (a model) showed that a payment can stay in escrow until after the backup, if its two shards are cut apart. If its payee is opened or closed meanwhile, the backup cannot know. The restored cluster delivers its escrow before the operator can repeat that step, so the payment ends the other way. No money is lost or created.
+**What remains.** Backups that an earlier release took are not amended, and a third checkpoint may not be in full. And another tester (a model) showed that a payment can stay in escrow until after the backup, if its two shards are cut apart. If its payee is opened or closed meanwhile, the backup cannot know. The restored cluster delivers its escrow before the operator can repeat that step, so the payment ends the other way. No money is lost or created.
 A fix would hold all escrow back until the operator has repeated those steps, and so would add a step to every restore. It has not been tried. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
 
 **Tests.** `crates/cli/tests/cluster/backup_escrow.rs`. They replace an expected failure that asked the books alone for the first option above.

@@ -3,7 +3,7 @@
 //! Cuts are ordered only by the frames between shards. So a client can open a wallet after its shard's
 //! cut, and pay it before the payer's. A restored cluster would send that money back before anybody could
 //! open the wallet again. An opening is no event and moves no money, so it is added to the backup's books.
-//! Any other difference takes a new checkpoint.
+//! So is the closing of a wallet that has not been used since the cut. Any other difference takes a new checkpoint.
 
 use std::{path::Path, time::Duration};
 
@@ -11,7 +11,9 @@ use anyhow::Result;
 use futures::{StreamExt, stream};
 use tokio::{task::spawn_blocking, time::timeout};
 use tollgate_client::Client;
-use tollgate_ledger::{Books, Cut, MemoryArchive, Op, PAGES, ShardId, Status, Tier, Transfer};
+use tollgate_ledger::{
+    Books, Cut, MemoryArchive, Op, PAGES, Reason, ShardId, Status, Tier, Transfer, WalletId,
+};
 
 use crate::{
     ShardManifest, checked_books,
@@ -30,24 +32,23 @@ pub(crate) async fn align(
     shards: &mut [ShardManifest],
 ) -> Result<bool> {
     let incoming = undelivered(dir, cuts, shards).await?;
+    let mut is_aligned = true;
     for ((shard, listed), payments) in (0..).zip(shards).zip(incoming) {
         if payments.is_empty() {
             continue;
         }
         let mut books = read(dir, shard, listed).await?;
-        let wallets = books.wallet_count();
-        if !amend(client, &mut books, payments).await? {
-            return Ok(false);
-        }
-        if books.wallet_count() > wallets {
+        is_aligned &= amend(client, &mut books, payments).await?;
+        let digest = books.cut().digest.hash;
+        if digest != listed.digest {
             let mut file = Writer::create(Part::Books.path(dir, shard)).await?;
             for number in 0..PAGES {
                 file.append(&[books.page(number)]).await?;
             }
-            (listed.books_hash, listed.digest) = (file.finish().await?, books.cut().digest.hash);
+            (listed.books_hash, listed.digest) = (file.finish().await?, digest);
         }
     }
-    Ok(true)
+    Ok(is_aligned)
 }
 
 /// By shard: the payments that it had yet to credit or send back.
@@ -71,7 +72,7 @@ async fn undelivered(
     Ok(incoming)
 }
 
-/// Opens the wallets that `payments` have paid since. Says whether `books` then end each as the cluster has.
+/// Opens and closes the payees of `payments` as those have found them. Says whether `books` then end each as the cluster has.
 async fn amend(client: &Client, books: &mut Books, payments: Vec<Transfer>) -> Result<bool> {
     let payee = |it: &Transfer| it.payee().expect("escrow is for a wallet");
     let wallets = client.balances(Vec::from_iter(payments.iter().map(payee))).await?;
@@ -86,15 +87,29 @@ async fn amend(client: &Client, books: &mut Books, payments: Vec<Transfer>) -> R
     let mut ends = Vec::new();
     while let Some((end, payment)) = lookups.next().await {
         let Some(end) = end else { return Ok(false) };
-        if end == Status::Completed {
+        let was_closed = end == Status::Refunded(Reason::PayeeClosed);
+        if books.wallet(payee(&payment)).is_none() && (end == Status::Completed || was_closed) {
             let open = Op::OpenAs(vec![payee(&payment)], payment.asset());
             books.apply(&open, books.clock_ms(), &mut MemoryArchive::default())?;
+        }
+        if was_closed {
+            close_if_unused(client, books, payee(&payment)).await?;
         }
         ends.push((end, payment));
     }
     Ok(ends.iter().all(|(end, it)| {
         *end == books.unpayable(payee(it), it.asset()).map_or(Status::Completed, Status::Refunded)
     }))
+}
+
+/// A wallet that has been used since the cut stays open, or that could not be recovered.
+async fn close_if_unused(client: &Client, books: &mut Books, wallet: WalletId) -> Result<()> {
+    let latest = client.history(wallet, None, 1).await?.events;
+    if latest.iter().all(|&(number, _)| number <= books.last_event()) && !books.is_frozen(wallet) {
+        // If the books refuse, the caller finds that the payment would end differently.
+        _ = books.apply(&Op::Close(wallet), books.clock_ms(), &mut MemoryArchive::default());
+    }
+    Ok(())
 }
 
 /// How a payment or a leg has ended, if the cluster tells that soon.

@@ -32,6 +32,8 @@ const SHARDS_AT_ONCE_MAX: usize = 32;
 
 /// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
+/// After so many, one is kept even if its [escrow] will end differently. That is better than no backup.
+const ALIGNING_TRIES_MAX: usize = 3;
 
 /// The least time that one piece is given. A piece that fails wastes all the work before it, so a
 /// backup waits out a slow disk or an outage that its client's other requests would not.
@@ -99,7 +101,6 @@ async fn fetch(
 ) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
-    let mut failure = "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention";
     for tried in 0..TRIES_MAX {
         Bookmark::remove_all(bookmarks).await;
         if tried > 0 || client.cluster().settings.retention().is_some() {
@@ -141,8 +142,8 @@ async fn fetch(
             ShardManifest { digest, events, term, books_hash, events_hash: String::new() }
         };
         let mut shards = Vec::from_iter(checkpoint.cuts.iter().zip(books).map(describe));
-        if !escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await? {
-            failure = "wallets keep being closed or opened as they are paid; take the backup nearer to the cluster";
+        let is_aligned = escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await?;
+        if !is_aligned && tried + 1 < ALIGNING_TRIES_MAX {
             continue;
         }
         let events = each_shard(&checkpoint, |shard, cut| {
@@ -154,7 +155,9 @@ async fn fetch(
         shards.iter_mut().zip(events).for_each(|(listed, hash)| listed.events_hash = hash);
         return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
     }
-    bail!(failure)
+    bail!(
+        "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"
+    )
 }
 
 /// Gives none if any shard does. It calls `fetch` for all shards at once and in order, but awaits only some at a time.
