@@ -10,7 +10,7 @@ use tokio::{
     time::sleep,
 };
 use tollgate_backup::Backup;
-use tollgate_client::{Client, Options};
+use tollgate_client::{Client, Options, Outcome};
 use tollgate_ledger::{Reason, Status, Tier, WalletId};
 use tollgate_wire::{Cluster, Fault, Node, Request};
 
@@ -49,6 +49,19 @@ async fn ends_alike_after_a_restore(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
     end: Status,
 ) {
+    let (dev, paid, kept) = back_up_around(prepare).await;
+    assert_eq!(paid.status, end);
+
+    let dev = replace(dev, &kept.path().join("backup")).await;
+    let resent = dev.client.submit(paid.transfer, Tier::Safe, false);
+    assert_eq!(resent.acknowledged().await.unwrap().status, end);
+    dev.assert_balanced().await;
+}
+
+/// Takes a backup, with such a payment in each of its checkpoints. Gives the first of them.
+async fn back_up_around(
+    prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
+) -> (Dev, Outcome, TempDir) {
     let (dev, gate) = (Dev::start(2, 1).await, Arc::new(Mutex::new(())));
     let alice = dev.wallet(0, 1_000).await;
     let mut cluster = Cluster::clone(&dev.client.cluster());
@@ -57,7 +70,7 @@ async fn ends_alike_after_a_restore(
     let far = Client::new(cluster, Options::default()).unwrap().with_deadline(PATIENCE);
 
     let stage = async || {
-        let (kept, opened, mut paid) = (TempDir::new().unwrap(), dev.wallet(1, 0).await, None);
+        let (kept, mut opened, mut paid) = (TempDir::new().unwrap(), dev.wallet(1, 0).await, None);
         let dir = kept.path().join("backup");
         let is_taken = std::cell::Cell::new(false);
         let take = async {
@@ -66,12 +79,19 @@ async fn ends_alike_after_a_restore(
             checkpoint
         };
         let pay = async {
-            while paid.is_none() && !is_taken.get() {
+            let mut met = Vec::new();
+            while !is_taken.get() {
                 sleep(Duration::from_millis(5)).await;
                 let _closed = gate.lock().await;
                 let leaders = dev.client.leaders().await.unwrap();
-                if leaders[0].checkpoint < leaders[1].checkpoint {
-                    paid = Some(dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0);
+                if leaders[0].checkpoint < leaders[1].checkpoint
+                    && !met.contains(&leaders[1].checkpoint)
+                {
+                    met.push(leaders[1].checkpoint);
+                    paid.get_or_insert(
+                        dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0,
+                    );
+                    opened = dev.wallet(1, 0).await;
                 }
             }
         };
@@ -79,12 +99,7 @@ async fn ends_alike_after_a_restore(
         paid.zip(Some(kept))
     };
     let (paid, kept) = until(stage, Option::is_some).await.unwrap();
-    assert_eq!(paid.status, end);
-
-    let dev = replace(dev, &kept.path().join("backup")).await;
-    let resent = dev.client.submit(paid.transfer, Tier::Safe, false);
-    assert_eq!(resent.acknowledged().await.unwrap().status, end);
-    dev.assert_balanced().await;
+    (dev, paid, kept)
 }
 
 #[tokio::test]
@@ -96,6 +111,18 @@ async fn a_payment_to_a_wallet_that_is_opened_between_two_cuts_stays_completed()
 async fn and_one_to_a_wallet_that_is_closed_between_them_stays_refunded() {
     let close = async |dev: &Dev, wallet| dev.client.close(wallet).await.map(|()| wallet).unwrap();
     ends_alike_after_a_restore(close, Status::Refunded(Reason::PayeeClosed)).await;
+}
+
+#[tokio::test]
+async fn a_backup_is_taken_although_none_of_its_checkpoints_can_be_amended() {
+    let use_and_close = async |dev: &Dev, wallet| {
+        let bank = dev.wallet(1, 1).await;
+        dev.pay(bank, wallet, 1, Tier::Safe).await;
+        dev.pay(wallet, bank, 1, Tier::Safe).await;
+        dev.client.close(wallet).await.map(|()| wallet).unwrap()
+    };
+    let (dev, _, kept) = back_up_around(use_and_close).await;
+    replace(dev, &kept.path().join("backup")).await.assert_balanced().await;
 }
 
 /// A known issue (bug 433).
