@@ -872,7 +872,7 @@ fn a_disk_returns_with_a_forgotten_term(before: &str) {
         launch seat 0 of bob; hold elections at seat 1 of bob; slow disks 1 of bob by 100ms; reconnect; cut 0,1 of bob from 2 of bob
         wait for an entry at seat 0 of bob; cut 0 of bob from 1 of bob
         wait 200ms";
-    let story = |draws: usize, answer: &str| {
+    let story = |draws: usize, ending: &str| {
         let restarts = restarts(draws);
         tollgate_sim::tell(&format!(
             "
@@ -895,7 +895,13 @@ fn a_disk_returns_with_a_forgotten_term(before: &str) {
             wait 600ms
             stop seat 0 of bob; slow disks of bob by 0ms; save seat 0 of bob
             restart shard of carol; restart shard of dave; reconnect; separate bob from carol
-            wipe seat 0 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+            wipe seat 0 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms {ending}
+            "
+        ))
+    };
+    let redeems = |draws, answer: &str| {
+        let ending = format!(
+            "=> breaks P12
             restart the client
             redeem alice 90                => completed
             slow disks of bob by 20ms; reconnect; wait for an entry at seat 2 of bob; wait 1ms; slow disks 2 of bob by 3000ms
@@ -903,15 +909,16 @@ fn a_disk_returns_with_a_forgotten_term(before: &str) {
             kill seat 2 of bob; slow disks of bob by 0ms; swap seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
             wait 8000ms
             restart the client
-            redeem bob 80                  => {answer}
-            "
-        ))
+            redeem bob 80                  => {answer}"
+        );
+        std::panic::catch_unwind(|| story(draws, &ending)).is_ok()
     };
     // Chance decides whether its claim outranks its stand-in's, and whether it is then elected.
+    // Now and then the rollback is found out, so that Alice's shard never serves.
     let is_elected = |draws| {
-        let is_elected = std::panic::catch_unwind(|| story(draws, "no answer")).is_ok();
-        if !is_elected {
-            story(draws, "rejected, insufficient_funds");
+        let is_elected = redeems(draws, "no answer");
+        if !is_elected && !redeems(draws, "rejected, insufficient_funds") {
+            story(draws, "\ntrouble of seat 0 of alice => missing_commit\nit waits for good");
         }
         is_elected
     };
