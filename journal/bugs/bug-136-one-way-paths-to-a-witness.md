@@ -81,3 +81,15 @@ The slow search among many shards is still open. Floods begin no sooner than the
 The second lets the expected failure pass, but does not end the bug. A reboot searches twice, which was not timed, and no question comes back over a one-way path. It also widens the search on a host that is merely slow, and was not tried on the real start of bug 104.
 
 The floods once [stopped too soon](bug-335-helper-cut-from-its-leader.md), which is fixed.
+
+## The paths are remembered
+
+The times above end when every replica has joined. Each round of the reconciliation then searched again, which doubled the wait. Now a replica remembers through which replica a shard was heard, if that took a search, and asks it at once.
+Only the route differs. The cost is at most one more question from each replica to each unheard shard, whenever it asks. These are the simulated seconds until all of 64 shards serve.
+
+| replicas of each shard that have paths | before | with remembered paths | and with asking back |
+|---|---|---|---|
+| three | 12.7 | 7.3 | 6.0 |
+| one | 28.4 | 16.0 | 9.3 |
+
+Asking back was again not kept, since `and_for_one_pause_if_the_loading_takes_long` fails with both. The new test is `and_every_shard_then_serves_within_10_s`.

@@ -208,10 +208,14 @@ fn replicas_that_have_been_replaced_do_not_answer_for_their_seats() {
 
 /// Founds 64 shards, between which only what `passes` arrives. Returns how long it takes every replica to join.
 fn time_of_a_first_start(passes: impl Fn(Node, Node) -> bool) -> Duration {
+    time_until(|roles| !roles.contains(&Role::Rejoining), passes)
+}
+
+fn time_until(is_done: impl Fn(&[Role]) -> bool, passes: impl Fn(Node, Node) -> bool) -> Duration {
     let (cluster, start) = (Arc::new(cluster(64, 5)), Instant::now());
     let mut replicas = BTreeMap::from_iter(cluster.nodes().map(|it| found(&cluster, it, start)));
     let mut messages = Vec::new();
-    let has_joined = |&time: &Duration| {
+    let has_ended = |&time: &Duration| {
         let now = start + time;
         for (&from, replica) in &mut replicas {
             let mut out = Output::default();
@@ -224,10 +228,10 @@ fn time_of_a_first_start(passes: impl Fn(Node, Node) -> bool) -> Duration {
                 replicas.get_mut(&to).unwrap().handle_peer(now, from, message);
             }
         }
-        replicas.values().all(|replica| replica.status(now).role != Role::Rejoining)
+        is_done(&Vec::from_iter(replicas.values().map(|replica| replica.status(now).role)))
     };
     let mut times = (0..3_000).map(|step| step * Duration::from_millis(10));
-    times.find(has_joined).expect("every replica joins in the end")
+    times.find(has_ended).expect("it ends within 30 s")
 }
 
 #[test]
@@ -235,6 +239,16 @@ fn every_shard_is_heard_soon_although_two_replicas_of_each_reach_no_other() {
     let has_paths = |node: Node| (node.shard + u16::from(node.seat)) % 5 >= 2;
     let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(6), "{time:?}");
+}
+
+/// Bug 136. Each round of the reconciliation used to search for the paths again.
+#[test]
+fn and_every_shard_then_serves_within_10_s() {
+    let has_paths = |node: Node| (node.shard + u16::from(node.seat)) % 5 <= 2;
+    let do_all_serve =
+        |roles: &[Role]| roles.iter().filter(|&&it| it == Role::Leader).count() == 64;
+    let time = time_until(do_all_serve, |from, to| has_paths(from) && has_paths(to));
+    assert!(time < Duration::from_secs(10), "{time:?}");
 }
 
 /// A known issue (bug 136). The only path between two shards is found by trying one after another.

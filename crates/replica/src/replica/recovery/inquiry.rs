@@ -94,6 +94,8 @@ pub(super) struct Inquiry {
     pub(super) repeats: usize,
     /// How many shards have answered by another path than the first.
     pub(super) detours: usize,
+    /// The replica through which each last did so after a search, here or in the inquiry before. It is asked at once.
+    pub(super) found: BTreeMap<ShardId, Node>,
     /// One that is due to be sent.
     pub(super) flood: Option<Flood>,
     /// As of when it last asked.
@@ -130,6 +132,7 @@ impl Inquiry {
             owes_progress: false,
             repeats: 0,
             detours: 0,
+            found: BTreeMap::new(),
             flood: None,
             lost: LostMachines::default(),
         }
@@ -147,6 +150,7 @@ impl Inquiry {
             round: Round { number, leaderless, asked, ..Round::default() },
             repeats: self.repeats,
             detours: self.detours,
+            found: std::mem::take(&mut self.found),
             ..Self::new(self.name, other_shards(cluster, own))
         };
     }
@@ -191,6 +195,7 @@ impl Inquiry {
         self.is_wanted = false;
         self.follow_ups = self.follow_ups.or((pause > FOLLOW_UP_PAUSE).then_some((now, 0)));
         let mut nodes = BTreeSet::from_iter(self.share(place));
+        nodes.extend(self.found.values().filter(|it| self.unheard.contains(&it.shard)));
         if self.active_at.replace(now).is_none() {
             // Each shard begins with another, so that none is asked by all at once.
             self.unasked = Vec::from_iter(nodes);
@@ -450,6 +455,9 @@ impl Inquiry {
     pub(super) fn note_heard(&mut self, from: Node, place: (&Cluster, Node)) {
         let is_first_path = self.lost.first_path(from.shard, place) == Some(from);
         self.detours += usize::from(!is_first_path);
+        if !is_first_path && self.repeats > 0 {
+            self.found.insert(from.shard, from);
+        }
         self.unheard.remove(&from.shard);
         self.answers.remove(&from.shard);
         let is_share_done = self.share(place).next().is_none();

@@ -119,7 +119,7 @@ impl Witnesses {
         }
         let name = reconciliation_name(applied);
         if leads && self.reconciliation.as_ref().is_none_or(|old| old.name != name) {
-            let inquiry = Inquiry::new(name, other_shards(place.0, place.1));
+            let inquiry = self.new_reconciliation(name, place);
             self.reconciliation = Some(Inquiry { owes_progress: true, ..inquiry });
         }
         let is_current = |it: &&mut Inquiry| it.name == name;
@@ -148,6 +148,13 @@ impl Witnesses {
         inquiry.follow_up(now, place, Some(books), out);
         inquiry.tell_progress(place, (true, leads), self.committed, out);
         leads && (inquiry.unheard.is_empty() || planted::bug("no-reconciliation"))
+    }
+
+    /// It need not search again for the paths that the first inquiry has found.
+    fn new_reconciliation(&self, name: u64, (cluster, own): (&Cluster, Node)) -> Inquiry {
+        let mut reconciliation = Inquiry::new(name, other_shards(cluster, own));
+        reconciliation.found.extend(self.inquiry.iter().flat_map(|it| &it.found));
+        reconciliation
     }
 
     /// Takes an answer to a reconciliation. The books do not change while their leader waits for that,
@@ -362,8 +369,7 @@ impl Witnesses {
             let is_known = self.reconciliation.as_ref().is_some_and(|it| it.name == theirs.inquiry);
             // A deposed leader may still be asking, and must not undo what its successor has heard.
             if !is_known && theirs.is_waiting && consensus.role() != Role::Leader {
-                let shards = other_shards(place.0, place.1);
-                self.reconciliation = Some(Inquiry::new(theirs.inquiry, shards));
+                self.reconciliation = Some(self.new_reconciliation(theirs.inquiry, place));
             }
             let inquiry = self.reconciliation.as_mut().filter(|it| it.name == theirs.inquiry);
             let Some(inquiry) = inquiry else { return };
