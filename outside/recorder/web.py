@@ -42,7 +42,9 @@ class Gateway:
         reader, writer = await self._connect()
         try:
             writer.write(self._encode("GET", path, headers, None))
-            code, answered = await asyncio.wait_for(_head(reader), silence_s)
+            # Before Python 3.12, `wait_for` would drop a cancellation that comes together with the answer.
+            async with asyncio.timeout(silence_s):
+                code, answered = await _head(reader)
             if code != 200:
                 raise EOFError(f"the stream was refused with {code}")
             yield _messages(_body(reader, answered), silence_s)
