@@ -50,6 +50,17 @@ pub enum Effect {
 }
 
 impl Error {
+    /// Of the errors of several replicas. A refusal says more than one that is down, or cannot judge a token.
+    ///
+    /// # Panics
+    /// If there are none.
+    pub fn most_telling(errors: impl IntoIterator<Item = Self>) -> Self {
+        let rank = |it: &Self| {
+            it.refusal().is_some_and(|it| *it != Refusal::Undecided) || it.is_of_version()
+        };
+        errors.into_iter().max_by_key(rank).expect("there are replicas")
+    }
+
     /// Whether a replica has turned this program away as too old or too new.
     pub fn is_of_version(&self) -> bool {
         let advice = tollgate_wire::upgrade::GREETING_ADVICE;

@@ -131,7 +131,7 @@ async fn look(client: &Client, options: &Options, cut_off_clients: bool) -> Resu
     let cluster = client.cluster();
     let absent = if cut_off_clients { Vec::new() } else { absent_spares(&cluster, options).await };
     let mut answers = hasty.status().await;
-    if answers.iter().any(|(_, it)| it.as_ref().is_err_and(is_of_token)) {
+    if answers.iter().any(|(_, it)| it.as_ref().is_err_and(|it| it.refusal().is_some())) {
         sleep(NEW_TOKEN_WAIT).await;
         answers = hasty.status().await;
     }
@@ -139,8 +139,8 @@ async fn look(client: &Client, options: &Options, cut_off_clients: bool) -> Resu
     let survey = Survey::new(&cluster, statuses.iter().copied());
     let Some((Stage { accepted, active }, target)) = survey.stage().zip(survey.target()) else {
         let errors = answers.iter().filter_map(|(_, it)| it.clone().err());
-        let clearest = errors.max_by_key(|it| it.refusal().is_some() || it.is_of_version());
-        return Err(clearest.expect("a cluster has replicas")).context("no replica has answered");
+        return Err(tollgate_client::Error::most_telling(errors))
+            .context("no replica has answered");
     };
     let step = survey.next_step();
     let is_led =

@@ -294,6 +294,7 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
 
     let before = site.cluster();
     site.run(&format!("move 0.0 --to {home} --token wrong")).await.says(1, "token");
+    site.run("upgrade status --token wrong").await.says(1, "token");
     assert_eq!(site.cluster(), before);
     site.run(&format!("move 0.0 --to {home}")).await.says(0, "Done");
     until(async || site.running_on("d"), |&count| count == 1).await;
