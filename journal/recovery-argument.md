@@ -196,7 +196,7 @@ If T has lost nothing, its longest log has them all, though it cannot tell that 
 The two rounds held at one moment, so a record that conflicts with S's can appear later only on a disk that returns, whose shard must then ask S.
 
 A promise to ask [does not undo what W has paid out](bugs/bug-438-leaderless-payee-hid-a-second-history.md). So if W answers through all its replicas, each names the records in its books and in the rest of its log.
-One that cannot read its log, or follows the leader of its last entry, says that it omits them. S then needs them from a log that holds all of that one, unless its disk is doubted. Replicas that run `288e0d4b` omit them silently.
+It marks the end of that list. One that cannot read its log, follows the leader of its last entry, or runs `288e0d4b` does not. Unless it leads or its disk is doubted, S then needs the records from a log that holds all of that one.
 
 ## A disk that is put back
 

@@ -6,10 +6,13 @@
 
 **Cause.** In the fix of [bug 305](bug-305-two-histories-pay-two-shards.md), only a leader names what it records of third shards. A shard without one promises to reconcile later, but that does not undo what it has paid out. The second fix of [bug 303](bug-303-lineage-through-a-third-shard.md) widened the case, and was undone.
 
-**Fix.** Every replica names those records, from its books and from the unapplied end of its log. A follower leaves that to its leader and says so, and the asker checks that a log which did name them holds all of the follower's.
+**Fix.** Every replica names those records, from its books and from the unapplied end of its log. It marks the end of a complete list. A follower leaves that to its leader, and the asker checks that a log which did name them holds all of the follower's.
 That only adds doubts and a condition, so every answer that counts now would have counted before. To have followers name them too was simpler, but would multiply bytes that grow with the cube of the shards.
 
-**Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. The hole remains while such a shard runs `288e0d4b`.
+**Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. While it runs `288e0d4b`, the asker waits for its leader.
+
+**A first form** marked the lists that were incomplete. An independent tester of the core (a model) showed that the empty lists of `288e0d4b` then passed for complete, and redeemed the money twice during an upgrade. The test for that is `an_empty_list_of_sources_is_believed_only_from_a_leader_or_with_its_end`.
+A replica of the asking shard that itself runs `288e0d4b` still believes those lists, and its leader takes its word.
 
 **Test.** `even_if_the_fourth_has_no_leader`, which was expected to fail. The tester's script pays twice without the fix, and not with it.
 

@@ -103,4 +103,4 @@ impl std::fmt::Display for Route {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

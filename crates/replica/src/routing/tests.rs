@@ -12,7 +12,7 @@ use tollgate_wire::{Placement, Settings, Shard};
 use super::*;
 use crate::{Boot, Output, PeerMessage, Replica, message::Body};
 
-fn cluster(shards: usize) -> Cluster {
+pub(crate) fn cluster(shards: usize) -> Cluster {
     let seat = Placement::first("m", 1);
     Cluster {
         id: "ours".into(),

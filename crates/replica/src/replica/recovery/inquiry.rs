@@ -303,9 +303,13 @@ impl Inquiry {
             recorded: books.map(|books| Record::of(books, shard)).unwrap_or_default(),
             leaderless: self.round.leaderless.clone(),
             doubted: self.round.asked.about(shard).collect(),
-            wants_sources: self.round.number > 0 && !planted::bug("no-doubts-about-third-shards"),
+            wants_sources: self.wants_sources(),
             is_repeat: false,
         }
+    }
+
+    pub(super) fn wants_sources(&self) -> bool {
+        self.round.number > 0 && !planted::bug("no-doubts-about-third-shards")
     }
 
     pub(super) fn tell_progress(

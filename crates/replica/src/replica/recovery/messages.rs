@@ -38,8 +38,8 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    /// Says that the log may record more than is listed. It names the asker's own shard, so version 17 ignores it.
-    pub(super) fn omission(asker: ShardId) -> Self {
+    /// Says that the log records no more than is listed. It names the asker's own shard, so version 17 ignores it.
+    pub(super) fn end(asker: ShardId) -> Self {
         Self { shard: asker, record: Record::default(), lineage: Vec::new() }
     }
 }
@@ -135,13 +135,14 @@ pub(crate) struct Testimony {
     pub last: Position,
     /// For a reconciliation, unless it has yet to apply or to fetch what is committed.
     pub account: Option<Account>,
-    /// For a reconciliation. It may end with an [omission](Source::omission).
+    /// For a reconciliation. A complete list has an [end](Source::end).
     pub sources: Vec<Source>,
 }
 
 impl Testimony {
+    /// Version 17 marks no end, and only its leaders name any.
     pub(super) fn omits_sources(&self) -> bool {
-        self.sources.last().is_some_and(|it| it.shard == self.asker.shard)
+        !self.leads && self.sources.last().is_none_or(|it| it.shard != self.asker.shard)
     }
 
     /// Whether its log is sure to hold all of the `other`'s.

@@ -138,11 +138,10 @@ impl<A: Archive> Replica<A> {
     fn sources(&self, asker: ShardId, question: &Question, has_account: bool) -> Vec<Source> {
         let consensus = &self.consensus;
         let follows = consensus.leader().is_some_and(|it| it != self.node.seat);
-        if !question.wants_sources {
+        // Its leader names the same, and the bytes of these lists grow with the cube of the shards.
+        let is_covered = follows && Some(consensus.last_position().term) == consensus.sure_term();
+        if !question.wants_sources || is_covered {
             return Vec::new();
-        } else if follows && Some(consensus.last_position().term) == consensus.sure_term() {
-            // Its leader names the same, and the bytes of these lists grow with the cube of the shards.
-            return vec![Source::omission(asker)];
         }
         let books = self.books();
         let source = |shard| {
@@ -157,8 +156,8 @@ impl<A: Archive> Replica<A> {
             Source { shard, record: Record::of(books, shard).followed_by(added), lineage }
         };
         let thirds = (0..books.shards()).filter(|&it| it != asker && it != books.shard());
-        let omission = (!has_account).then(|| Source::omission(asker));
-        thirds.map(source).filter(|it| it.record.commit.0 > 0).chain(omission).collect()
+        let end = has_account.then(|| Source::end(asker));
+        thirds.map(source).filter(|it| it.record.commit.0 > 0).chain(end).collect()
     }
 
     /// Its side of the channel with `peer`, which has applied our receipts up to `theirs`.

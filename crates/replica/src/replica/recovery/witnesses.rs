@@ -180,8 +180,8 @@ impl Witnesses {
             account.has_parted |= is_of_later_term || account.recorded.contradicts(books);
             account.has_parted &= !planted::bug("only-receipts-are-compared");
         }
-        let omission = testimony.omits_sources().then(|| Source::omission(books.shard()));
-        let sources = std::mem::replace(&mut testimony.sources, Vec::from_iter(omission));
+        let end = (!testimony.omits_sources()).then(|| Source::end(books.shard()));
+        let sources = std::mem::replace(&mut testimony.sources, Vec::from_iter(end));
         let Some(witness) = inquiry.keep(from, testimony, place.0) else { return };
         let is_third = |it: &Source| it.shard < books.shards() && it.shard != books.shard();
         for source in sources.into_iter().filter(is_third) {
@@ -243,7 +243,7 @@ impl Witnesses {
                 || answers().any(|it| !it.omits_sources() && it.covers(log))
         };
         let is_enough = will_reconcile
-            && answers().all(are_sources_named)
+            && (!inquiry.wants_sources() || answers().all(are_sources_named))
             && answers().all(is_bound)
             && (do_all_fit || lack_a_commit)
             && (!is_in_doubt || answers().any(ends_doubts))
@@ -451,4 +451,53 @@ fn rests_on_another_shard(entry: &Entry) -> bool {
 /// It is named after the leader of the last entry that was applied, so no answer to it can be older than that leader's term.
 fn reconciliation_name(applied: Position) -> u64 {
     applied.nonce.wrapping_add(applied.term)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::Head;
+
+    use super::{super::accounts::Account, *};
+    use crate::routing::tests::cluster;
+
+    /// Whether a second round hears shard 1, if its replicas all answer with these `sources`.
+    fn is_heard(sources: &[Source], leader: Option<Seat>) -> bool {
+        let (cluster, books, applied) = (cluster(3), Books::new(0, 3), Position::default());
+        let place = (&cluster, Node { shard: 0, seat: 0 });
+        let mut witnesses = Witnesses::default();
+        let mut inquiry = witnesses.new_reconciliation(reconciliation_name(applied), place);
+        inquiry.begin_round(1, Vec::new(), Default::default(), place);
+        let name = witnesses.reconciliation.insert(inquiry).round_name();
+        for from in replicas(&cluster, 1) {
+            let testimony = Testimony {
+                asker: place.1,
+                inquiry: Some(name),
+                via: None,
+                seat: from.seat,
+                holders: Default::default(),
+                incarnations: Default::default(),
+                vacancies: Default::default(),
+                is_doubted: false,
+                is_unclaimed_stand_in: false,
+                committed: applied,
+                term: Some(1),
+                leads: leader == Some(from.seat),
+                may_serve: false,
+                will_reconcile: true,
+                last: applied,
+                account: Some(Account::of_leader(&books, Default::default(), (1, Head::default()))),
+                sources: sources.to_vec(),
+            };
+            witnesses.note_account(from, Box::new(testimony), place, (applied, &books));
+        }
+        !witnesses.reconciliation.unwrap().unheard.contains(&1)
+    }
+
+    /// Bug 438. Replicas of version 17 that do not lead send an empty list, whatever they record.
+    #[test]
+    fn an_empty_list_of_sources_is_believed_only_from_a_leader_or_with_its_end() {
+        assert!(!is_heard(&[], None));
+        assert!(is_heard(&[], Some(0)));
+        assert!(is_heard(&[Source::end(0)], None));
+    }
 }
