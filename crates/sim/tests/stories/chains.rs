@@ -575,3 +575,27 @@ fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
         ),
     );
 }
+
+/// In version 18 her books keep the term that Carol's record, so nobody waits in either of those stories.
+#[test]
+fn a_record_that_is_kept_holds_up_neither_its_own_shard_nor_a_third() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=4_200).map(hand_over));
+    for reboots in [
+        "restart shard of carol; reconnect; wait 3000ms
+        trouble of seat 0 of carol     => none
+        restart shard of alice; restart shard of carol",
+        "restart shard of bob; wait 3000ms
+        restart shard of alice; restart shard of bob; reconnect",
+    ] {
+        after_alice_has_paid_bob(&format!(
+            "
+            pay bob carol 10 safe          => completed
+            separate alice from carol
+            {elections}
+            {reboots}; wait 3000ms
+            balances                       => alice 20, bob 71, carol 11, dave 1
+            "
+        ));
+    }
+}
