@@ -179,7 +179,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [38](bugs/bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
 | [39](bugs/bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
 | [40](bugs/bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
-| [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (open) |
+| [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s |
 | [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy |
 | [43](bugs/bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
 | [43](bugs/bug-43-same-port.md) | Two moves picked one port, and both hung |
@@ -578,18 +578,20 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [430](bugs/bug-430-faults-without-the-root-token.md) | Any local program could inject faults into `dev --secure` |
 | [431](bugs/bug-431-record-older-than-the-listed-terms.md) | A shard that has missed about 4,000 elections of another stops with `books_disagree` (open) |
 | [432](bugs/bug-432-slow-machine-hid-its-strain.md) | A slow machine hid its own strain |
-| [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed (open) |
-| [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause (open) |
+| [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed |
+| [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause |
 | [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
 | [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
 | [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history |
 | [439](bugs/bug-439-bench-resent-to-the-hung-gateway.md) | `bench` resent a transfer to the gateway that hung |
-| [444](bugs/bug-444-retention-check-reached-one-gateway.md) | The check of a retention reached one gateway of ten |
 | [440](bugs/bug-440-killed-backups-held-the-horizon.md) | Backups that were killed and retried stopped all forgetting |
 | [441](bugs/bug-441-new-indexes-filled-the-disk.md) | The first start after an upgrade could still fill the disk |
 | [442](bugs/bug-442-unreadable-log-without-seats.md) | An unreadable log kept a machine without seats down for good |
+| [443](bugs/bug-443-one-slow-sync-moved-a-leader.md) | One slow sync moved a leader for ten minutes |
+| [444](bugs/bug-444-retention-check-reached-one-gateway.md) | The check of a retention reached one gateway of ten |
 | [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |
+| [446](bugs/bug-446-stale-lots-stalled-a-shard.md) | A wallet with thousands of stale lots stalled its shard |
 | [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stops a shard of three (open) |
 | [448](bugs/bug-448-recovered-payroll-paid-twice.md) | A recovered payroll paid twice |
 | [449](bugs/bug-449-overlapping-payrolls-paid-a-correction-twice.md) | Overlapping runs paid a corrected row twice |
@@ -597,3 +599,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [451](bugs/bug-451-rerun-took-a-debit-for-paid.md) | A rerun took a debit for a payment |
 | [452](bugs/bug-452-retention-stopped-a-payroll.md) | A retention stopped a payroll, and its advice paid twice |
 | [453](bugs/bug-453-recovered-hold-stays-active.md) | A recovery left an ended hold active |
+| [454](bugs/bug-454-kept-places-jammed-each-other.md) | Wallets that pay each other stopped paying |
+| [455](bugs/bug-455-recorder-never-ended.md) | The recorder could hang after its last step |
