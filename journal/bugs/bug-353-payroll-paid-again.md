@@ -33,9 +33,21 @@ Another tester showed that the first two fixes did more harm than their faults, 
 
 **A corrected payer.** Before the question to the payees was undone, we tried matching any amount if the payroll had paid another row, and asking 256 payees at once. That caught such corrections and was quick, but would still refuse an unrelated firm. If no other row is paid, no rule can do both: `two_firms_may_pay_one_payee_under_one_name` and `a_row_whose_payer_and_amount_are_both_corrected_pays_once` run the same commands, and want opposite results.
 
-**A ring of payers.** Each payer's hold now names the next payer of the file. A payer that needs no hold records a new neighbour in a cancelled one. So one payer that stays leads a run to all that have left, and never to an unrelated firm. With a `key` column, that payer must keep a row, since nothing else names the payroll. A due row is ambiguous if its key has paid its payee from another of those payers.
+**A ring of payers.** Each payer's hold now names the next payer of the file. A payer without due rows asks for a hold of 1, and voids it. So one payer that stays leads a run to all that have left, and never to an unrelated firm. With a `key` column, that payer must keep a row, since nothing else names the payroll. A due row is ambiguous if its key has paid its payee from another of those payers.
 
 That costs a read of each former payer's history, and with a `key` column and several payers, a second read of each present one's. A token that cannot read a former payer needs `--pay-ambiguous`.
+
+A tester of the ring (a model) found seven faults.
+
+| How it showed | Fix |
+|---|---|
+| A departed payer's hold never stopped a run, since each payer had its own nonce. The test had forged equal ones | One nonce for a run, which every payer records |
+| Two runs with different due payers never met | Every payer uses its next hold number. With a `key` column, a hold since the survey is a rival too |
+| A correction that moved half a payer's rows passed for an extract, and left a paused run its hold | A file with several payers takes that hold over, and adds its own sum |
+| A paid row that left with its payer made no other row ambiguous | Former payers' rows count as removed |
+| A renamed series hid a later payer, and a gap hid an idle payer's hold | Every payer's latest history is read |
+| A recovery lost the record, which was at first a cancelled hold | It is a granted one, [unless the payer is empty](bug-448-recovered-payroll-paid-twice.md) |
+| A retention refused an idle payer's record | Such a payer records nothing |
 
 **What has [no fix](../no-fix.md#payrolls).** A file whose payers have all been corrected pays again. So can a payroll that the command of `288e0d4b` runs or has paid, because that command looks for no other hold, and records neither its payers nor its kind of key.
 

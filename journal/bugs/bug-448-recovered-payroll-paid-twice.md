@@ -11,3 +11,5 @@
 **Cost.** Up to 1,000 hashes for each payer, and for each due row whose payee has a payment that may be of its series.
 
 **Tests.** `a_recovered_payroll_is_found_although_its_failures_are_missing` and `a_row_that_was_recovered_as_a_plain_payment_is_noticed_if_it_leaves_the_file`.
+
+**Open.** A payer that has no money, or is frozen, can record [a later payer](bug-353-payroll-paid-again.md) only in a rejected hold, which a recovery loses. One whose keys a retention has barred cannot record it at all. If no other payer leads to the later one, its row is paid again once its payer is corrected. `even_a_payer_without_money` is expected to fail.

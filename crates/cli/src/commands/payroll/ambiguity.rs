@@ -32,7 +32,8 @@ impl Payroll {
         terms: &Terms,
     ) -> Result<bool> {
         let is_named = self.name.is_some();
-        let seeks_ambiguous = !terms.pays_ambiguous && self.rows.iter().any(Row::is_due);
+        let has_work = self.rows.iter().any(Row::is_due);
+        let seeks_ambiguous = !terms.pays_ambiguous && has_work;
         let mut by_payer = HashMap::<_, Vec<_>>::new();
         for row in &mut self.rows {
             by_payer.entry(row.payer()).or_default().push(row);
@@ -42,14 +43,18 @@ impl Payroll {
         for_each("comparing", payers, async |(payer, mut rows)| {
             let due = HashSet::from_iter(rows.iter().filter(|it| it.is_due()).map(|it| it.payee()));
             let mut recent = Recent::default();
-            if !due.is_empty() {
-                recent =
-                    Recent::read(client, payer.wallet, &due, rows.len(), seeks_ambiguous).await?;
+            if has_work {
+                let seeks_all = seeks_ambiguous && !due.is_empty();
+                recent = Recent::read(client, payer.wallet, &due, rows.len(), seeks_all).await?;
             }
             if payer.finds_holds_beyond_a_gap(&recent) {
                 is_whole.set(false);
                 return Ok(());
             }
+            let row_keys = rows.iter().map(|row| &row.payment.id.key);
+            Label::sampled_from(&recent.links, row_keys)
+                .into_iter()
+                .for_each(|it| payer.note_label(it));
             payer.rivals.note_survey(&recent);
             find_later_tries(client, &mut rows, &recent).await?;
             if payer.active_hold().is_none() {
@@ -80,7 +85,7 @@ impl Payroll {
 
     /// Any due row may be the correction of a paid row that has left the file. If each of those has
     /// rows with its amount, only they are named.
-    fn mark_corrected(&mut self, removed: &[Transfer]) {
+    pub(super) fn mark_corrected(&mut self, removed: &[Transfer]) {
         let due = Vec::from_iter(self.rows.iter_mut().filter(|row| row.is_due()));
         let amounts = HashSet::<_>::from_iter(due.iter().map(|row| row.payment.amount));
         let unmatched = removed.iter().find(|it| !amounts.contains(&it.amount));
@@ -188,7 +193,7 @@ async fn mark_rekeyed(client: &Client, rows: &mut [&mut Row]) -> Result<()> {
 }
 
 /// What a named payroll has paid to payees that are no longer in the file.
-async fn removed_payments(
+pub(super) async fn removed_payments(
     client: &Client,
     name: &Key,
     payer: &Payer,

@@ -3,7 +3,7 @@
 //! It is `payroll`, then perhaps ` DIGEST` or ` keys SAMPLE`, then ` run ` with a nonce and its [`Rows`],
 //! and perhaps ` with PAYER`. The holds of version 17 have only the digest.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::LazyLock};
 
 use tollgate_client::new_key;
 use tollgate_ledger::{Key, Reference, Transfer, WalletId};
@@ -15,6 +15,9 @@ const SHORT_SAMPLE_MAX: usize = 6;
 const DIGITS: usize = 11;
 /// The digits of the nonce, and of each field of [`Rows`].
 const FIELD_DIGITS: usize = 6;
+
+/// This run's nonce.
+static RUN: LazyLock<String> = LazyLock::new(|| fingerprint(&new_key())[..FIELD_DIGITS].into());
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Label {
@@ -62,7 +65,7 @@ impl Label {
         Self {
             repeats,
             sample: None,
-            run: fingerprint(&new_key())[..FIELD_DIGITS].into(),
+            run: RUN.clone(),
             rows: Some(Rows::of(keys)),
             next_payer: None,
         }
@@ -110,6 +113,19 @@ impl Label {
             format!("{digest:0FIELD_DIGITS$x}{count:0FIELD_DIGITS$x}")
         });
         format!("{text} run {}{rows}{next_payer}", self.run).parse().expect("it fits")
+    }
+
+    /// Those of the `labels` whose sample has any of these `keys`.
+    pub fn sampled_from<'a, 'k>(
+        labels: &'a [Self],
+        keys: impl Iterator<Item = &'k Key>,
+    ) -> Vec<&'a Self> {
+        let prints = HashSet::<_>::from_iter(
+            keys.take_while(|_| !labels.is_empty()).map(|it| fingerprint(it).into_bytes()),
+        );
+        let has_any =
+            |sample: &String| sample.as_bytes().chunks(DIGITS).any(|it| prints.contains(it));
+        labels.iter().filter(|it| it.sample.as_ref().is_some_and(has_any)).collect()
     }
 
     pub fn run(&self) -> &str {

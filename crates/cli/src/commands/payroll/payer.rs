@@ -38,6 +38,10 @@ pub struct Payer {
     pub asset: Option<NamedAsset>,
     /// Whether a retention refuses new holds under its name.
     pub is_undated: bool,
+    /// Whether it is no longer in the file.
+    pub has_left: bool,
+    /// What its due rows need beyond a wider file's hold.
+    extra: Amount,
     /// How many holds all runs have asked for under that name.
     asked: u32,
     /// The last that was granted, as it was last seen.
@@ -77,6 +81,8 @@ impl Payer {
             runs: HashSet::new(),
             asset: None,
             is_undated: false,
+            has_left: false,
+            extra: Amount::ZERO,
             asked: 0,
             hold: None,
             granted_at_ms: None,
@@ -136,7 +142,7 @@ impl Payer {
                 continue;
             };
             let captured = hold.transfer.amount - state.remaining - state.released;
-            if label.repeats != self.label.repeats && !captured.is_zero() {
+            if label.repeats != self.label.repeats && !captured.is_zero() && !self.has_left {
                 bail!(Declined(format!(
                     "wallet {} has begun to pay {}, and the rows of the payees that have several \
                      have changed since. That could pay one twice. Put those rows back as they \
@@ -159,9 +165,11 @@ impl Payer {
     }
 
     pub fn note_label_of(&mut self, hold: &Transfer) {
-        if let Some(label) = Label::of(hold)
-            && let Some(next) = label.next_payer()
-        {
+        Label::of(hold).inspect(|it| self.note_label(it));
+    }
+
+    pub fn note_label(&mut self, label: &Label) {
+        if let Some(next) = label.next_payer() {
             self.leads_to.insert(next);
             self.runs.insert(label.run().into());
         }
@@ -185,14 +193,22 @@ impl Payer {
     pub(super) fn note_whose_hold(&mut self, rows: &[&mut Row]) {
         let keys = rows.iter().map(|row| &row.payment.id.key);
         let due = rows.iter().filter(|row| row.is_due()).map(|row| &row.payment.id.key);
+        self.extra = Amount::ZERO;
         // A wider file's money pays only rows that are known to be that file's.
         if let Some(hold) = self.active_hold()
             && let Some(label) = Label::of(&hold.transfer).filter(|it| *it != self.label)
             && label.is_wider_than(keys.clone())
             && label.count_among(due.clone()) < due.count()
         {
-            self.other_holds.push(hold.transfer.id.clone());
-            self.hold = None;
+            if self.label.next_payer().is_some() {
+                // That hold must end, since its other rows may have moved to another payer.
+                let amounts =
+                    rows.iter().filter(|row| row.is_due()).map(|row| row.payment.amount.0);
+                self.extra = Amount(amounts.fold(0, u64::saturating_add));
+            } else {
+                self.other_holds.push(hold.transfer.id.clone());
+                self.hold = None;
+            }
         }
         self.at_rest.get_or_insert(self.active_key());
         let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
@@ -227,9 +243,9 @@ impl Payer {
         let request = if let Some(old) = self.active_hold() {
             let label = Label::of(&old.transfer).expect("it is a payroll's");
             let (old, time_left) = (old.transfer.id.clone(), time_left(old));
-            is_enough = seen >= sum;
-            may_share =
-                !label.has_other_rows_than(&self.label) || self.keeps_rest && label.is_keyed();
+            is_enough = seen >= sum && self.extra.is_zero();
+            may_share = !label.has_other_rows_than(&self.label)
+                || self.keeps_rest && label.is_keyed() && self.label.next_payer().is_none();
             if label == self.label && is_enough {
                 return Ok(Secured::Held);
             } else if label != self.label && self.has_new_hold() {
@@ -242,7 +258,10 @@ impl Payer {
             }
             self.has_inherited |= label != self.label;
             let request = match self.keeps_rest {
-                true => ask(sum.max(seen), lifetime.max(time_left)),
+                true => ask(
+                    sum.max(Amount(seen.0.saturating_add(self.extra.0))),
+                    lifetime.max(time_left),
+                ),
                 false => ask(sum, lifetime),
             };
             request.taking_over(old.key, !is_enough)

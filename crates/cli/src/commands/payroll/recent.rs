@@ -29,8 +29,8 @@ pub struct Recent {
     /// The holds of payrolls, and those of them that are active, newest first.
     pub labels: HashMap<Key, Label>,
     pub active: Vec<Key>,
-    /// The other payers that any payroll's holds name, even those that were not granted.
-    pub leads_to: HashSet<WalletId>,
+    /// The labels that name another payer, even of holds that were not granted.
+    pub links: Vec<Label>,
     /// The number of the latest event that was read.
     pub last_event: u64,
     /// Those whose refund or release has been read, but not yet their beginning.
@@ -94,7 +94,7 @@ impl Recent {
                     continue;
                 }
                 let (key, label) = (transfer.id.key.clone(), Label::of(&transfer));
-                self.leads_to.extend(label.as_ref().and_then(Label::next_payer));
+                self.links.extend(label.clone().filter(|it| it.next_payer().is_some()));
                 match step {
                     Step::Refunded(_) | Step::Released(_) => _ = self.ended.insert(key),
                     Step::Completed | Step::Debited(_) | Step::Held(_) => {

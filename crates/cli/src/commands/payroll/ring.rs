@@ -12,12 +12,12 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tollgate_client::{Client, Error, authorization};
-use tollgate_ledger::{Amount, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
-    Payroll, Row, Secured, State, for_each, patiently, recent::Recent, survey::look_up_former_hold,
-    tries::Tries,
+    Payer, Payroll, Row, Secured, State, ambiguity::removed_payments, for_each, label::Label,
+    patiently, recent::Recent, survey::look_up_former_hold, tries::Tries,
 };
 use crate::exit::Declined;
 
@@ -31,21 +31,26 @@ impl Payroll {
         }
     }
 
-    /// Call it once every due row's money is held. A payer that needs no hold, and has yet to record
-    /// the next, does so in one that is cancelled.
+    /// Call it once every due row's money is held. Every other payer asks for a hold of 1, which
+    /// records the ring even if it is rejected, and conflicts with any run since the survey.
     pub(super) async fn record_ring(&mut self, client: &Client) -> Result<Secured> {
         let (has_work, secured) = (self.rows.iter().any(Row::is_due), Cell::new(Secured::Held));
-        let payers = self.payers.values().filter(|payer| {
-            has_work && payer.label.next_payer().is_some_and(|it| !payer.leads_to.contains(&it))
-        });
+        let payers = self
+            .payers
+            .values()
+            .filter(|it| has_work && it.active_hold().is_none() && !it.is_undated);
         let result = for_each("holding", payers, async |payer| {
-            let hold = authorization(payer.next_hold_id(), Amount(1), Duration::from_secs(1))
+            let hold = authorization(payer.next_hold_id(), Amount(1), Duration::from_secs(60))
                 .with_reference(Some(payer.label.reference()));
-            match patiently(client, async || client.cancel(hold.clone()).await).await {
+            match patiently(client, async || client.authorize(hold.clone()).await).await {
                 Err(error) if error.refusal() == Some(&Refusal::Conflict) => {
                     secured.set(Secured::SurveyAgain)
                 }
-                result => _ = result.context("cannot record the payroll's payers")?,
+                result => {
+                    if result.context("cannot record the payroll's payers")?.hold.is_some() {
+                        patiently(client, async || client.void(hold.id.clone()).await).await?;
+                    }
+                }
             }
             Ok(())
         })
@@ -60,7 +65,8 @@ impl Payroll {
     /// payment is a row too.
     pub(super) async fn mark_paid_by_another(&mut self, client: &Client) -> Result<()> {
         self.read_renamed_holds(client).await?;
-        let payments = self.paid_around_ring(client).await?;
+        let (payments, removed) = self.paid_around_ring(client).await?;
+        self.mark_corrected(&removed);
         if payments.is_empty() {
             return Ok(());
         }
@@ -99,8 +105,9 @@ impl Payroll {
         .await
     }
 
-    /// What the payroll's present and former payers have paid to the due rows' payees.
-    async fn paid_around_ring(&self, client: &Client) -> Result<Vec<Transfer>> {
+    /// What the payroll's present and former payers have paid to the due rows' payees, and all that
+    /// the former payers of a named one have paid.
+    async fn paid_around_ring(&self, client: &Client) -> Result<(Vec<Transfer>, Vec<Transfer>)> {
         let mut unread = HashSet::<WalletId>::from_iter(
             self.payers.values().flat_map(|it| &it.leads_to).copied(),
         );
@@ -113,10 +120,11 @@ impl Payroll {
         let mut read =
             HashSet::<_>::from_iter(self.payers.keys().copied().filter(|_| self.name.is_some()));
         let (payments, further) = (RefCell::new(Vec::new()), RefCell::new(unread));
+        let removed = RefCell::new(Vec::new());
         loop {
             let wallets = Vec::from_iter(further.take().into_iter().filter(|&it| read.insert(it)));
             if wallets.is_empty() {
-                return Ok(payments.into_inner());
+                return Ok((payments.into_inner(), removed.into_inner()));
             }
             for_each("comparing", wallets.into_iter(), async |wallet| {
                 let recent = read_payer(client, wallet, &payees).await?;
@@ -128,7 +136,11 @@ impl Payroll {
                              rows from {wallet}:{key}. Void that hold, or give --pay-ambiguous"
                         )));
                     }
-                    further.borrow_mut().extend(recent.leads_to);
+                    further.borrow_mut().extend(recent.links.iter().filter_map(Label::next_payer));
+                    if let Some(name) = &self.name {
+                        let paid = paid_before_leaving(client, name, wallet, &recent).await?;
+                        removed.borrow_mut().extend(paid);
+                    }
                 }
                 payments.borrow_mut().extend(recent.payments);
                 Ok(())
@@ -136,6 +148,21 @@ impl Payroll {
             .await?;
         }
     }
+}
+
+async fn paid_before_leaving(
+    client: &Client,
+    name: &Key,
+    wallet: WalletId,
+    recent: &Recent,
+) -> Result<Vec<Transfer>> {
+    let mut payer = Payer::new(wallet, name.clone(), Label::named([].iter(), None));
+    payer.has_left = true;
+    payer.find_holds(client).await?;
+    while payer.finds_holds_beyond_a_gap(recent) {
+        payer.find_holds(client).await?;
+    }
+    removed_payments(client, name, &payer, &[]).await
 }
 
 async fn read_payer(

@@ -3,8 +3,16 @@
 //! They may be the same file, and a survey sees only what has been paid. So a run that has its hold looks
 //! for *rivals*: earlier holds that are keyed the other way, and may have paid since the survey. It lets
 //! them end, and surveys again. The ledger orders any two holds, so one of the runs always sees the other.
+//!
+//! Two files with a `key` column and several payers are rivals too if both have begun since the survey,
+//! because a row that moves can rename the holds.
 
-use std::{cell::Cell, collections::HashSet, pin::pin, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{HashMap, HashSet},
+    pin::pin,
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
@@ -62,11 +70,14 @@ impl Payroll {
         quiet: Duration,
     ) -> Result<Secured> {
         let (is_named, secured) = (self.name.is_some(), Cell::new(Secured::Held));
-        let due =
-            HashSet::<_>::from_iter(self.rows.iter().filter(|it| it.is_due()).map(Row::payer));
-        let payers = self.payers.values_mut().filter(|payer| due.contains(&payer.wallet));
+        let mut keys = HashMap::<_, Vec<_>>::new();
+        for row in &self.rows {
+            keys.entry(row.payer()).or_default().push(&row.payment.id.key);
+        }
+        let has_work = self.rows.iter().any(Row::is_due);
+        let payers = self.payers.values_mut().filter(|_| has_work);
         let result = for_each("comparing", payers, async |payer| {
-            for (key, label) in payer.find_rivals(client, is_named).await? {
+            for (key, label) in payer.find_rivals(client, is_named, &keys[&payer.wallet]).await? {
                 secured.set(Secured::SurveyAgain);
                 payer.await_rival(client, key, &label, quiet).await?;
             }
@@ -81,12 +92,23 @@ impl Payroll {
 }
 
 impl Payer {
-    async fn find_rivals(&self, client: &Client, is_named: bool) -> Result<Vec<(Key, Label)>> {
-        let own = &self.hold.as_ref().expect("it is secured").transfer.id.key;
+    async fn find_rivals(
+        &self,
+        client: &Client,
+        is_named: bool,
+        keys: &[&Key],
+    ) -> Result<Vec<(Key, Label)>> {
+        let own = self.active_hold().map(|it| &it.transfer.id.key);
         let holds = self.rivals.since_survey(client, self.wallet).await?;
-        let later = holds.iter().position(|(key, _)| key == own).map_or(0, |place| place + 1);
+        let later = holds.iter().position(|(key, _)| Some(key) == own).map_or(0, |place| place + 1);
         let is_rival = |(key, label): &(Key, Label)| {
-            let is_alike = if is_named { label.is_named() } else { label.is_keyed() };
+            let may_have_moved_rows = self.label.next_payer().is_some()
+                && label.run() != self.label.run()
+                && label.has_other_rows_than(&self.label)
+                && label.count_among(keys.iter().copied()) > 0
+                && !self.rivals.active.iter().any(|(it, _)| it == key);
+            let is_alike =
+                if is_named { label.is_named() } else { label.is_keyed() && !may_have_moved_rows };
             !is_alike && !self.captured.contains_key(key) && !self.rivals.abandoned.contains(key)
         };
         Ok(holds.into_iter().skip(later).filter(is_rival).collect())
@@ -105,7 +127,7 @@ impl Payer {
             // Its run may only be paused.
             if label.is_named() || label.is_keyed() {
                 bail!(Declined(format!(
-                    "an unfinished payroll with the other kind of key holds money under {id}, and \
+                    "an unfinished payroll with other keys holds money under {id}, and \
                      may yet pay these rows. Finish it, void that hold, or give --pay-ambiguous"
                 )));
             }

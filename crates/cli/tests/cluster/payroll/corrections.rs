@@ -200,7 +200,8 @@ async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
             ran.says(3, if payers[0] == 10 { paid } else { "has paid" });
         }
         group.pay(&[10, 12], &format!("{flags} --pay-ambiguous")).await.says(0, "paid now: 1 row");
-        group.pay(&[10, 12, 13], flags).await.says(0, "paid now: 1 row");
+        // Under a name, the row that 11 has paid is still missing from the file.
+        group.pay(&[10, 12, 13], flags).await.says(if flags.is_empty() { 0 } else { 3 }, "");
         if !flags.is_empty() {
             group.pay(&[10, 11], "--key feb").await.says(0, "paid now: 2 rows");
             group.pay(&[12, 12], "--key mar").await.says(0, "paid now: 2 rows");
@@ -305,4 +306,73 @@ async fn a_payer_that_has_left_with_money_held_stops_the_payroll() {
     group.pay(&[10, 12], "--key jan").await.says(3, "from 11:jan.hold1");
     group.0.run("hold void 11:jan.hold1").await.says(0, "");
     group.pay(&[10, 12], "--key jan").await.says(0, "paid now: 2 rows");
+}
+
+impl Group {
+    async fn pay_rows(&self, rows: &str, flags: &str) -> Ran {
+        self.0.run(&self.1.pay(&Self::text(rows, flags), flags)).await
+    }
+
+    fn text(rows: &str, flags: &str) -> String {
+        format!("{},from,to,amount\n{rows}", if flags.contains("--key") { "note" } else { "key" })
+    }
+}
+
+#[tokio::test]
+async fn a_paid_row_that_leaves_with_its_payer_makes_the_others_ambiguous() {
+    let group = Group::new().await;
+    group.pay(&[10, 11], "--key jan").await.says(0, "");
+    group
+        .pay_rows("a,10,900001,10\nb,10,900003,20\n", "--key jan")
+        .await
+        .says(3, "11:jan.to900002");
+}
+
+#[tokio::test]
+async fn a_later_payer_is_found_although_its_row_renames_the_holds() {
+    let group = Group::new().await;
+    group.pay(&[10], "").await.says(0, "");
+    group.pay(&[10, 11], "").await.says(0, "");
+    group.pay(&[10, 10], "").await.says(3, "11:row7 has paid");
+}
+
+#[tokio::test]
+async fn every_payer_records_each_run_with_one_nonce_in_a_hold_that_a_recovery_brings_back() {
+    let group = Group::new().await;
+    group.pay(&[10, 11], "--key jan").await.says(0, "");
+    group.pay(&[10, 11, 11], "--key jan").await.says(0, "");
+    let nonce = async |payer| {
+        let hold =
+            group.0.client.hold(format!("{payer}:jan.hold2").parse().unwrap()).await.unwrap();
+        assert!(hold.hold.unwrap().remaining.is_zero());
+        hold.transfer.reference().unwrap().as_str()[.."payroll run 123456".len()].to_owned()
+    };
+    assert_eq!(nonce(10).await, nonce(11).await);
+}
+
+/// A known issue (bug 448). A recovery brings back no hold that was rejected.
+#[tokio::test]
+#[should_panic(expected = "a recovery would lose the ring")]
+async fn even_a_payer_without_money() {
+    let group = Group::new().await;
+    group.pay_rows("a,10,900001,900\n", "--key jan").await.says(0, "");
+    group.pay_rows("a,10,900001,900\nb,11,900002,20\n", "--key jan").await.says(0, "");
+    let hold =
+        group.0.client.lookup("10:jan.hold2".parse().unwrap(), None, Tier::Fast).await.unwrap();
+    assert!(hold.hold.is_some(), "a recovery would lose the ring");
+}
+
+#[tokio::test]
+async fn a_hold_ends_if_half_its_rows_move_to_another_payer() {
+    let group = Group::new().await;
+    group.pay(&[14, 14], "").await.says(0, "");
+    // What a paused run of that file from another payer would have left.
+    let mut paused = group.0.client.hold("14:row7.hold1".parse().unwrap()).await.unwrap().transfer;
+    paused.id.wallet = WalletId::new(10).unwrap();
+    group.0.client.authorize(paused.clone()).await.unwrap();
+    group
+        .pay_rows("row7,11,900002,20\nrow9,10,900003,30\nrow8,10,900001,10\n", "")
+        .await
+        .says(0, "");
+    assert!(group.0.client.hold(paused.id).await.unwrap().hold.unwrap().remaining.is_zero());
 }

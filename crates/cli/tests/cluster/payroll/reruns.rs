@@ -59,12 +59,15 @@ async fn a_payroll_from_before_a_retention_names_the_rows_that_need_new_keys() {
     let dev = start(None).await;
     fund(&dev).await;
     dev.run(&pay("")).await.says(0, "");
+    let keyed = |more: &str| file.pay(&format!("key,from,to,amount\nann,90,900003,7\n{more}"), "");
+    dev.run(&keyed("")).await.says(0, "");
     dev.stop().await;
     let dev = start(Some(24.0)).await;
     until(async || dev.run("lookup 90:unused").await.stderr, |it| it.contains("retention")).await;
     dev.run(&pay("")).await.says(0, "paid earlier: 1 row");
     dev.run(&pay("900002,20\n")).await.says(3, "row 2  unpaid").says(3, "put only such rows");
     assert_eq!(finals(&dev, 2).await, [10, 0]);
+    dev.run(&keyed(&format!("{},900003,900002,7\n", new_key()))).await.says(0, "paid now: 1 row");
 }
 
 #[tokio::test]
