@@ -281,7 +281,11 @@ impl Workload {
                 let funding = funding.part(self.dice.below(funding.parts().len())).into_owned();
                 let payer = funding.payee().expect("only payments are spent onward");
                 let amount = balance(world, payer) + self.dice.within(1..funding.amount.0 + 1);
-                let passing = self.dice.chance(0.05).then(|| self.passer_by(world));
+                let passing = if is_pending(world, &funding) && self.dice.chance(0.2) {
+                    Some(self.closing_neighbour(world, payer))
+                } else {
+                    self.dice.chance(0.05).then(|| self.passer_by(world))
+                };
                 let payee =
                     passing.filter(|&id| id != payer).unwrap_or_else(|| self.payee_for(payer));
                 let tier = if self.dice.chance(0.85) { Tier::Instant } else { self.tier() };
@@ -444,6 +448,19 @@ impl Workload {
         id
     }
 
+    /// A new wallet on `payer`'s shard, which is closed while a payment of pending value may be waiting.
+    fn closing_neighbour(&mut self, world: &mut World, payer: WalletId) -> WalletId {
+        let mut unused = (self.wallets.last().expect("there are wallets").get() + 1..).map(wallet);
+        let id = unused
+            .find(|&id| world.shard_of(id) == world.shard_of(payer))
+            .expect("shards take turns");
+        self.wallets.push(id);
+        self.open(world, vec![id]);
+        let wait = self.dice.within(1..2 * world.shape.latency);
+        self.agenda.add(world.now + wait, Chore::Close(id));
+        id
+    }
+
     fn open_wallet(&mut self, world: &mut World) -> WalletId {
         let id = wallet(self.wallets.last().expect("there are wallets").get() + 1);
         self.wallets.push(id);
@@ -473,6 +490,12 @@ impl Workload {
 
 fn wallet(number: u64) -> WalletId {
     WalletId::new(number).expect("wallets are numbered from 1")
+}
+
+/// Whether its payee's leader shows this payment as a lot.
+fn is_pending(world: &World, payment: &Transfer) -> bool {
+    let leader = payment.payee().and_then(|id| world.replica(world.leader(world.shard_of(id))?));
+    leader.is_some_and(|it| it.lots().iter().any(|lot| lot.transfer.id == payment.id))
 }
 
 /// A peek at a wallet's unheld balance, to pick amounts that only just fit, or only just do not.
