@@ -8,6 +8,6 @@
 
 **Fix.** From version 18, `Books::bars_refunds` allows them until the shard first forgets anything. The tallies of those refunds are indexed under the payment's key, and so last exactly as long.
 
-**Cost.** `288e0d4b` would record no tally for such a refund, so the old rule holds until the upgrade is finalized.
+**Cost.** `288e0d4b` would record no tally for such a refund, so the old rule holds if the retention began before the upgrade was finalized ([bug 457](bug-457-refunded-twice-across-the-upgrade.md)).
 
 **Test.** `a_payment_with_an_undated_key_can_be_refunded_after_a_retention_is_set`, on real processes.

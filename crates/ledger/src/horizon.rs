@@ -90,10 +90,14 @@ impl Books {
     }
 
     /// Whether this payment or the tally of its refunds may have been forgotten, or its key has expired.
+    /// That must be for good, since a barred payment's refunds are not counted.
     pub fn bars_refunds(&self, payment: &TransferId) -> bool {
         let horizon = self.horizon();
         // Undated keys and outliers are barred as soon as a retention is set, long before they are forgotten.
-        if self.version() >= VERSION_18 && horizon.forgotten == 0 {
+        if self.version() >= VERSION_18
+            && horizon.forgotten == 0
+            && !self.front.has_uncounted_refunds
+        {
             return (1..horizon.at_ms).contains(&payment.key.date_ms());
         }
         horizon.bars(payment)

@@ -95,6 +95,7 @@ impl Books {
             self.front.horizon.absorb_skew();
             self.undate_history();
             self.front.has_uncounted_freezes = self.wallet_count() > 0;
+            self.front.has_uncounted_refunds = self.horizon().at_ms() > 0;
             self.front.has_uncounted_closings = self.wallet_count() > 0;
         }
         let Stage { accepted, active } = &mut self.front.stage;

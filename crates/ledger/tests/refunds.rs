@@ -1,7 +1,8 @@
 //! What the books themselves check of a refund.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Books, Breach, Kind, MemoryArchive, Op, Stage, Tally, Transfer, VERSION_18,
+    Acceptance, Amount, Binder, Books, Breach, Kind, MemoryArchive, Op, PAGES, Stage, Tally,
+    Transfer, VERSION_18,
 };
 
 fn transfer(id: &str, kind: Kind, amount: u64) -> Transfer {
@@ -69,6 +70,23 @@ fn or_a_first_one_above_a_payment_within_the_shard() {
         books.apply(&Op::Post(refund, acceptance), 0, &mut archive).is_ok()
     });
     assert_eq!(taken, [false, false, true]);
+}
+
+/// Bug 457. The leader had accepted the refund just before the retention began.
+#[test]
+fn a_refund_that_was_not_counted_is_not_allowed_again_by_the_upgrade() {
+    let (mut books, archive) = (Books::new(0, 2), &mut MemoryArchive::default());
+    let issue = Op::Post(transfer("2:funds", Kind::Issue, 100), Acceptance::Durable);
+    for op in [Op::Open(vec!["2".parse().unwrap()]), issue, Op::Forget(1)] {
+        books.apply(&op, 1_000, archive).unwrap();
+    }
+    refund(&mut books, archive, "2:00000000-0400-7000-8000-000000000000", (1, 0)).unwrap();
+    books.apply(&Op::Upgrade(Stage::at(VERSION_18)), 2_000, archive).unwrap();
+
+    let mut binder = Binder::default();
+    (0..PAGES).for_each(|number| binder.add(&books.page(number)).unwrap());
+    assert_eq!(books.tally(&"1:paid".parse().unwrap(), archive), None);
+    assert!(binder.finish().unwrap().bars_refunds(&"1:paid".parse().unwrap()));
 }
 
 /// A known issue (bug 351).

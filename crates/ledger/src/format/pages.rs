@@ -54,6 +54,7 @@ mod tag {
     pub const RECORDED_BY: Tag = 15;
     pub const UNCOUNTED_FREEZES: Tag = 19;
     pub const UNCOUNTED_CLOSINGS: Tag = 20;
+    pub const UNCOUNTED_REFUNDS: Tag = 24;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -178,6 +179,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref setbacks,
         ref has_uncounted_freezes,
         ref has_uncounted_closings,
+        ref has_uncounted_refunds,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -206,6 +208,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::SETBACKS, setbacks);
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
+    page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -242,6 +245,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         setbacks: page.take(tag::SETBACKS)?,
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
+        has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,
     };
     page.finish().map(|()| front)
 }
