@@ -10,6 +10,8 @@
 
 With a dev cluster's retention of under 32 minutes that step comes sooner, so there a failover can still cut the grace short. To wait longer would stop such a shard from forgetting while its leaders keep changing. The 410 then has `effect: unknown`, and the key never pays again, which is all that is promised.
 
+A second tester (a model) found that a cancel, a void of an unknown hold and a ticket's revert got no such minute, and that a change of the retention ended it. They get it now.
+
 **Cost.** While the horizon waits, an unused key that has just become too old gets a 503 and not yet a 410.
 
-**Tests.** `a_new_leader_passes_no_accepted_key_for_a_minute` and `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.
+**Tests.** `so_is_one_that_was_cancelled`, `nor_does_a_change_of_the_retention`, `a_new_leader_passes_no_accepted_key_for_a_minute` and `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.

@@ -70,7 +70,13 @@ impl Retention {
     /// With another period it starts over from the horizon that it has proposed.
     pub fn reconfigure(&mut self, now: Instant, settings: &Settings) {
         if settings.retention() != self.period {
-            let fresh = Self::starting(now, settings.retention(), self.proposed_ms, self.paced_ms);
+            let mut fresh =
+                Self::starting(now, settings.retention(), self.proposed_ms, self.paced_ms);
+            if self.period.is_some() {
+                fresh.graces = std::mem::take(&mut self.graces);
+                fresh.oldest_accepted_ms = self.oldest_accepted_ms;
+                fresh.has_inherited_keys = self.has_inherited_keys;
+            }
             let search = std::mem::take(&mut self.search);
             *self = Self { readers: std::mem::take(&mut self.readers), search, ..fresh };
         }
@@ -340,6 +346,17 @@ mod tests {
             });
             assert_eq!(is_passed, [false, false, true], "from {horizon_ms}");
         }
+    }
+
+    #[test]
+    fn nor_does_a_change_of_the_retention() {
+        let (books, old, now) = (books_with_one_id(), dated(NOW - DAY - 1), Instant::now());
+        let settings = |hours| Settings { retention_hours: Some(hours), ..Settings::default() };
+        let mut retention = Retention::new(now, &settings(720.0), &books);
+        retention.note_accepted(&old);
+        retention.reconfigure(now, &settings(24.0));
+        retention.step(now, NOW, &books);
+        assert_eq!(retention.advance([]), Some(Op::Forget(old.key.date_ms())));
     }
 
     #[test]

@@ -412,6 +412,7 @@ impl Transfers {
         }
         let displaced = self.interrupt(cx.now, &id);
         if !self.inflight.contains(&id) {
+            self.retention.note_accepted(&id);
             self.inflight.open(id, None);
             commons.reject(cx.now, caller, &transfer, Reason::Cancelled, None);
         }
@@ -451,7 +452,12 @@ impl Transfers {
                 commons.read_index.defer(cx.now, Deferred::Client(permit, Task::Inquiry(inquiry)));
             }
             Need::Commit => commons.proposer.mark_urgent(),
-            Need::Propose(op) => commons.proposer.push_urgent(op),
+            Need::Propose(op) => {
+                if let Op::Revert(lost, ..) = &op {
+                    self.retention.note_accepted(&lost.id);
+                }
+                commons.proposer.push_urgent(op);
+            }
             Need::Supersede(transfer) => {
                 if self.check_load(cx, commons).is_ok()
                     && let Some(op) = self.inflight.supersede(transfer)

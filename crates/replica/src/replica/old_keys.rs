@@ -19,6 +19,18 @@ fn a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting()
 }
 
 #[test]
+fn so_is_one_that_was_cancelled() {
+    let mut shard = Shard::new(0);
+    assert!((0..40).all(|_| shard.issue(0)));
+    let transfer = Transfer::new(shard.id(100 - RETENTION_MS as i64), Kind::Issue, Amount(1));
+    shard.send(Request::Cancel(transfer.clone()));
+    for _ in 0..13 {
+        shard.send(Request::Cancel(transfer.clone()));
+        shard.answer.take().unwrap().expect("it is remembered");
+    }
+}
+
+#[test]
 fn a_void_that_is_resent_finds_the_end_of_a_hold_that_outlasted_the_retention() {
     let mut shard = Shard::new(0);
     shard.issue(0);
