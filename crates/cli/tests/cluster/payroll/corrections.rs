@@ -201,7 +201,10 @@ async fn a_paid_rows_corrected_payer_pays_only_when_told_to() {
         }
         group.pay(&[10, 12], &format!("{flags} --pay-ambiguous")).await.says(0, "paid now: 1 row");
         // Under a name, the row that 11 has paid is still missing from the file.
-        group.pay(&[10, 12, 13], flags).await.says(if flags.is_empty() { 0 } else { 3 }, "");
+        let (code, words, third) =
+            if flags.is_empty() { (0, "paid now: 1 row", 30) } else { (3, paid, 0) };
+        group.pay(&[10, 12, 13], flags).await.says(code, words);
+        assert_eq!(finals(&group.0, 3).await, [10, 40, third]);
         if !flags.is_empty() {
             group.pay(&[10, 11], "--key feb").await.says(0, "paid now: 2 rows");
             group.pay(&[12, 12], "--key mar").await.says(0, "paid now: 2 rows");
