@@ -601,4 +601,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [453](bugs/bug-453-recovered-hold-stays-active.md) | A recovery left an ended hold active |
 | [454](bugs/bug-454-kept-places-jammed-each-other.md) | Wallets that pay each other stopped paying |
 | [455](bugs/bug-455-recorder-never-ended.md) | The recorder could hang after its last step |
+| [456](bugs/bug-456-hub-never-stands.md) | The only replica that reached a majority never stood |
 | [457](bugs/bug-457-refunded-twice-across-the-upgrade.md) | A payment was refunded twice across the upgrade |

@@ -52,7 +52,7 @@ The first version passed every scenario that we had thought of, and failed 12 of
 | A replica that is heard but hears nothing made the others give way for ever | Each rival is given way to once |
 | A replica with a stuck disk, or one that crashed when elected, was always first to stand | The first does not stand, and the second waits for the others |
 | A replica that kept crashing helped a candidate to abandon each term too soon | A candidate waits as long as its backers need, and longer after a late vote. [Since replaced](lost-terms.md) |
-| Rivals whose waits ended at the same instant split every term, even on quick disks | Of two who grant each other's pre-votes, the worse claim always withdraws |
+| Rivals whose waits ended at the same instant split every term, even on quick disks | Of two who grant each other's pre-votes, the worse claim withdraws, [once in each election](bugs/bug-456-hub-never-stands.md) |
 | Leadership was handed back every 5 s to a seat that reached only the leader | An heir asks for pre-votes first, and failed returns are tried less often |
 
 **Wrong guesses.** We first called a leader stalled when its own write had waited 1.2 s, which on a disk of one second is normal.

@@ -2,8 +2,8 @@
 //!
 //! Followers notice a dead leader at nearly the same moment, so random timeouts alone often
 //! collide. Here they take turns by seat, counted from the leader's, with a little jitter. Whoever
-//! backs another's pre-vote holds back, but only once unless it is backed in return, so that a
-//! candidate who hears nobody does not keep out one who can win.
+//! backs another's pre-vote holds back, but only once, and once more if it is backed in return and
+//! could have stood. So a candidate who reaches no majority does not keep out one who can win.
 //!
 //! **No timer runs while a vote is on its way to disk.** Until it is there, and for as long as the
 //! count could then take, a voter neither stands nor grants a pre-vote. A candidate whose time is up
@@ -95,6 +95,8 @@ pub(crate) struct Election {
     backed: Option<(Seat, Instant)>,
     /// Until when each peer with a better claim than ours may hold a pre-vote of ours.
     competitors: BySeat<Option<Instant>>,
+    /// Those for whom we have given up a majority of pre-votes since the last vote or leader.
+    withdrawn_for: BySeat<bool>,
     overslept: bool,
 }
 
@@ -135,6 +137,7 @@ impl Election {
             yielded: BySeat::default(),
             backed: None,
             competitors: BySeat::default(),
+            withdrawn_for: BySeat::default(),
             overslept: false,
         }
     }
@@ -191,7 +194,7 @@ impl Election {
         (self.lease_granted_until, self.last_leader) = (now + self.lease, Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.next_notice, self.patient_until) = (None, now);
-        self.competitors = BySeat::default();
+        (self.competitors, self.withdrawn_for) = Default::default();
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
@@ -276,7 +279,7 @@ impl Election {
     pub fn await_outcome(&mut self, now: Instant) {
         (self.phase, self.quiet_since) = (Phase::Counting, now);
         self.due = now + self.percent(100, 150);
-        self.yielded = BySeat::default();
+        (self.yielded, self.withdrawn_for) = Default::default();
     }
 
     /// The present term has committed an entry.
@@ -378,13 +381,23 @@ impl Election {
         self.competitors[usize::from(seat)] = Some(now + self.timeout / 2);
     }
 
-    /// Whether one of our `pre_votes` is from a better competing candidate that holds ours, so that both might stand.
-    pub fn is_crossed(&self, now: Instant, pre_votes: &Tally) -> bool {
-        (0..).zip(self.competitors).any(|(seat, until)| Some(now) < until && pre_votes.has(seat))
+    /// Whether to give up `pre_votes` that are won, because one is from a better competing candidate
+    /// that holds ours, so that both might stand. Each gets one such chance, since it may be unable to win.
+    pub fn try_withdraw(&mut self, now: Instant, pre_votes: &Tally) -> bool {
+        let mut withdraws = false;
+        for (seat, until) in (0..).zip(self.competitors) {
+            if Some(now) < until && pre_votes.has(seat) {
+                withdraws |= !std::mem::replace(&mut self.withdrawn_for[usize::from(seat)], true);
+            }
+        }
+        if withdraws {
+            self.hold_back(now);
+        }
+        withdraws
     }
 
     /// Leaves a competing candidate the time to win.
-    pub fn hold_back(&mut self, now: Instant) {
+    fn hold_back(&mut self, now: Instant) {
         self.due = self.due.max(now + self.percent(50, 80));
     }
 

@@ -542,3 +542,33 @@ fn a_single_seat_leads_only_once_its_term_is_on_disk() {
     assert_eq!((shard.role(0), shard.propose(0)), (Some(Role::Candidate), None));
     shard.commit();
 }
+
+/// The leader dies, and so do `dead`. The others reach only `hub`. If one of them is `ahead`, it alone has the last entry.
+fn elects_the_hub(seed: u64, hub: Id, dead: &[Id], ahead: Option<Id>) {
+    let mut shard = Shard::found(seed, Config::new(0, 5));
+    let spokes = Vec::from_iter((1..5).filter(|id| *id != hub && !dead.contains(id)));
+    if let Some(ahead) = ahead {
+        shard.cut(&[0], &Vec::from_iter((1..5).filter(|&id| id != ahead)));
+        shard.propose(0).unwrap();
+        shard.run(ms(20));
+    }
+    let sync_time = ms([0, 100, 1000][seed as usize % 3]);
+    shard.machines.iter_mut().for_each(|machine| machine.sync_time = sync_time);
+    shard.cut(&spokes, &spokes);
+    dead.iter().chain(&[0]).for_each(|&id| shard.crash(id));
+    let case = format!("seed {seed}, hub {hub}, dead {dead:?}, ahead {ahead:?}");
+    assert!(shard.try_commit(ms(10_000)).is_some(), "{case}\n{}", shard.describe());
+    assert_eq!((shard.leader(), shard.process(hub).consensus.term()), (Some(hub), 2), "{case}");
+}
+
+#[test]
+fn the_only_replica_that_reaches_a_majority_is_elected_whatever_its_claim() {
+    for seed in 0..12 {
+        for hub in 2..5 {
+            for ahead in [None, Some(2), Some(4)] {
+                elects_the_hub(seed, hub, &[1], ahead);
+                elects_the_hub(seed, hub, &[], ahead);
+            }
+        }
+    }
+}
