@@ -104,7 +104,10 @@ impl Watched {
         for line in notes.lines() {
             match line.split_once(" -> ") {
                 // The names inside a renamed folder stay synced, but its own new name is not.
-                Some((old, new)) => synced.iter_mut().for_each(|it| *it = it.replacen(old, new, 1)),
+                Some((old, new)) => {
+                    synced.retain(|it| Path::new(it) != Path::new(new));
+                    synced.iter_mut().for_each(|it| *it = it.replacen(old, new, 1));
+                }
                 None => synced.push(line.into()),
             }
         }
