@@ -128,6 +128,14 @@ async fn init_syncs_the_names_of_the_cluster_file_and_the_secrets() {
 }
 
 #[tokio::test]
+async fn founding_syncs_the_name_of_the_machines_cluster_file() {
+    let disk = Watched::new().await;
+    disk.run("init a=127.0.0.1 --shards 1 --replicas 1").await;
+    disk.run("found --machine a --dir a").await;
+    disk.keeps_path("a/cluster.toml".as_ref());
+}
+
+#[tokio::test]
 async fn a_first_start_syncs_the_way_to_its_data() {
     let (disk, _turn) = (Watched::new().await, Scratch::new().await);
     let line = format!("dev --shards 1 --replicas 1 --port 0 --dir new/data {SETTINGS}");
