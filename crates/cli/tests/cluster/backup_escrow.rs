@@ -62,11 +62,13 @@ async fn ends_alike_after_a_restore(
 async fn back_up_around(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
 ) -> (Dev, Outcome, TempDir) {
-    let (dev, gate) = (Dev::start(2, 1).await, Arc::new(Mutex::new(())));
+    let (dev, gate) = (Dev::start(3, 1).await, Arc::new(Mutex::new(())));
     let alice = dev.wallet(0, 1_000).await;
     let mut cluster = Cluster::clone(&dev.client.cluster());
-    let port = &mut cluster.shards[0].seats[0].port;
-    *port = relay(*port, gate.clone()).await;
+    for shard in [0, 2] {
+        let port = &mut cluster.shards[shard].seats[0].port;
+        *port = relay(*port, gate.clone()).await;
+    }
     let far = Client::new(cluster, Options::default()).unwrap().with_deadline(PATIENCE);
 
     let stage = async || {
