@@ -8,6 +8,7 @@
 
 **Fix.** `backup` reads the payee of each payment in its escrow from the running cluster. If that wallet has been opened or closed since its cut, it looks up how the payment ended. A wallet that was paid is added to the backup's books, which changes no format. One that was closed is closed there, unless it has been used since the cut. If any payment would still end differently, it takes a new checkpoint, and keeps the third as it is.
 Our first fix cut again for every closing, and failed after five tries. A tester (a model) made 10 of 12 backups fail that way.
+The second opened a wallet even if another payment in the escrow had come back from it, so a restore paid both. A further tester (a model) found that. Such a wallet now stays unopened, and if the third checkpoint has one, both payments come back.
 
 | Option not taken | Why |
 |---|---|

@@ -5,7 +5,7 @@
 //! open the wallet again. An opening is no event and moves no money, so it is added to the backup's books.
 //! So is the closing of a wallet that has not been used since the cut. Any other difference takes a new checkpoint.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
@@ -87,15 +87,20 @@ async fn amend(client: &Client, books: &mut Books, payments: Vec<Transfer>) -> R
     let mut ends = Vec::new();
     while let Some((end, payment)) = lookups.next().await {
         let Some(end) = end else { return Ok(false) };
-        let was_closed = end == Status::Refunded(Reason::PayeeClosed);
-        if books.wallet(payee(&payment)).is_none() && (end == Status::Completed || was_closed) {
-            let open = Op::OpenAs(vec![payee(&payment)], payment.asset());
+        ends.push((end, payment));
+    }
+    // Opening one of these would pay what has come back, and may have been paid anew.
+    let returned = ends.iter().filter(|it| it.0 == Status::Refunded(Reason::UnknownPayee));
+    let unknown = BTreeSet::from_iter(returned.map(|it| payee(&it.1)));
+    for (end, payment) in ends.iter().filter(|it| !unknown.contains(&payee(&it.1))) {
+        let was_closed = *end == Status::Refunded(Reason::PayeeClosed);
+        if books.wallet(payee(payment)).is_none() && (*end == Status::Completed || was_closed) {
+            let open = Op::OpenAs(vec![payee(payment)], payment.asset());
             books.apply(&open, books.clock_ms(), &mut MemoryArchive::default())?;
         }
         if was_closed {
-            close_if_unused(client, books, payee(&payment)).await?;
+            close_if_unused(client, books, payee(payment)).await?;
         }
-        ends.push((end, payment));
     }
     Ok(ends.iter().all(|(end, it)| {
         *end == books.unpayable(payee(it), it.asset()).map_or(Status::Completed, Status::Refunded)

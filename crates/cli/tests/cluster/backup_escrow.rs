@@ -127,6 +127,24 @@ async fn a_backup_is_taken_although_none_of_its_checkpoints_can_be_amended() {
     replace(dev, &kept.path().join("backup")).await.assert_balanced().await;
 }
 
+#[tokio::test]
+async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_restore() {
+    let returned = std::cell::Cell::new(None);
+    let pay_and_open = async |dev: &Dev, _| {
+        let (payer, payee) = (dev.wallet(2, 5).await, dev.unopened(1));
+        returned.set(Some(dev.pay(payer, payee, 5, Tier::Safe).await.0.transfer));
+        dev.run(&format!("wallet open {payee}")).await.says(0, "");
+        payee
+    };
+    let (dev, _, kept) = back_up_around(pay_and_open).await;
+    let dev = replace(dev, &kept.path().join("backup")).await;
+    // On a busy machine it may have come after its shard's cut.
+    match dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await {
+        Ok(outcome) => assert_eq!(outcome.status, Status::Refunded(Reason::UnknownPayee)),
+        Err(error) => assert_eq!(error.refusal(), Some(&tollgate_wire::Refusal::NotFound)),
+    }
+}
+
 /// A known issue (bug 433).
 #[tokio::test]
 #[should_panic(expected = "it has come back")]
