@@ -7,7 +7,7 @@ use prometheus_client::{
     encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet},
     metrics::{MetricType, counter::ConstCounter},
 };
-use tollgate_ledger::Tier;
+use tollgate_ledger::{Tier, VERSION_18};
 use tollgate_wire::{
     Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings, Trouble,
 };
@@ -25,10 +25,7 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
     (
         "stalled",
         "1 if its disk, or its followers', would keep it from committing as a leader",
-        |of| {
-            use Trouble::{ArchiveBehind, SlowDisk, Stalled};
-            matches!(of.trouble, Some(Stalled { .. } | SlowDisk { .. } | ArchiveBehind)).into()
-        },
+        |of| is_stalled(of).into(),
     ),
     ("disk_full", "1 if its volume has no room", |of| {
         (of.trouble == Some(Trouble::DiskFull)).into()
@@ -49,6 +46,15 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
     }),
     ("incoming_peak", "Its most incoming value since it started", |of| of.counters.incoming_peak.0),
 ];
+
+fn is_stalled(of: &ReplicaStatus) -> bool {
+    match of.trouble {
+        Some(Trouble::Stalled { .. } | Trouble::SlowDisk { .. }) => true,
+        // Version 17 also says this of a full disk that still serves.
+        Some(Trouble::ArchiveBehind) => of.versions.stage.active >= VERSION_18,
+        _ => false,
+    }
+}
 
 const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("exposure", "Value acknowledged as instant and not committed", |of| of.exposure.0 as f64),
