@@ -253,3 +253,19 @@ fn a_payout_is_not_starved_by_the_payments_that_pass_through_its_wallet() {
         ));
     }
 }
+
+/// What is open of bug 454. Alice's payment to Bob has been refused, and still makes his overdraft wait.
+#[test]
+#[should_panic(expected = "at `pay bob carol 110 safe`\n  left: \"refused, FundsPending\"")]
+fn an_overdraft_does_not_wait_for_a_payment_that_was_refused() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 10; fund carol 1; fund dave 600
+        slow disks of dave by 400ms
+        pay dave alice 600 instant              => tentative
+        send alice carol 700 safe
+        pay alice bob 100 safe                  => refused, FundsPending
+        pay bob carol 110 safe                  => rejected, insufficient_funds
+        ",
+    );
+}
