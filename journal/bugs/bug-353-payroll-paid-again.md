@@ -49,6 +49,10 @@ A tester of the ring (a model) found seven faults.
 | A recovery lost the record, which was at first a cancelled hold | It is a granted one, [unless the payer is empty](bug-448-recovered-payroll-paid-twice.md) |
 | A retention refused an idle payer's record | Such a payer records nothing |
 
+**A row outside the sample.** The next tester (a model) paused a file with a `key` column, and moved all but one of a payer's rows. That row was unpaid and not in the hold's sample, so the hold stayed, and both runs paid. A hold is now taken over too if another payer's holds name its run. `a_hold_is_taken_over_and_released_however_few_of_its_rows_stay` shows it.
+
+**Open.** If no payer keeps a paid row, a sampled one or its least key, nothing names that run, and its hold looks like another payroll's. No fix was tried. `even_if_the_file_had_no_other_payer` is expected to fail.
+
 **What has [no fix](../no-fix.md#payrolls).** A file whose payers have all been corrected pays again. So can a payroll that the command of `288e0d4b` runs or has paid, because that command looks for no other hold, and records neither its payers nor its kind of key.
 
 **An upgrade step.** The command of `288e0d4b` cannot finish a payroll that this release began. It refuses and pays nothing, and this release's command finishes the payroll, also on machines that have gone back. So no promise is broken, and the changelog has the step.

@@ -11,3 +11,8 @@
 **Cost.** An extract of a half-paid payroll usually needs free money of its own. Without that, run the whole file.
 
 **Tests.** `a_file_with_some_rows_of_a_wider_one_neither_spends_its_money_nor_releases_it`.
+
+**Two regressions.** Another tester (a model) found both in files with several payers.
+
+- A correction that moved most of a payer's rows to another passed for an extract, and needed its money twice. A hold's sample is now also looked for among the other payers whose rows have changed. The test is `a_hold_is_taken_over_and_released_however_few_of_its_rows_stay`.
+- Before finalizing, an extract voided the wider file's hold, and held only its own sum. The void must stay, since version 17 has no other way to stop a paused run. The run now holds again what the void released, and pays from that. The money is free for one survey in between, and stays free if the run stops there. The test is `until_finalizing_an_extract_holds_again_what_it_voids`.

@@ -17,7 +17,7 @@ use tollgate_wire::{Order, StatementQuery};
 
 use super::{
     Payer, Payroll, Row, State, Terms, for_each, keys,
-    label::Label,
+    label::{Label, fingerprint},
     payer::remaining,
     recent::Recent,
     survey::{look_up, look_up_former_hold, without_effect},
@@ -34,6 +34,12 @@ impl Payroll {
         let is_named = self.name.is_some();
         let has_work = self.rows.iter().any(Row::is_due);
         let seeks_ambiguous = !terms.pays_ambiguous && has_work;
+        let may_have_moved = |row: &&Row| {
+            !is_named && self.payers.len() > 1 && self.payers[&row.payer()].may_have_changed()
+        };
+        let changed = self.rows.iter().filter(may_have_moved);
+        let changed = HashSet::from_iter(changed.map(|row| fingerprint(&row.payment.id.key)));
+        let runs = self.runs();
         let mut by_payer = HashMap::<_, Vec<_>>::new();
         for row in &mut self.rows {
             by_payer.entry(row.payer()).or_default().push(row);
@@ -58,9 +64,9 @@ impl Payroll {
             payer.rivals.note_survey(&recent);
             find_later_tries(client, &mut rows, &recent).await?;
             if payer.active_hold().is_none() {
-                find_renamed_hold(client, payer, &rows, &recent).await?;
+                find_renamed_hold(client, payer, &rows, &recent, &runs).await?;
             }
-            payer.note_whose_hold(&rows);
+            payer.note_whose_hold(&rows, &changed);
             if seeks_ambiguous {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
                 mark_rekeyed(client, &mut rows).await?;
@@ -73,7 +79,8 @@ impl Payroll {
         })
         .await
         .context("cannot compare the file with earlier payments")?;
-        if !is_whole.get() {
+        let has_other_holds = self.payers.values().any(|it| !it.other_holds.is_empty());
+        if !is_whole.get() || has_other_holds && self.runs() != runs {
             return Ok(false);
         }
         self.mark_corrected(&removed.into_inner());
@@ -115,16 +122,18 @@ async fn find_later_tries(client: &Client, rows: &mut [&mut Row], recent: &Recen
 }
 
 /// With a `key` column, holds are named after the least key, which a correction may change. A hold is
-/// still this payroll's if it has paid one of the rows, or was made for one.
+/// still this payroll's if it has paid one of the rows, was made for one, or is of one of its `runs`.
 async fn find_renamed_hold(
     client: &Client,
     payer: &mut Payer,
     rows: &[&mut Row],
     recent: &Recent,
+    runs: &HashSet<String>,
 ) -> Result<()> {
     let row_keys = || rows.iter().map(|row| &row.payment.id.key);
+    let is_own = |label: &Label| runs.contains(label.run()) || label.count_among(row_keys()) > 0;
     let (own, others): (Vec<_>, Vec<_>) =
-        recent.active.iter().partition(|key| recent.labels[*key].count_among(row_keys()) > 0);
+        recent.active.iter().partition(|key| is_own(&recent.labels[*key]));
     let paid_from = HashSet::<_>::from_iter(rows.iter().filter_map(|row| row.paid_from.as_ref()));
     let wallet = payer.wallet;
     // The holds of its own series were read before the rows, and must not be read anew after them.

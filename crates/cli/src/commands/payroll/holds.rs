@@ -35,6 +35,11 @@ impl Payroll {
                 sums.entry(hold.transfer.id.wallet).or_insert(remaining(hold));
             }
         }
+        for payer in self.payers.values() {
+            if let Some((rest, _)) = payer.to_restore {
+                sums.entry(payer.wallet).or_insert(rest);
+            }
+        }
         // Every request is seen through, so that no hold is granted unnoticed.
         let (failure, secured) = (OnceCell::new(), Cell::new(Secured::Held));
         let secure = async |(payer, sum): (&mut Payer, Amount)| {

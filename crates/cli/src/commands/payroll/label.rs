@@ -183,6 +183,17 @@ impl Label {
             .is_some_and(|it| is_longer || 2 * self.count_among(keys) <= it.len() / DIGITS)
     }
 
+    /// Whether rows that the payer's `keys` lack seem to have gone to another payer of the `file`, which
+    /// is given as fingerprints.
+    pub fn has_lost_rows_to(&self, keys: &[&Key], file: &HashSet<String>) -> bool {
+        let (Some(sample), Some(rows)) = (&self.sample, self.rows) else { return false };
+        let is_in_file = |print| str::from_utf8(print).is_ok_and(|it| file.contains(it));
+        let in_file = sample.as_bytes().chunks(DIGITS).filter(|&it| is_in_file(it)).count();
+        in_file > self.count_among(keys.iter().copied())
+            && 2 * in_file > sample.len() / DIGITS
+            && 2 * file.len() > rows.count as usize
+    }
+
     pub fn take_sample_of(&mut self, other: Self) {
         if self.is_keyed() && other.is_keyed() {
             self.sample = other.sample;
@@ -194,7 +205,7 @@ impl Label {
     }
 }
 
-fn fingerprint(key: &Key) -> String {
+pub fn fingerprint(key: &Key) -> String {
     hash(key).to_hex()[..DIGITS].into()
 }
 

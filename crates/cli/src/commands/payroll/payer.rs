@@ -42,6 +42,8 @@ pub struct Payer {
     pub has_left: bool,
     /// What its due rows need beyond a wider file's hold.
     extra: Amount,
+    /// The rest of another file's hold that version 17 could not take over, until it is held again.
+    pub to_restore: Option<(Amount, Duration)>,
     /// How many holds all runs have asked for under that name.
     asked: u32,
     /// The last that was granted, as it was last seen.
@@ -83,6 +85,7 @@ impl Payer {
             is_undated: false,
             has_left: false,
             extra: Amount::ZERO,
+            to_restore: None,
             asked: 0,
             hold: None,
             granted_at_ms: None,
@@ -189,15 +192,24 @@ impl Payer {
         last.inspect(|&number| self.asked = number).is_some()
     }
 
-    /// Ends a survey of the file with these `rows`.
-    pub(super) fn note_whose_hold(&mut self, rows: &[&mut Row]) {
-        let keys = rows.iter().map(|row| &row.payment.id.key);
+    /// Whether its rows may differ from those of its last hold.
+    pub fn may_have_changed(&self) -> bool {
+        let label = self.hold.as_ref().and_then(|hold| Label::of(&hold.transfer));
+        label.is_none_or(|it| it.run() == self.label.run() || it.has_other_rows_than(&self.label))
+    }
+
+    /// Ends a survey of its `rows`. `changed` has the keys' fingerprints of all payers that may have changed.
+    pub(super) fn note_whose_hold(&mut self, rows: &[&mut Row], changed: &HashSet<String>) {
+        let keys = Vec::from_iter(rows.iter().map(|row| &row.payment.id.key));
+        let is_wider = |label: &Label| {
+            label.is_wider_than(keys.iter().copied()) && !label.has_lost_rows_to(&keys, changed)
+        };
         let due = rows.iter().filter(|row| row.is_due()).map(|row| &row.payment.id.key);
         self.extra = Amount::ZERO;
         // A wider file's money pays only rows that are known to be that file's.
         if let Some(hold) = self.active_hold()
             && let Some(label) = Label::of(&hold.transfer).filter(|it| *it != self.label)
-            && label.is_wider_than(keys.clone())
+            && is_wider(&label)
             && label.count_among(due.clone()) < due.count()
         {
             if self.label.next_payer().is_some() {
@@ -213,7 +225,7 @@ impl Payer {
         self.at_rest.get_or_insert(self.active_key());
         let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
         if let Some(label) = label.filter(|it| *it != self.label)
-            && (self.has_new_hold() || label.is_wider_than(keys))
+            && (self.has_new_hold() || is_wider(&label))
         {
             self.keeps_rest = true;
             self.label.take_sample_of(label);
@@ -265,6 +277,8 @@ impl Payer {
                 false => ask(sum, lifetime),
             };
             request.taking_over(old.key, !is_enough)
+        } else if let Some((rest, time_left)) = self.to_restore.take() {
+            ask(sum.max(rest), lifetime.max(time_left))
         } else {
             ask(sum, lifetime)
         };
@@ -280,7 +294,13 @@ impl Payer {
                     return Ok(Secured::Held);
                 }
                 Some(Refusal::Invalid(_)) if old.is_some() => {
-                    return self.void(client).await.map(|()| Secured::SurveyAgain);
+                    self.void(client).await?;
+                    let kept =
+                        self.hold.as_deref().filter(|_| self.keeps_rest && self.label.is_keyed());
+                    self.to_restore = kept
+                        .and_then(|it| Some((it.hold.as_ref()?.released, time_left(it))))
+                        .filter(|(rest, _)| !rest.is_zero());
+                    return Ok(Secured::SurveyAgain);
                 }
                 _ => return Err(error).context(self.cannot_hold(sum)),
             },

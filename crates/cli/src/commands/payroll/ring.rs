@@ -31,6 +31,11 @@ impl Payroll {
         }
     }
 
+    /// The runs with several payers that are known to be this payroll's.
+    pub(super) fn runs(&self) -> HashSet<String> {
+        self.payers.values().flat_map(|it| &it.runs).cloned().collect()
+    }
+
     /// Call it once every due row's money is held. Every other payer asks for a hold of 1, which
     /// records the ring even if it is rejected, and conflicts with any run since the survey.
     pub(super) async fn record_ring(&mut self, client: &Client) -> Result<Secured> {
@@ -112,9 +117,7 @@ impl Payroll {
             self.payers.values().flat_map(|it| &it.leads_to).copied(),
         );
         unread.extend(self.payers.keys().filter(|_| self.payers.len() > 1));
-        let runs = HashSet::<_>::from_iter(
-            self.payers.values().flat_map(|it| &it.runs).map(String::as_str),
-        );
+        let runs = self.runs();
         let payees = self.rows.iter().filter(|row| row.is_due()).map(Row::payee).collect();
         // The holds of a named payroll already tell what its present payers have paid.
         let mut read =
@@ -124,7 +127,7 @@ impl Payroll {
         loop {
             let wallets = Vec::from_iter(further.take().into_iter().filter(|&it| read.insert(it)));
             if wallets.is_empty() {
-                return Ok((payments.into_inner(), removed.into_inner()));
+                return Ok((payments.into_inner(), self.paid_in_this_file(removed.into_inner())));
             }
             for_each("comparing", wallets.into_iter(), async |wallet| {
                 let recent = read_payer(client, wallet, &payees).await?;
@@ -139,7 +142,7 @@ impl Payroll {
                     further.borrow_mut().extend(recent.links.iter().filter_map(Label::next_payer));
                     if let Some(name) = &self.name {
                         let paid = paid_before_leaving(client, name, wallet, &recent).await?;
-                        removed.borrow_mut().extend(paid);
+                        removed.borrow_mut().push(paid);
                     }
                 }
                 payments.borrow_mut().extend(recent.payments);
@@ -148,6 +151,22 @@ impl Payroll {
             .await?;
         }
     }
+
+    /// Leaves out the wallets that no hold of this name links to the file. They have only used the name.
+    fn paid_in_this_file(&self, mut others: Vec<(Payer, Vec<Transfer>)>) -> Vec<Transfer> {
+        let ends =
+            |payer: &Payer| Vec::from_iter(payer.leads_to.iter().copied().chain([payer.wallet]));
+        let mut linked = HashSet::<_>::from_iter(self.payers.values().flat_map(ends));
+        let mut payments = Vec::new();
+        while let Some(place) =
+            others.iter().position(|(payer, _)| ends(payer).iter().any(|it| linked.contains(it)))
+        {
+            let (payer, paid) = others.remove(place);
+            linked.extend(ends(&payer));
+            payments.extend(paid);
+        }
+        payments
+    }
 }
 
 async fn paid_before_leaving(
@@ -155,14 +174,15 @@ async fn paid_before_leaving(
     name: &Key,
     wallet: WalletId,
     recent: &Recent,
-) -> Result<Vec<Transfer>> {
+) -> Result<(Payer, Vec<Transfer>)> {
     let mut payer = Payer::new(wallet, name.clone(), Label::named([].iter(), None));
     payer.has_left = true;
     payer.find_holds(client).await?;
     while payer.finds_holds_beyond_a_gap(recent) {
         payer.find_holds(client).await?;
     }
-    removed_payments(client, name, &payer, &[]).await
+    let paid = removed_payments(client, name, &payer, &[]).await?;
+    Ok((payer, paid))
 }
 
 async fn read_payer(

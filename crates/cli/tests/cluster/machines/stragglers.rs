@@ -194,3 +194,25 @@ async fn until_finalizing_only_runs_of_one_file_share_a_hold() {
         assert_eq!(hold(from).await.hold.unwrap().released.0, released);
     }
 }
+
+#[tokio::test]
+async fn until_finalizing_an_extract_holds_again_what_it_voids() {
+    let site = Site::before_an_upgrade(ALL).await;
+    site.run("wallet open 1-4").await.says(0, "");
+    for from in 1..=3 {
+        site.run(&format!("issue --to {from} --amount 15 --key funds")).await.says(0, "");
+    }
+    let pay = async |rows| {
+        fs::write(site.scratch.path().join("p.csv"), format!("key,from,to,amount\n{rows}"))
+            .unwrap();
+        site.run("transfer --csv p.csv").await.says(0, "");
+    };
+    pay("a,1,4,5\nb,1,4,5\nc,1,4,5\n").await;
+    // What a killed run of that file from wallet 2 would have left.
+    let mut killed = site.client().hold("1:a.hold1".parse().unwrap()).await.unwrap().transfer;
+    killed.id.wallet = "2".parse().unwrap();
+    site.client().authorize(killed).await.unwrap();
+    pay("c,2,4,5\nd,3,4,5\n").await;
+    let hold = site.client().hold("2:c.hold1".parse().unwrap()).await.unwrap();
+    assert_eq!(hold.hold.unwrap().remaining.0, 10);
+}

@@ -379,3 +379,104 @@ async fn a_hold_ends_if_half_its_rows_move_to_another_payer() {
         .says(0, "");
     assert!(group.0.client.hold(paused.id).await.unwrap().hold.unwrap().remaining.is_zero());
 }
+
+#[tokio::test]
+async fn a_hold_is_taken_over_and_released_however_few_of_its_rows_stay() {
+    // The last row is in the hold's sample, and the one before it is not.
+    for stays in [29, 28] {
+        let group = Group::new().await;
+        let rows = |payer, other, moved_to| {
+            let from = |row| if row == stays { payer } else { moved_to };
+            let rows = (10..30).map(|row| format!("row{row},{},900001,45\n", from(row)));
+            format!("a,{other},900002,1\n{}", String::from_iter(rows))
+        };
+        group.pay_rows(&rows(14, 15, 14), "").await.says(0, "");
+        // What a paused run of that file from wallets 10 and 11 would have left.
+        for (id, payer, next) in [("14:row10.hold1", 10, 11), ("15:a.hold1", 11, 10)] {
+            let mut hold = group.0.client.hold(id.parse().unwrap()).await.unwrap().transfer;
+            hold.id.wallet = WalletId::new(payer).unwrap();
+            let (label, _) = hold.reference().unwrap().as_str().rsplit_once(' ').unwrap();
+            let label = format!("{label} {next}").parse().ok();
+            group.0.client.authorize(hold.with_reference(label)).await.unwrap();
+        }
+        group.pay_rows(&rows(10, 11, 11), "").await.says(0, "paid now: 21 rows");
+        assert_eq!(group.0.balance(WalletId::new(10).unwrap()).await.held.0, 0);
+    }
+}
+
+/// A known issue (bug 353).
+#[tokio::test]
+#[should_panic(expected = "the paused run can still pay")]
+async fn even_if_the_file_had_no_other_payer() {
+    let group = Group::new().await;
+    let rows = |payer, moved_to| {
+        let from = |row| if row == 28 { payer } else { moved_to };
+        String::from_iter((10..30).map(|row| format!("row{row},{},900001,1\n", from(row))))
+    };
+    group.pay_rows(&rows(14, 14), "").await.says(0, "");
+    let mut paused = group.0.client.hold("14:row10.hold1".parse().unwrap()).await.unwrap().transfer;
+    paused.id.wallet = WalletId::new(10).unwrap();
+    group.0.client.authorize(paused.clone()).await.unwrap();
+    let code = group.pay_rows(&rows(10, 11), "").await.code;
+    let held = group.0.balance(paused.id.wallet).await.held;
+    assert!(code != Some(0) || held.is_zero(), "the paused run can still pay");
+}
+
+#[tokio::test]
+async fn a_payer_of_last_months_file_may_use_this_months_name() {
+    let group = Group::new().await;
+    group.pay(&[10, 11, 12], "--key dec").await.says(0, "");
+    group.pay_rows("c,12,900003,30\n", "--key jan").await.says(0, "");
+    let pay = async |row| group.pay_rows(&format!("a,10,900001,1\n{row}\n"), "--key jan").await;
+    pay("b,11,900002,885").await.says(3, "insufficient_funds");
+    pay("b,10,900002,885").await.says(0, "paid now: 2 rows");
+}
+
+/// A known issue (bug 459).
+#[tokio::test]
+#[should_panic(expected = "holds money under 10:jan.hold1")]
+async fn another_payroll_of_a_payer_without_due_rows_stops_nothing() {
+    let group = Group::new().await;
+    group.pay(&[10, 11], "").await.says(0, "");
+    let hold =
+        authorization("10:jan.hold1".parse().unwrap(), Amount(7), Duration::from_secs(3_600));
+    group.0.client.authorize(hold.with_reference("payroll run 1".parse().ok())).await.unwrap();
+    group.pay(&[10, 11, 11], "").await.says(0, "paid now: 1 row");
+}
+
+/// A known issue (bug 459).
+#[tokio::test]
+#[should_panic(expected = "an unfinished payroll with other keys")]
+async fn two_live_payrolls_that_share_payers_take_turns() {
+    let (group, other) = (Group::new().await, File::new());
+    let (named, keyed) = ("a,10,900001,1\nb,11,900001,2\n", "a,10,900002,3\nb,11,900002,4\n");
+    group.pay_rows(named, "--key jan").await.says(0, "");
+    group.pay_rows(keyed, "").await.says(0, "");
+    // A third run keeps the first waiting until the second has its hold too.
+    let third =
+        authorization("10:old.hold1".parse().unwrap(), Amount(800), Duration::from_secs(3_600));
+    group.0.client.authorize(third.clone().with_reference("payroll".parse().ok())).await.unwrap();
+    let pay_until_held = async |id: &str| {
+        while group.0.client.hold(id.parse().unwrap()).await.is_err() {
+            let capture = format!("--key {} --hold {} --keep", new_key(), third.id);
+            group
+                .0
+                .run(&format!("transfer --from 10 --to 15 --amount 1 {capture}"))
+                .await
+                .says(0, "");
+        }
+    };
+    let second = async {
+        pay_until_held("10:jan.hold2").await;
+        let line = other.pay(&Group::text(&format!("{keyed}c,11,900003,6\n"), ""), "");
+        let end_third = async {
+            pay_until_held("11:b.hold2").await;
+            group.0.client.void(third.id.clone()).await.unwrap();
+        };
+        tokio::join!(group.0.run(&line), end_third).0
+    };
+    let longer = format!("{named}c,10,900003,5\n");
+    let (first, second) = tokio::join!(group.pay_rows(&longer, "--key jan"), second);
+    first.says(0, "");
+    second.says(0, "");
+}
