@@ -39,8 +39,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disks of shard {{ $labels.shard }} keep it from committing"}
 
+      # A replica that the full disk has stopped no longer reports it.
       - alert: TollgateDiskFull
-        expr: max by (instance) (max_over_time(tollgate_disk_full[2m])) == 1
+        expr: >-
+          max by (instance) (max_over_time(tollgate_disk_full[2m])
+          or (last_over_time(tollgate_disk_full[1d]) and tollgate_replica_up == 0)) == 1
         labels: {severity: page}
         annotations: {summary: "The volume of {{ $labels.instance }} has no room left"}
 

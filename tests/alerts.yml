@@ -37,6 +37,15 @@ tests:
       - {expr: *pages, eval_time: 13m, exp_samples: [{value: 1, labels: '{alertname="TollgateShardStalled"}'}]}
       - {expr: *pages, eval_time: 23m, exp_samples: []}
       - {expr: *pages, eval_time: 27m, exp_samples: [{value: 1, labels: '{alertname="TollgateDiskFull"}'}]}
+  # A full disk stops its replica for 20 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 1x30}
+      - {series: 'tollgate_replica_up{shard="0",seat="1"}', values: 1x1 0x19 1x9}
+      - {series: 'tollgate_disk_full{shard="0",seat="1"}', values: 0 1 stale _x19 0x9}
+    promql_expr_test:
+      - {expr: *pages, eval_time: 20m, exp_samples: [{value: 1, labels: '{alertname="TollgateDiskFull"}'}]}
+      - {expr: *pages, eval_time: 25m, exp_samples: []}
   # A new release is installed after an hour. Finalizing it stops halfway after 30, and ends after 32.
   - interval: 5m
     input_series:
