@@ -603,4 +603,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [455](bugs/bug-455-recorder-never-ended.md) | The recorder could hang after its last step |
 | [456](bugs/bug-456-hub-never-stands.md) | The only replica that reached a majority never stood |
 | [457](bugs/bug-457-refunded-twice-across-the-upgrade.md) | A payment was refunded twice across the upgrade |
+| [458](bugs/bug-458-last-rename-not-synced.md) | A power cut undid the end of `found` |
 | [459](bugs/bug-459-sound-payrolls-refused.md) | Sound payrolls were refused |

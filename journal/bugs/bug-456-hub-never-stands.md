@@ -19,3 +19,5 @@ The hub still loses a turn or two: the tester's cluster served again after 0.2 t
 Over 899 runs of the liveness check, the longest stall went from 1.61 to 1.52 s at the median, and from 6.42 to 5.78 s at p99.
 
 **Test.** `the_only_replica_that_reaches_a_majority_is_elected_whatever_its_claim` has three or four survivors, equal or unequal logs, and syncs of up to a second. The hub must win in the next term.
+
+**What remains.** An independent tester of this fix (a model) also restarted one of the other survivors. That one must hear a majority directly before it votes, so nobody is elected until the path is repaired. `288e0d4b` waits too. No fix has been tried. `even_if_one_of_the_others_has_restarted` is expected to fail.

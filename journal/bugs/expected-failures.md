@@ -40,3 +40,4 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_a_payer_without_money` |
 | [A paused payroll pays rows that have moved](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `even_if_the_file_had_no_other_payer` |
 | [Two payrolls stop each other](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 459](bug-459-sound-payrolls-refused.md) | `another_payroll_of_a_payer_without_due_rows_stops_nothing`, `two_live_payrolls_that_share_payers_take_turns` |
+| [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |

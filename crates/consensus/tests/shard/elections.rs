@@ -572,3 +572,14 @@ fn the_only_replica_that_reaches_a_majority_is_elected_whatever_its_claim() {
         }
     }
 }
+
+/// A known issue (bug 456).
+#[test]
+#[should_panic(expected = "nobody was elected")]
+fn even_if_one_of_the_others_has_restarted() {
+    let mut shard = Shard::found(0, Config::new(0, 5));
+    shard.cut(&[2], &[3]);
+    [0, 1, 2].into_iter().for_each(|id| shard.crash(id));
+    shard.start(2);
+    assert!(shard.try_commit(ms(10_000)).is_some(), "nobody was elected\n{}", shard.describe());
+}
