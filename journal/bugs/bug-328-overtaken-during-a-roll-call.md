@@ -31,3 +31,8 @@ Its 2,000 seeds declined 27 of 356,212 spends without the fix, and none with it.
 All declined spends of a run count as one. Reading the roll call, the echo, the audit and the bounds again found no other cause.
 
 `bench --json` now also writes each violation to standard error, and names one of the declined spends.
+
+## A third search
+
+On 32 nearly idle cores, `d8df38c9` ran the `wallet` mix 21 times for 10 s, on three fresh clusters of 64 shards and five servers. The rate rose by 12% after each run that completed nine tenths of it, and fell otherwise.
+So this time it stayed near what the machine carried: from 250,000 to 835,000 a second were offered, and up to 708,000 completed. Seven runs completed under nine tenths. None had a violation.
