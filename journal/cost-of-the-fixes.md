@@ -135,3 +135,18 @@ The two commits ran in turns, three times each, on one quiet machine with 32 cor
 | fast p99 | 7 to 8 ms | 7 to 9 ms |
 | safe p99 | 14 to 15 ms | 15 to 17 ms |
 | the servers' CPU for one transfer | 285 to 293 µs | 286 to 300 µs |
+
+## From `288e0d4b` to `72e29562`
+
+The method was the same.
+
+| | `288e0d4b` | `72e29562` |
+|---|---|---|
+| the highest rate held in each run | 100,000, 100,000, 100,000 | 100,000, 50,000, 100,000 |
+| instant p99 at 50,000 | 3 to 4 ms | 3 to 4 ms |
+| fast p99 | 7 to 8 ms | 7 to 8 ms |
+| safe p99 | 14 to 15 ms | 14 to 18 ms |
+| the servers' CPU for one transfer | 276 to 284 µs | 281 to 287 µs |
+| safe payments on time at 200,000 | 39 to 84% | 34 to 49% |
+
+The run that held only 50,000 waited 11 s for its host's cores, and the others 1 to 5 s. Three runs cannot tell whether that explains it.

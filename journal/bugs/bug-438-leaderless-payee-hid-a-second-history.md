@@ -9,7 +9,7 @@
 **Fix.** Every replica names those records, from its books and from the unapplied end of its log. It marks the end of a complete list. A follower leaves that to its leader, and the asker checks that a log which did name them holds all of the follower's.
 That only adds doubts and a condition, so every answer that counts now would have counted before. To have followers name them too was simpler, but would multiply bytes that grow with the cube of the shards.
 
-**Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. While it runs `288e0d4b`, the asker waits for its leader.
+**Cost.** No format changes. A shard without a leader sends one list for each replica, and its records can now hold up an asker as a leader's do. While it runs `288e0d4b`, the asker waits for its leader. A tester (a model) met what is probably that wait in 2 of 25 power cuts of a mixed cluster with broken paths, against none of 38 before.
 
 **A first form** marked the lists that were incomplete. An independent tester of the core (a model) showed that the empty lists of `288e0d4b` then passed for complete, and redeemed the money twice during an upgrade. The test for that is `an_empty_list_of_sources_is_believed_only_from_a_leader_or_with_its_end`.
 A replica of the asking shard that itself runs `288e0d4b` still believes those lists, and its leader takes its word.
