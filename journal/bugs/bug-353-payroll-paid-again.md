@@ -56,3 +56,5 @@ A tester of the ring (a model) found seven faults.
 **What has [no fix](../no-fix.md#payrolls).** A file whose payers have all been corrected pays again. So can a payroll that the command of `288e0d4b` runs or has paid, because that command looks for no other hold, and records neither its payers nor its kind of key.
 
 **An upgrade step.** The command of `288e0d4b` cannot finish a payroll that this release began. It refuses and pays nothing, and this release's command finishes the payroll, also on machines that have gone back. So no promise is broken, and the changelog has the step.
+
+**Two more ways**, found by an independent tester of the last fix (a model), and present in `288e0d4b` too. A paused run pays moved rows again if the old payer keeps only a paid row outside the sample, since `read_renamed_holds` learns of the run too late. It also does if that payer has a killed extract's hold, which makes it skip `find_renamed_hold`. No fix has been tried, and no test shows them.

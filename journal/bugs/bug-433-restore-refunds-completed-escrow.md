@@ -22,3 +22,5 @@ The second opened a wallet even if another payment in the escrow had come back f
 A fix would hold all escrow back until the operator has repeated those steps, and so would add a step to every restore. It has not been tried. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
 
 **Tests.** `crates/cli/tests/cluster/backup_escrow.rs`. They replace an expected failure that asked the books alone for the first option above.
+
+**A stuck payment.** An independent tester of the last change (a model) showed that one lookup which does not end, as between shards that are cut apart, now leaves that payee's whole shard unamended. A restore then sends back a third shard's completed payment, as `288e0d4b` would. Before that change, the payments ahead of the stuck one were amended. We kept it, since paying twice was worse. `amend` should go on with the payees whose payments have all ended. That has not been tried, and no test shows it.

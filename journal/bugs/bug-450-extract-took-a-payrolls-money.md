@@ -16,3 +16,14 @@
 
 - A correction that moved most of a payer's rows to another passed for an extract, and needed its money twice. A hold's sample is now also looked for among the other payers whose rows have changed. The test is `a_hold_is_taken_over_and_released_however_few_of_its_rows_stay`.
 - Before finalizing, an extract voided the wider file's hold, and held only its own sum. The void must stay, since version 17 has no other way to stop a paused run. The run now holds again what the void released, and pays from that. The money is free for one survey in between, and stays free if the run stops there. The test is `until_finalizing_an_extract_holds_again_what_it_voids`.
+
+## Open
+
+An independent tester of `5b99faff` (a model) found these. That commit caused the first three. We kept it, since it ended a double payment and unblocked corrected files. No fix has been tried, and no test shows them.
+
+| What happens | Cause |
+|---|---|
+| A correction that is refused for want of funds frees the moved rows' money | The old payer's hold shrinks before the new payer has one |
+| An extract releases a payer's whole hold if payers number their rows alike | `has_lost_rows_to` takes another payer's own keys for moved rows |
+| An extract's sum stays held after a paused run of the whole file has ended | That run sees a new hold, and keeps its rest |
+| Under version 17, a refused extract leaves a payer's money free | Another payer's failure returns before that money is held again |
