@@ -605,3 +605,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [457](bugs/bug-457-refunded-twice-across-the-upgrade.md) | A payment was refunded twice across the upgrade |
 | [458](bugs/bug-458-last-rename-not-synced.md) | A power cut undid the end of `found` |
 | [459](bugs/bug-459-sound-payrolls-refused.md) | Sound payrolls were refused |
+| [460](bugs/bug-460-bench-blamed-the-retention.md) | `bench` reported wrong balances on a sound cluster |

@@ -27,6 +27,7 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 | A power cut just after a move leaves a shard waiting for its old replica | 445 |
 | A leader hands over with no strain, and stays away | 443 |
 | A wallet with thousands of stale lots stalls its shard | 446 |
+| `bench` reports wrong balances under a short retention. The ledger was right | 460 |
 
 ## Real, and open
 
@@ -85,6 +86,5 @@ Independent readers (models) went through the manual and the journal of `288e0d4
 ## Not settled
 
 - The one violation under overload.
-- In one overloaded run with power cuts and a retention of 30 s, `bench` reported 71,644 transfers without an end and 3,311 wrong balances. The audit balanced. The same run with a retention of an hour had no violation, so those keys had probably expired before `bench` looked them up. Its history was not kept.
 - Runs whose records were not kept: two openings of wallets that hung, two probes' errors, and five seeds in which a leader stayed on a slow machine.
 - Stalls of 300 to 500 ms without a fault, and the drills' missed times. They need quiet machines to tell from a busy host. The longest stall during those rotations was 21 ms, at a far lower rate.

@@ -94,6 +94,18 @@ async fn money_that_no_client_was_told_of_is_a_violation() {
 }
 
 #[tokio::test]
+async fn timeouts_that_outlive_the_retention_are_no_violation() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(0.002)).await;
+    let line = "bench --mix brief --json --rate 50 --wallets 200";
+    dev.run(&format!("{line} --setup-only")).await.says(0, "");
+    // So each transfer is committed after its deadline.
+    dev.run("fault slow-disk --shard 0 --seat 0 --delay 300ms").await.says(0, "");
+    let line = format!("{line} --skip-setup --duration 25s --deadline 100ms");
+    let report = dev.run(&line).await.says(0, "").json();
+    assert!(report["expired"].as_u64() > Some(0), "{report}");
+}
+
+#[tokio::test]
 async fn parts_merge_into_one_run() {
     let dev = Dev::start_with(3, 1, |config| config.gateway = true).await;
     let files = TempDir::new().unwrap();

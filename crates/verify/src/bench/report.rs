@@ -54,6 +54,8 @@ pub struct BenchReport<'a> {
     pub reverts: Reverts<'a>,
     /// Timeouts whose outcome was learnt afterwards.
     pub resolved: u64,
+    /// The timeouts whose keys had outlived the retention when they were sent again.
+    pub expired: u64,
     pub round_trip: Spread,
     pub generator_lateness: Spread,
     /// The CPU time that a transfer cost the threads that sent, with its share of the reads.
@@ -276,6 +278,7 @@ impl<'a> BenchReport<'a> {
                 known_after: (&tally.revert_news).into(),
             },
             resolved: tally.resolved,
+            expired: tally.expired,
             round_trip: (&watch.round_trips).into(),
             generator_lateness: (&tally.lateness).into(),
             generator_cpu_ns: tally.cpu_ns / (all.count + tally.warmup).max(1),

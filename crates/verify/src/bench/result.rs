@@ -180,6 +180,10 @@ impl RunResult {
     }
 
     fn check_shared(&mut self) {
+        // The parts do not say whose transfers those were.
+        if self.tally.unresolved + self.tally.expired > 0 {
+            return;
+        }
         self.shared.sort_by_key(|view| view.wallet);
         for views in self.shared.chunk_by(|one, next| one.wallet == next.wallet) {
             self.verdict.reads += 1;

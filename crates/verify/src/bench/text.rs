@@ -138,6 +138,13 @@ impl BenchReport<'_> {
         let text =
             format!("{balances} balances against the outcomes; {resolved} timeouts resolved");
         line(f, "checked", text)?;
+        if self.expired > 0 {
+            line(
+                f,
+                "not checked",
+                format!("{} timeouts that outlived the retention", self.expired),
+            )?;
+        }
         if let Some(audit) = &self.audit {
             let sign = if audit.balanced { "=" } else { "FAILED, with" };
             let (issued, balances, escrow) = (audit.issued, audit.r#final, audit.escrow);

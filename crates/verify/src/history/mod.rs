@@ -142,6 +142,8 @@ pub struct Failed {
 impl Failed {
     /// The code for an ID that belongs to another payee or amount.
     pub const CONFLICT: &str = "conflict";
+    /// The code for an ID that is older than the retention.
+    pub const EXPIRED: &str = "expired";
 }
 
 /// A transfer was looked up by its ID.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use smallvec::SmallVec;
 use tokio::{sync::mpsc, time::sleep};
@@ -75,6 +75,8 @@ pub struct Accounts {
     records: Records,
     /// A bit for each place.
     touched: Vec<AtomicU64>,
+    /// By place: the most that transfers whose end is unknown have taken from it, and added to it.
+    unknown: Mutex<HashMap<usize, (u64, u64)>>,
     /// How many wallets set-up has been through, and how many of them it opened and funded.
     pub prepared: AtomicU64,
     pub opened: AtomicU64,
@@ -148,6 +150,7 @@ impl Accounts {
             records,
             shared: population.shared().into_iter().collect(),
             touched: (0..population.len().div_ceil(64)).map(|_| 0.into()).collect(),
+            unknown: Mutex::default(),
             population,
             prepared: 0.into(),
             opened: 0.into(),
@@ -266,6 +269,29 @@ impl Accounts {
         }
     }
 
+    /// Notes that a transfer's end will never be known.
+    pub fn lose_track(&self, parties: Parties, transfer: &Transfer) {
+        let mut unknown = self.unknown.lock().expect("nothing panics with it");
+        if let Some(payer) = parties.payer {
+            let (taken, _) = unknown.entry(payer.index as usize).or_default();
+            *taken = taken.saturating_add(transfer.amount.0);
+        }
+        for (payee, amount) in self.credits(parties, transfer) {
+            let (_, added) = unknown.entry(payee.index as usize).or_default();
+            *added = added.saturating_add(amount.0);
+        }
+    }
+
+    /// Whether the outcomes so far, with any end of the unknown ones, allow this final balance.
+    fn allows(&self, wallet: WalletId, balance: Amount) -> bool {
+        let more = i128::from(balance.0.wrapping_sub(self.expected(wallet)).cast_signed());
+        more == 0 || {
+            let unknown = self.unknown.lock().expect("nothing panics with it");
+            let slack = unknown.get(&self.population.place(wallet));
+            slack.is_some_and(|&(taken, added)| (-i128::from(taken)..=added.into()).contains(&more))
+        }
+    }
+
     /// Reads every balance, having first opened and funded what needs it if `set_up` allows.
     pub async fn prepare(self: &Arc<Self>, context: &LoadContext, set_up: bool) -> Result<()> {
         let prepared = self.in_chunks(context, async move |this, context, places| {
@@ -335,7 +361,7 @@ impl Accounts {
                     .recorder
                     .record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
                 verdict.reads += 1;
-                if balance.r#final.0 != due {
+                if !this.allows(wallet, balance.r#final) {
                     let detail = format!("wallet {wallet} has {}, not {due}", balance.r#final);
                     verdict.add(Rule::FinalBalance, detail);
                 }

@@ -225,6 +225,7 @@ impl Lane {
         let abandoned = Failed { at_us, call: 0, code: "timeout".into(), no_effect: false };
         for flight in self.flights.drain() {
             self.tally.unresolved += 1;
+            self.accounts.lose_track(flight.parties, &flight.order.transfer);
             if !flight.written_off {
                 self.score(&flight.order, at_us, &Ending::Failed(&abandoned));
             }
@@ -548,9 +549,17 @@ impl Lane {
         if is_over || (failed.no_effect && !was_resent) {
             let flight = self.flights.remove(slot);
             self.take_back(&flight);
+        } else if failed.code == Failed::EXPIRED && self.outlives_retention(&order, failed.at_us) {
+            self.tally.expired += 1;
+            self.accounts.lose_track(self.flights.remove(slot).parties, &order.transfer);
         } else {
             self.in_doubt.push_back(slot);
         }
+    }
+
+    fn outlives_retention(&self, order: &Order, at_us: u64) -> bool {
+        let age = Duration::from_micros(at_us.saturating_sub(self.start_us + order.due_us));
+        self.context.client.cluster().settings.retention().is_some_and(|kept| age >= kept)
     }
 
     /// A flight has moved no money.

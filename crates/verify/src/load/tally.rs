@@ -218,6 +218,9 @@ pub struct Tally {
     /// Those that timed out and were settled by sending them again, and those that never were.
     pub resolved: u64,
     pub unresolved: u64,
+    /// Those whose keys had outlived the retention by then, so that nobody knows their end.
+    #[serde(default)]
+    pub expired: u64,
 }
 
 impl Tally {
@@ -441,6 +444,7 @@ impl Tally {
         self.last_acknowledgment_us = self.last_acknowledgment_us.max(other.last_acknowledgment_us);
         self.resolved += other.resolved;
         self.unresolved += other.unresolved;
+        self.expired += other.expired;
         self
     }
 }

@@ -125,6 +125,7 @@ pub fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Resu
 pub fn code(kind: &ErrorKind) -> &'static str {
     match kind {
         ErrorKind::Refused(Refusal::Conflict) => Failed::CONFLICT,
+        ErrorKind::Refused(Refusal::Expired) => Failed::EXPIRED,
         ErrorKind::Refused(Refusal::Overloaded) => "overloaded",
         ErrorKind::Refused(Refusal::WindowFull) => "window_full",
         ErrorKind::Refused(Refusal::FundsReserved) => "funds_reserved",
