@@ -13,7 +13,7 @@ use tollgate_wire::{Refusal, Reply, Settings};
 
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Outlook, RefusedHolds, Review},
+    admission::{Admission, Decision, Delay, Heard, Outlook, RefusedHolds, Review},
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
@@ -185,7 +185,7 @@ impl Transfers {
             None if self.admission.follows_overflow(&submission) => {
                 Ok(Decision::Refused(Refusal::Overloaded))
             }
-            None => self.decide(cx, commons, &mut submission),
+            None => self.decide(cx, commons, &mut submission, Heard::ALL),
         };
         let delay = match tried {
             Ok(decision) => return self.conclude(cx, commons, submission, decision),
@@ -215,6 +215,7 @@ impl Transfers {
         cx: &mut Context,
         commons: &mut Commons,
         submission: &mut Submission,
+        cutoff: Heard,
     ) -> Result<Decision, Delay> {
         if let Err(refusal) = commons.tokens.check_token(cx, submission.sender.caller) {
             return Ok(Decision::Refused(refusal));
@@ -249,7 +250,8 @@ impl Transfers {
             return Ok(Decision::Refused(Refusal::FundsPending(None)));
         }
         let decision = commons.proposer.take_during(&mut commons.speculation, |speculation| {
-            let decision = self.admission.decide(cx, speculation, &commons.peers, submission)?;
+            let decision =
+                self.admission.decide(cx, speculation, &commons.peers, submission, cutoff)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
                 speculation.count_refund(tally);
                 self.refunds.accept(&submission.transfer, tally);
@@ -410,7 +412,7 @@ impl Transfers {
             }
             self.check_load(cx, commons)?;
         }
-        let displaced = self.interrupt(cx.now, &id);
+        let displaced = self.interrupt(cx.now, commons, &id);
         if !self.inflight.contains(&id) {
             self.retention.note_accepted(&id);
             self.inflight.open(id, None);
@@ -423,9 +425,9 @@ impl Transfers {
 
     /// Frees the ID of a transfer that is merely waiting, for a ticket or a cancel that steady resends
     /// could otherwise put off for ever. Returns all who waited for it, with its sender as a resender.
-    fn interrupt(&mut self, now: Instant, id: &TransferId) -> Vec<Inquiry> {
+    fn interrupt(&mut self, now: Instant, commons: &Commons, id: &TransferId) -> Vec<Inquiry> {
         if self.inflight.is_unaccepted(id)
-            && let Some(submission) = self.admission.remove(now, id)
+            && let Some(submission) = self.admission.remove(now, &commons.peers, id)
         {
             let joined =
                 self.inflight.abandon(id).map(|watcher| Inquiry { id: id.clone(), watcher });
@@ -437,7 +439,8 @@ impl Transfers {
     pub fn inquire(&mut self, cx: &mut Context, commons: &mut Commons, inquiry: Inquiry) {
         // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
         let is_ticket = matches!(inquiry.watcher.interest(), Interest::Ticket(_));
-        let displaced = if is_ticket { self.interrupt(cx.now, &inquiry.id) } else { Vec::new() };
+        let displaced =
+            if is_ticket { self.interrupt(cx.now, commons, &inquiry.id) } else { Vec::new() };
         let keys = self.key_rules();
         let need = self.inflight.inquire(cx, &commons.peers, keys, inquiry);
         self.meet(cx, commons, need);
@@ -491,7 +494,7 @@ impl Transfers {
         let review = &mut Review::new(roll.review(now, &mut commons.peers), settings);
         roll.poll_over().for_each(|wallet| self.admission.wake(now, wallet));
         while let Some(mut waiter) = self.admission.next_due(now, review, &commons.speculation) {
-            let tried = self.decide(cx, commons, &mut waiter.submission);
+            let tried = self.decide(cx, commons, &mut waiter.submission, waiter.cutoff);
             let Commons { peers, budgets, .. } = commons;
             let settled = self.admission.settle(now, review, peers, budgets, waiter, tried);
             if let Some((submission, decision)) = settled {

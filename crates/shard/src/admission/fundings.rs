@@ -13,7 +13,7 @@ use tollgate_ledger::{Amount, ShardId, TransferId};
 use crate::peer::message::FundingQuery;
 
 /// How long a funding that was sent together with its spend is given to reach its own shard.
-const GRACE: Duration = Duration::from_millis(20);
+pub(super) const GRACE: Duration = Duration::from_millis(20);
 /// When a query that has no reply is made again. It may have been lost with its link.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 

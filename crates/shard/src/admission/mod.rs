@@ -40,13 +40,15 @@ use self::{
     outlooks::Outlooks,
     waiter::{Course, Waiter},
 };
-pub(crate) use self::{outlooks::Outlook, refused_holds::RefusedHolds, waiter::Delay};
+pub(crate) use self::{
+    delayed::Heard, outlooks::Outlook, refused_holds::RefusedHolds, waiter::Delay,
+};
 use crate::{
     Caller, Context,
     budgets::{Budgets, Permit},
     peer::{
         Peers,
-        message::{DelayNotice, FundingQuery},
+        message::{DelayNews, DelayNotice, FundingQuery},
     },
     request::{PATIENCE, peers_paid},
     roll::Progress,
@@ -131,9 +133,10 @@ impl Admission {
         speculation: &mut Speculation,
         peers: &Peers,
         submission: &mut Submission,
+        cutoff: Heard,
     ) -> Result<Decision, Delay> {
         let Submission { transfer, downgrade, sender, .. } = submission;
-        let mut mode = self.mode(speculation, transfer);
+        let mut mode = self.mode(speculation, transfer, cutoff);
         mode.by = sender.caller.token;
         let dependents = speculation.dependent_count();
         let verdict = loop {
@@ -178,9 +181,9 @@ impl Admission {
     }
 
     /// What the transfers that wait ahead of this one mean for it.
-    fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
+    fn mode(&self, speculation: &Speculation, transfer: &Transfer, cutoff: Heard) -> Mode {
         let wallet = transfer.id.wallet;
-        let delayed = self.delayed.due_to(wallet).map_or(Amount::ZERO, |(amount, _)| amount);
+        let delayed = self.delayed.due_to(wallet, cutoff);
         let Some(line) = self.lines.get(&wallet) else {
             return Mode { delayed, ..Mode::default() };
         };
@@ -258,39 +261,31 @@ impl Admission {
     /// Has its payees expect a waiter, if only its turn holds it up, or a funding that waits for its own.
     fn announce(&mut self, now: Instant, peers: &Peers, waiter: &mut Waiter, delay: Delay) {
         let transfer = &waiter.submission.transfer;
-        let until = match delay {
-            Delay::Blocked(Obstacle::Turn) => Some(now + PATIENCE),
-            // With a time of its own, two such payments could keep each other expected for ever.
+        let is_delayed = match delay {
+            Delay::Blocked(Obstacle::Turn) => true,
             Delay::Blocked(Obstacle::PendingFunds | Obstacle::DelayedFunds) => {
-                self.delayed.due_to(transfer.id.wallet).map(|(_, until)| until)
+                !self.delayed.due_to(transfer.id.wallet, waiter.cutoff).is_zero()
             }
-            Delay::Blocked(_) | Delay::Capped(_) | Delay::Payment(_) => None,
+            Delay::Blocked(_) | Delay::Capped(_) | Delay::Payment(_) => false,
         };
-        if let Some(until) = until
-            && !std::mem::replace(&mut waiter.is_announced, true)
-        {
-            self.tell_payees(now, peers, transfer, Some(until - now));
+        if is_delayed && !std::mem::replace(&mut waiter.is_announced, true) {
+            waiter.cutoff = waiter.cutoff.min(self.delayed.heard());
+            self.tell_payees(now, peers, transfer, DelayNews::Waiting);
         }
     }
 
-    /// Tells them for how long to expect `transfer`, or to expect it no longer.
+    /// Gives each the `news` of what `transfer` would pay it.
     fn tell_payees(
         &mut self,
         now: Instant,
         peers: &Peers,
         transfer: &Transfer,
-        time: Option<Duration>,
+        news: impl Fn(Amount) -> DelayNews,
     ) {
         for payee in transfer.payees() {
-            let paid =
-                transfer.postings().filter(|it| time.is_some() && it.to == Account::Wallet(payee));
+            let paid = transfer.postings().filter(|it| it.to == Account::Wallet(payee));
             let amount = paid.map(|it| it.amount).fold(Amount::ZERO, Amount::saturating_add);
-            let notice = DelayNotice {
-                id: transfer.id.clone(),
-                payee,
-                amount,
-                time: time.unwrap_or_default(),
-            };
+            let notice = DelayNotice { id: transfer.id.clone(), payee, news: news(amount) };
             if payee.shard(peers.shard_count()) == peers.own() {
                 self.take_notice(now, &notice);
             } else {
@@ -299,12 +294,18 @@ impl Admission {
         }
     }
 
-    pub fn take_notice(
-        &mut self,
-        now: Instant,
-        DelayNotice { id, payee, amount, time }: &DelayNotice,
-    ) {
-        self.delayed.note(id, *payee, *amount, now + PATIENCE.min(*time));
+    pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: &DelayNotice) {
+        match *news {
+            DelayNews::Waiting(amount) => self.delayed.note(id, *payee, amount, now + PATIENCE),
+            DelayNews::Rejected => _ = self.delayed.remove(id, *payee),
+            DelayNews::Refused => {
+                if self.delayed.remove(id, *payee)
+                    && let Some(line) = self.lines.get_mut(payee)
+                {
+                    line.funding_refused_at = Some(now);
+                }
+            }
+        }
         if self.lines.contains_key(payee) {
             self.wake(now, *payee);
         }
@@ -331,9 +332,12 @@ impl Admission {
     }
 
     /// Takes the transfer with this ID out of its line, if it is waiting.
-    pub fn remove(&mut self, now: Instant, id: &TransferId) -> Option<Submission> {
+    pub fn remove(&mut self, now: Instant, peers: &Peers, id: &TransferId) -> Option<Submission> {
         let waiter = self.lines.get_mut(&id.wallet)?.remove(id)?;
         self.outlooks.remove(id);
+        if waiter.is_announced {
+            self.tell_payees(now, peers, &waiter.submission.transfer, |_| DelayNews::Refused);
+        }
         self.wake(now, id.wallet);
         Some(self.leave(waiter))
     }
@@ -417,8 +421,7 @@ impl Admission {
                 self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, is_early));
                 self.announce(now, peers, &mut waiter, delay);
                 let has_asked = waiter.needs_roll_call();
-                let course =
-                    waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);
+                let course = self.course(now, review, peers, &mut waiter, delay, prospect);
                 if waiter.needs_roll_call() && !has_asked {
                     review.short.push(wallet);
                 }
@@ -456,11 +459,47 @@ impl Admission {
         };
         let transfer = &waiter.submission.transfer;
         self.outlooks.left(&transfer.id);
-        if waiter.is_announced && matches!(decision, Decision::Rejected | Decision::Unfunded) {
-            self.tell_payees(now, peers, transfer, None);
+        let news = match decision {
+            Decision::Rejected | Decision::Unfunded => Some(DelayNews::Rejected),
+            Decision::Refused(_) => Some(DelayNews::Refused),
+            // Its offer or its receipt tells them.
+            Decision::Tentative(_) | Decision::Posted => None,
+        };
+        if let Some(news) = news.filter(|_| waiter.is_announced) {
+            self.tell_payees(now, peers, transfer, |_| news);
         }
         self.line(wallet).has_moved = true;
         Some((self.leave(waiter), decision))
+    }
+
+    /// The course of the waiter that is being visited, in view of the delayed payments that it needs.
+    fn course(
+        &mut self,
+        now: Instant,
+        &Review { roll, funds_wait, .. }: &Review,
+        peers: &Peers,
+        waiter: &mut Waiter,
+        delay: Delay,
+        prospect: Prospect,
+    ) -> Course {
+        let line = self.line(waiter.submission.transfer.id.wallet);
+        if delay == Delay::Blocked(Obstacle::Turn) {
+            line.note_held_up();
+        }
+        if delay == Delay::Blocked(Obstacle::DelayedFunds)
+            && waiter.gives_up_on_delayed(now, line.is_holding_up(), funds_wait, roll)
+        {
+            return Course::Wait;
+        }
+        let awaits_resend = waiter.has_needed_delayed
+            && !line.is_holding_up()
+            && line.funding_refused_at >= Some(waiter.submission.sender.since);
+        let course = waiter.course(now, delay, prospect, funds_wait, roll, peers);
+        if course == Course::Reject && awaits_resend {
+            self.outlooks.set(&waiter.submission.transfer, Outlook::Good);
+            return Course::Refuse(Refusal::FundsPending(None));
+        }
+        course
     }
 
     fn leave(&mut self, Waiter { submission, .. }: Waiter) -> Submission {

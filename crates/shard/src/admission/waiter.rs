@@ -16,7 +16,12 @@ use tollgate_ledger::ShardId;
 use tollgate_speculation::{Cap, Obstacle};
 use tollgate_wire::{RETRY_AFTER, Refusal};
 
-use super::{fundings::Prospect, line::Kept, outlooks::Outlook};
+use super::{
+    delayed::Heard,
+    fundings::{GRACE, Prospect},
+    line::Kept,
+    outlooks::Outlook,
+};
 use crate::{
     budgets::{Budgets, Class, Permit},
     peer::Peers,
@@ -95,6 +100,11 @@ pub(crate) struct Waiter {
     roll_call: Option<u64>,
     /// Whether its payees have been told to expect it.
     pub(super) is_announced: bool,
+    /// Which delayed payments it waits for.
+    pub cutoff: Heard,
+    /// Whether it has needed any, and until when it may hold up others for them.
+    pub(super) has_needed_delayed: bool,
+    holds_up_until: Option<Instant>,
 }
 
 /// What to do about a transfer that was tried in vain.
@@ -115,6 +125,9 @@ impl Waiter {
             placed_at: now,
             roll_call: None,
             is_announced: false,
+            cutoff: Heard::ALL,
+            has_needed_delayed: false,
+            holds_up_until: None,
         }
     }
 
@@ -153,6 +166,30 @@ impl Waiter {
 
     pub(super) fn needs_roll_call(&self) -> bool {
         self.roll_call.is_some()
+    }
+
+    /// It needs delayed payments. Says whether it gives up on them, and must be tried without.
+    ///
+    /// They are usually behind an overdraft, whose roll call takes about as long as its own. So if it
+    /// `is_holding_up` others, it waits for twice that.
+    pub(super) fn gives_up_on_delayed(
+        &mut self,
+        now: Instant,
+        is_holding_up: bool,
+        wait: Duration,
+        roll: Progress,
+    ) -> bool {
+        self.has_needed_delayed = true;
+        if !roll.is_over(*self.roll_call.get_or_insert(roll.next_call)) {
+            return false;
+        }
+        let since = self.submission.sender.since;
+        let patience = (2 * (now - since)).max(GRACE).min(wait);
+        if now < *self.holds_up_until.get_or_insert(since + patience) || !is_holding_up {
+            return false;
+        }
+        (self.cutoff, self.retry_at) = (Heard::NONE, now);
+        true
     }
 
     /// Decides whether it waits on, after it has been tried in vain. `wait` is `funds_wait_ms`.

@@ -114,9 +114,16 @@ pub(crate) enum FundingItem {
 pub(crate) struct DelayNotice {
     pub id: TransferId,
     pub payee: WalletId,
-    /// What to expect, and for how long. It is zero once the payment has been rejected.
-    pub amount: Amount,
-    pub time: Duration,
+    pub news: DelayNews,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum DelayNews {
+    /// It would bring the payee this much.
+    Waiting(Amount),
+    /// It has left its line undecided, and may be sent again.
+    Refused,
+    Rejected,
 }
 
 /// The history on which the sender's money rests. See [`witness`](super::witness).

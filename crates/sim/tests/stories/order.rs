@@ -149,6 +149,39 @@ stories! {
         pay bob carol 110 safe                  => refused, FundsPending
         pay bob carol 10 safe                   => completed
     "
+    a_spend_that_names_such_a_payment_is_told_to_try_again_too: "
+        fund alice 100; fund bob 10; fund carol 1; fund dave 600
+        slow disks of dave by 1000ms
+        pay dave alice 600 instant              => tentative
+        send alice dave 700 safe
+        send alice bob 100 safe
+        pay bob carol 110 safe                  => refused, FundsPending
+        pay carol dave 111 safe after bob:1     => refused, FundsPending
+    "
+    two_overdrafts_do_not_wait_for_what_each_holds_up: "
+        fund alice 100; fund bob 100; fund carol 1
+        stall carol towards alice for 30ms ; stall carol towards bob for 30ms
+        send alice carol 150 safe ; send alice bob 60 safe ; send bob carol 150 safe ; send bob alice 60 safe
+        wait 150ms
+        heard alice:1                           => rejected, insufficient_funds
+        heard alice:2                           => completed
+    "
+    but_a_spend_that_holds_up_another_outwaits_its_fundings_roll_call: "
+        fund alice 1; fund bob 10; fund carol 1; fund dave 100
+        stall carol towards dave for 90ms ; stall carol towards bob for 60ms
+        send dave alice 500 safe ; send dave bob 80 instant ; send bob alice 70 instant ; send bob alice 5 instant
+        status dave:1                           => rejected, insufficient_funds
+        status bob:1                            => completed
+        status bob:2                            => completed
+    "
+    spends_that_only_cover_each_other_are_rejected: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        stall carol towards dave for 50ms
+        send dave carol 500 safe ; send dave carol 100 safe ; send dave bob 100 safe ; send bob alice 90 safe ; send alice bob 90 safe
+        status dave:3                           => rejected, insufficient_funds
+        status bob:1                            => rejected, insufficient_funds
+        status alice:1                          => rejected, insufficient_funds
+    "
     a_claim_ends_if_no_resend_comes: "
         fund alice 600
         fund bob 100
