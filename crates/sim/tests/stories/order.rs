@@ -287,9 +287,8 @@ fn a_payout_is_not_starved_by_the_payments_that_pass_through_its_wallet() {
     }
 }
 
-/// What is open of bug 454. Alice's payment to Bob has been refused, and still makes his overdraft wait.
+/// Alice's payment to Bob has been refused, so it no longer counts as coming.
 #[test]
-#[should_panic(expected = "at `pay bob carol 110 safe`\n  left: \"refused, FundsPending\"")]
 fn an_overdraft_does_not_wait_for_a_payment_that_was_refused() {
     tollgate_sim::tell(
         "
