@@ -17,10 +17,9 @@ use tollgate_wire::{Order, StatementQuery};
 
 use super::{
     Payer, Payroll, Row, State, Terms, for_each, keys,
-    label::{Label, fingerprint},
-    payer::remaining,
     recent::Recent,
-    survey::{look_up, look_up_former_hold, without_effect},
+    rivals::Watch,
+    survey::{look_up, without_effect},
     tries::Tries,
 };
 
@@ -34,12 +33,7 @@ impl Payroll {
         let is_named = self.name.is_some();
         let has_work = self.rows.iter().any(Row::is_due);
         let seeks_ambiguous = !terms.pays_ambiguous && has_work;
-        let may_have_moved = |row: &&Row| {
-            !is_named && self.payers.len() > 1 && self.payers[&row.payer()].may_have_changed()
-        };
-        let changed = self.rows.iter().filter(may_have_moved);
-        let changed = HashSet::from_iter(changed.map(|row| fingerprint(&row.payment.id.key)));
-        let runs = self.runs();
+        let watches = RefCell::new(Vec::new());
         let mut by_payer = HashMap::<_, Vec<_>>::new();
         for row in &mut self.rows {
             by_payer.entry(row.payer()).or_default().push(row);
@@ -50,23 +44,16 @@ impl Payroll {
             let due = HashSet::from_iter(rows.iter().filter(|it| it.is_due()).map(|it| it.payee()));
             let mut recent = Recent::default();
             if has_work {
-                let seeks_all = seeks_ambiguous && !due.is_empty();
-                recent = Recent::read(client, payer.wallet, &due, rows.len(), seeks_all).await?;
+                recent =
+                    Recent::read(client, payer.wallet, &due, rows.len(), seeks_ambiguous).await?;
             }
             if payer.finds_holds_beyond_a_gap(&recent) {
                 is_whole.set(false);
                 return Ok(());
             }
-            let row_keys = rows.iter().map(|row| &row.payment.id.key);
-            Label::sampled_from(&recent.links, row_keys)
-                .into_iter()
-                .for_each(|it| payer.note_label(it));
-            payer.rivals.note_survey(&recent);
+            watches.borrow_mut().push(Watch::new(payer.wallet, &recent));
             find_later_tries(client, &mut rows, &recent).await?;
-            if payer.active_hold().is_none() {
-                find_renamed_hold(client, payer, &rows, &recent, &runs).await?;
-            }
-            payer.note_whose_hold(&rows, &changed);
+            payer.choose_hold(client, &rows, &recent).await?;
             if seeks_ambiguous {
                 mark_keyed_the_other_way(&mut rows, &recent, is_named);
                 mark_rekeyed(client, &mut rows).await?;
@@ -79,10 +66,10 @@ impl Payroll {
         })
         .await
         .context("cannot compare the file with earlier payments")?;
-        let has_other_holds = self.payers.values().any(|it| !it.other_holds.is_empty());
-        if !is_whole.get() || has_other_holds && self.runs() != runs {
+        if !is_whole.get() {
             return Ok(false);
         }
+        self.watches = watches.into_inner();
         self.mark_corrected(&removed.into_inner());
         if seeks_ambiguous {
             self.mark_paid_by_another(client).await?;
@@ -119,38 +106,6 @@ async fn find_later_tries(client: &Client, rows: &mut [&mut Row], recent: &Recen
         Some(row)
     });
     for_each("checking", found, async |row| row.find(client).await).await
-}
-
-/// With a `key` column, holds are named after the least key, which a correction may change. A hold is
-/// still this payroll's if it has paid one of the rows, was made for one, or is of one of its `runs`.
-async fn find_renamed_hold(
-    client: &Client,
-    payer: &mut Payer,
-    rows: &[&mut Row],
-    recent: &Recent,
-    runs: &HashSet<String>,
-) -> Result<()> {
-    let row_keys = || rows.iter().map(|row| &row.payment.id.key);
-    let is_own = |label: &Label| runs.contains(label.run()) || label.count_among(row_keys()) > 0;
-    let (own, others): (Vec<_>, Vec<_>) =
-        recent.active.iter().partition(|key| is_own(&recent.labels[*key]));
-    let paid_from = HashSet::<_>::from_iter(rows.iter().filter_map(|row| row.paid_from.as_ref()));
-    let wallet = payer.wallet;
-    // The holds of its own series were read before the rows, and must not be read anew after them.
-    let is_unseen = |key| !payer.captured.contains_key(key);
-    for key in Vec::from_iter(own.into_iter().chain(paid_from).filter(|key| is_unseen(*key))) {
-        if let Some(hold) =
-            look_up_former_hold(client, TransferId { wallet, key: key.clone() }).await?
-            && Label::of(&hold.transfer).is_some()
-            && !remaining(&hold).is_zero()
-        {
-            payer.hold = Some(hold.into());
-            return Ok(());
-        }
-    }
-    payer.other_holds =
-        others.into_iter().map(|key| TransferId { wallet, key: key.clone() }).collect();
-    Ok(())
 }
 
 /// Marks each row whose amount its payee last got from a payroll with `--key` where this one has a

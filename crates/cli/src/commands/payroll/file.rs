@@ -6,7 +6,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 use tollgate_ledger::{Amount, Asset, Key, Kind, Transfer, TransferId, WalletId, with_encoding};
 use tollgate_table::{self as table, Column, Table};
 
-use super::{Payer, Payroll, Row, State, keys, label::Label, totals::Totals};
+use super::{
+    Payer, Payroll, Row, State, keys,
+    label::{Label, digest},
+    totals::Totals,
+};
 use crate::exit::Declined;
 
 /// To ignore one of these, as other columns are, would pay something else than the file means.
@@ -67,7 +71,7 @@ impl Payroll {
             None => check_own_keys(&rows)?,
         };
         payers.values_mut().for_each(|payer| payer.asset = assets.remove(&payer.wallet));
-        Ok(Self { name, rows, payers, is_surveyed: false })
+        Ok(Self { name, rows, payers, ..Self::default() })
     }
 }
 
@@ -157,7 +161,7 @@ fn name_rows(rows: &mut [Row], name: &Key) -> BTreeMap<WalletId, Payer> {
         }
         let digest = (repeats.count() > 0).then(|| repeats.finalize());
         let wallet = rows[0].1.payer();
-        let label = Label::named(rows.iter().map(|(_, row)| &row.payment.id.key), digest);
+        let label = Label::named(&Vec::from_iter(rows.iter().map(|(_, row)| &**row)), digest);
         (wallet, Payer::new(wallet, name.clone(), label))
     };
     sorted.chunk_by_mut(|a, b| a.0.0 == b.0.0).map(of_payer).collect()
@@ -170,6 +174,7 @@ fn check_own_keys(rows: &[Row]) -> Result<BTreeMap<WalletId, Payer>> {
     if let Some([(id, first), (_, second)]) = ids.windows(2).find(|pair| pair[0].0 == pair[1].0) {
         bail!("rows {first} and {second} have the same payer and the same key, {}", id.key);
     }
+    let file = digest(rows.iter());
     let of_payer = |ids: &mut [(&TransferId, usize)]| {
         let TransferId { wallet, key: name } = ids[0].0.clone();
         let prefix = format!("{name}.hold");
@@ -184,7 +189,8 @@ fn check_own_keys(rows: &[Row]) -> Result<BTreeMap<WalletId, Payer>> {
             );
         }
         ids.sort_unstable_by_key(|(_, number)| *number);
-        let label = Label::keyed(&Vec::from_iter(ids.iter().map(|(id, _)| &id.key)));
+        let label =
+            Label::keyed(&Vec::from_iter(ids.iter().map(|(_, number)| &rows[number - 1])), file);
         Ok((wallet, Payer::new(wallet, name, label)))
     };
     ids.chunk_by_mut(|a, b| a.0.wallet == b.0.wallet).map(of_payer).collect()

@@ -10,12 +10,11 @@ use anyhow::{Context, Result};
 use tollgate_client::Client;
 use tollgate_ledger::{Amount, WalletId};
 
-use super::{Payer, Payroll, Row, Secured, for_each, payer::remaining};
+use super::{Payer, Payroll, Row, Secured, for_each};
 use crate::output::warn;
 
 impl Payroll {
-    /// Holds the sum of each payer's due rows. If it cannot, it leaves held only what a payroll that
-    /// has begun needs.
+    /// Holds the sum of each payer's due rows.
     pub(super) async fn secure(
         &mut self,
         client: &Client,
@@ -32,12 +31,7 @@ impl Payroll {
         // An earlier run may yet pay a due row from the hold of a payer that has none left.
         if !sums.is_empty() {
             for hold in self.payers.values().filter_map(Payer::active_hold) {
-                sums.entry(hold.transfer.id.wallet).or_insert(remaining(hold));
-            }
-        }
-        for payer in self.payers.values() {
-            if let Some((rest, _)) = payer.to_restore {
-                sums.entry(payer.wallet).or_insert(rest);
+                sums.entry(hold.transfer.id.wallet).or_default();
             }
         }
         // Every request is seen through, so that no hold is granted unnoticed.
@@ -46,7 +40,7 @@ impl Payroll {
             if failure.get().is_none() {
                 match payer.secure(client, sum, lifetime, quiet).await {
                     Ok(Secured::Held) => {}
-                    Ok(Secured::SurveyAgain) => secured.set(Secured::SurveyAgain),
+                    Ok(other) => secured.set(other),
                     Err(error) => _ = failure.set(error),
                 }
             }
@@ -58,32 +52,46 @@ impl Payroll {
         if secured.get() == Secured::Held {
             for_each("holding", payers, &secure).await?;
         }
-        let Some(failure) = failure.into_inner() else { return Ok(secured.get()) };
+        failure.into_inner().map_or(Ok(secured.get()), Err)
+    }
+
+    /// Ends its holds, so that a rival need not wait for them. What a payroll that has begun needs stays held.
+    pub(super) async fn step_aside(&mut self, client: &Client) -> Result<()> {
         self.release_unused(client).await;
-        Err(failure)
+        for_each("holding", self.payers.values_mut(), async |it| it.park(client).await).await
     }
 
     /// For a run that stops. If it has sent no row, it voids its holds that took over none.
     pub(super) async fn release_unused(&mut self, client: &Client) {
         if !self.rows.iter().any(Row::is_sent) {
-            self.release(client, Payer::has_first_hold).await;
+            let payers = self.payers.values_mut().filter(|it| it.has_first_hold());
+            release(payers, async |it| it.void(client).await).await;
         }
     }
 
-    /// Voids what is left of each hold that the next run does not need.
+    /// Voids what is left of each hold that neither the next run nor another file may need.
     pub(super) async fn release_finished(&mut self, client: &Client) {
         let unfinished = self.rows.iter().filter(|row| row.state.needs_hold());
         let kept = BTreeSet::from_iter(unfinished.map(Row::payer));
-        self.release(client, |payer| !payer.keeps_rest && !kept.contains(&payer.wallet)).await;
-        for hold in self.payers.values().filter(|it| it.keeps_rest).filter_map(Payer::active_hold) {
-            warn(format_args!("{} still holds money for another file's rows", hold.transfer.id));
-        }
+        release(self.payers.values_mut().filter(|it| !kept.contains(&it.wallet)), async |payer| {
+            if !payer.keeps_rest() {
+                return payer.void(client).await;
+            }
+            payer.park(client).await?;
+            if let Some(id) = payer.active_hold().map(|it| &it.transfer.id) {
+                warn(format_args!("{id} still holds money for another file's rows"));
+            }
+            Ok(())
+        })
+        .await;
     }
+}
 
-    async fn release(&mut self, client: &Client, is_released: impl Fn(&Payer) -> bool) {
-        let payers = self.payers.values_mut().filter(|payer| is_released(payer));
-        if let Err(error) = for_each("releasing", payers, async |it| it.void(client).await).await {
-            warn(format_args!("some money may stay held until its hold expires: {error:#}"));
-        }
+async fn release(
+    payers: impl Iterator<Item = &mut Payer>,
+    end: impl AsyncFn(&mut Payer) -> Result<()>,
+) {
+    if let Err(error) = for_each("releasing", payers, end).await {
+        warn(format_args!("some money may stay held until its hold expires: {error:#}"));
     }
 }

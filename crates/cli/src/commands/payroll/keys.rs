@@ -50,6 +50,11 @@ pub fn of_hold(name: &Key, nth: u32) -> Key {
     derive(name, &format!("hold{nth}"))
 }
 
+/// That of the hold which keeps the money of this one, once another run has parked it.
+pub fn of_parked(hold: &Key) -> Key {
+    derive(hold, "parked")
+}
+
 /// False if it is surely not the key of a hold under this `name`.
 pub fn may_be_hold_of(name: &Key, key: &Key) -> bool {
     match key.to_string().rsplit_once(".hold") {

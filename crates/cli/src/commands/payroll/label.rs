@@ -1,82 +1,89 @@
 //! The reference of a payroll's hold, which tells later runs what it was for.
 //!
-//! It is `payroll`, then perhaps ` DIGEST` or ` keys SAMPLE`, then ` run ` with a nonce and its [`Rows`],
-//! and perhaps ` with PAYER`. The holds of version 17 have only the digest.
+//! It is `payroll`, then perhaps ` DIGEST`, ` keys SAMPLE` or ` rest SAMPLE`, then ` run ` or ` was ` with
+//! a nonce and its [`Rows`], and perhaps ` with PAYER`. The holds of version 17 have only the digest.
 
 use std::{collections::HashSet, sync::LazyLock};
 
 use tollgate_client::new_key;
 use tollgate_ledger::{Key, Reference, Transfer, WalletId};
 
-/// With so many keys, of so many hexadecimal digits each, a label just fits a reference.
+use super::Row;
+
+/// With so many keys, of so many letters each, a label just fits a reference.
 const SAMPLE_MAX: usize = 8;
-/// The same if it names a payer.
-const SHORT_SAMPLE_MAX: usize = 6;
-const DIGITS: usize = 11;
-/// The digits of the nonce, and of each field of [`Rows`].
-const FIELD_DIGITS: usize = 6;
+const LETTERS: usize = 7;
+const NONCE_LETTERS: usize = 6;
+const COUNT_MAX: usize = 0xff_ffff;
 
 /// This run's nonce.
-static RUN: LazyLock<String> = LazyLock::new(|| fingerprint(&new_key())[..FIELD_DIGITS].into());
+static RUN: LazyLock<String> = LazyLock::new(|| fingerprint(&new_key())[..NONCE_LETTERS].into());
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Label {
     /// In a named payroll: the digest of the payer's rows that share a payee, if any do.
     pub repeats: Option<String>,
     /// With a `key` column: the fingerprints of some of the payer's keys.
-    sample: Option<String>,
+    sample: Vec<String>,
+    /// Whether the hold has money of several files. The sample and the count are then the longest one's.
+    is_mixed: bool,
     /// Differs from run to run, so that two never both take one hold for their own.
     run: String,
+    /// No run pays from a parked hold. It must take it over first.
+    pub is_parked: bool,
     rows: Option<Rows>,
     /// The next payer in the file's [ring](super::ring), if it has several.
-    next_payer: Option<WalletId>,
+    pub next_payer: Option<WalletId>,
 }
 
-/// The payer's rows in the run's file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Rows {
-    /// Of their keys, in any order.
+    /// The [`digest`] of the payer's rows in the run's file, and their number.
     digest: u32,
     count: u32,
+    /// That of a whole file which has every row that the money is for, or 0.
+    file: u32,
 }
 
 impl Rows {
-    fn of<'a>(keys: impl ExactSizeIterator<Item = &'a Key>) -> Self {
-        const MAX: u32 = (1 << (4 * FIELD_DIGITS)) - 1;
-        let count = keys.len().min(MAX as usize) as u32;
-        let number =
-            |key| u32::from_le_bytes(*hash(key).as_bytes().first_chunk().expect("it has 32"));
-        Self { count, digest: keys.map(number).fold(0, u32::wrapping_add) & MAX }
-    }
-
     fn parse(text: &str) -> Option<Self> {
-        let (digest, count) = text.split_at_checked(FIELD_DIGITS)?;
-        let number = |text| u32::from_str_radix(text, 16).ok();
-        Some(Self { digest: number(digest)?, count: number(count)? })
+        let number = |range| u32::from_str_radix(text.get(range)?, 16).ok();
+        Some(Self { digest: number(0..8)?, count: number(8..14)?, file: number(14..22)? })
     }
 }
 
+/// Why a run may pay from a hold's money, from the weakest reason to the best. Only the last two let it
+/// release any.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Claim {
+    /// All its due rows are among those of the hold.
+    Part,
+    /// It seems to have most of the hold's rows, as a correction has.
+    Most,
+    /// It is known to have all of them.
+    Whole,
+    Own,
+}
+
 impl Label {
-    pub fn named<'a>(
-        keys: impl ExactSizeIterator<Item = &'a Key>,
-        repeats: Option<blake3::Hash>,
-    ) -> Self {
-        let repeats = repeats.map(|it| it.to_hex()[..16].into());
+    pub(super) fn named(rows: &[&Row], repeats: Option<blake3::Hash>) -> Self {
+        let count = rows.len().min(COUNT_MAX) as u32;
         Self {
-            repeats,
-            sample: None,
+            repeats: repeats.map(|it| it.to_hex()[..16].into()),
             run: RUN.clone(),
-            rows: Some(Rows::of(keys)),
-            next_payer: None,
+            rows: Some(Rows { digest: digest(rows.iter().copied()), count, file: 0 }),
+            ..Self::default()
         }
     }
 
-    /// The sample is spread over the `keys`, and has the last, whose row is paid last.
-    pub fn keyed(keys: &[&Key]) -> Self {
-        let sample = keys.iter().rev().step_by(keys.len().div_ceil(SAMPLE_MAX));
+    /// The sample is spread over the `rows`, and has the last, which is paid last.
+    pub(super) fn keyed(rows: &[&Row], file: u32) -> Self {
+        let sample = rows.iter().rev().step_by(rows.len().div_ceil(SAMPLE_MAX));
+        let plain = Self::named(rows, None);
         Self {
-            sample: Some(sample.map(|key| fingerprint(key)).collect()),
-            ..Self::named(keys.iter().copied(), None)
+            sample: sample.map(|row| fingerprint(&row.payment.id.key)).collect(),
+            rows: plain.rows.map(|it| Rows { file, ..it }),
+            ..plain
         }
     }
 
@@ -84,83 +91,54 @@ impl Label {
     pub fn of(hold: &Transfer) -> Option<Self> {
         let text = hold.reference().filter(|_| hold.is_hold())?.as_str();
         let (text, next_payer) = text.split_once(" with ").unwrap_or((text, ""));
-        let (text, run) = text.split_once(" run ").unwrap_or((text, ""));
-        let (run, rows) = run.split_at_checked(FIELD_DIGITS).unwrap_or((run, ""));
+        let parked = text.split_once(" was ");
+        let (text, run) = parked.or(text.split_once(" run ")).unwrap_or((text, ""));
+        let (run, rows) = run.split_at_checked(NONCE_LETTERS).unwrap_or((run, ""));
         let is_digest = |it: &str| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit());
-        let (repeats, sample) = match Vec::from_iter(text.split(' '))[..] {
-            ["payroll"] => (None, None),
-            ["payroll", digest] if is_digest(digest) => (Some(digest.into()), None),
-            ["payroll", "keys", sample] => (None, Some(sample.into())),
+        let (repeats, sample, is_mixed) = match Vec::from_iter(text.split(' '))[..] {
+            ["payroll"] => (None, "", false),
+            ["payroll", digest] if is_digest(digest) => (Some(digest.into()), "", false),
+            ["payroll", word @ ("keys" | "rest"), sample] => (None, sample, word == "rest"),
             _ => return None,
         };
+        let sample = sample.as_bytes().chunks(LETTERS);
         Some(Self {
             repeats,
-            sample,
+            sample: sample.map(|it| String::from_utf8_lossy(it).into()).collect(),
+            is_mixed,
             run: run.into(),
+            is_parked: parked.is_some(),
             rows: Rows::parse(rows),
             next_payer: next_payer.parse().ok(),
         })
     }
 
     pub fn reference(&self) -> Reference {
-        let text = match (&self.sample, &self.repeats) {
-            (Some(sample), _) => format!("payroll keys {sample}"),
-            (None, Some(digest)) => format!("payroll {digest}"),
-            (None, None) => "payroll".into(),
+        let text = match &self.repeats {
+            _ if self.is_mixed => format!("payroll rest {}", self.sample.concat()),
+            _ if self.is_keyed() => format!("payroll keys {}", self.sample.concat()),
+            Some(digest) => format!("payroll {digest}"),
+            None => "payroll".into(),
         };
+        let verb = if self.is_parked { "was" } else { "run" };
         let next_payer = self.next_payer.map(|it| format!(" with {it}")).unwrap_or_default();
-        let rows = self.rows.map_or_else(String::new, |Rows { digest, count }| {
-            format!("{digest:0FIELD_DIGITS$x}{count:0FIELD_DIGITS$x}")
+        let rows = self.rows.map_or_else(String::new, |Rows { digest, count, file }| {
+            format!("{digest:08x}{count:06x}{file:08x}")
         });
-        format!("{text} run {}{rows}{next_payer}", self.run).parse().expect("it fits")
-    }
-
-    /// Those of the `labels` whose sample has any of these `keys`.
-    pub fn sampled_from<'a, 'k>(
-        labels: &'a [Self],
-        keys: impl Iterator<Item = &'k Key>,
-    ) -> Vec<&'a Self> {
-        let prints = HashSet::<_>::from_iter(
-            keys.take_while(|_| !labels.is_empty()).map(|it| fingerprint(it).into_bytes()),
-        );
-        let has_any =
-            |sample: &String| sample.as_bytes().chunks(DIGITS).any(|it| prints.contains(it));
-        labels.iter().filter(|it| it.sample.as_ref().is_some_and(has_any)).collect()
+        format!("{text} {verb} {}{rows}{next_payer}", self.run).parse().expect("it fits")
     }
 
     pub fn run(&self) -> &str {
         &self.run
     }
 
-    /// Whether the payer's rows are known to have other keys in the two files.
-    pub fn has_other_rows_than(&self, other: &Self) -> bool {
-        self.rows.zip(other.rows).is_some_and(|(ours, theirs)| ours.digest != theirs.digest)
-    }
-
-    pub fn next_payer(&self) -> Option<WalletId> {
-        self.next_payer
-    }
-
-    pub fn lead_to(&mut self, payer: WalletId) {
-        self.next_payer = Some(payer);
-        self.make_room();
-    }
-
-    /// Thins the sample evenly, and keeps both its ends.
-    fn make_room(&mut self) {
-        let Some(sample) = self.sample.as_mut().filter(|_| self.next_payer.is_some()) else {
-            return;
-        };
-        if sample.len() > SHORT_SAMPLE_MAX * DIGITS {
-            let last = sample.len() / DIGITS - 1;
-            let starts =
-                (0..SHORT_SAMPLE_MAX).map(|nth| nth * last / (SHORT_SAMPLE_MAX - 1) * DIGITS);
-            *sample = starts.filter_map(|start| sample.get(start..start + DIGITS)).collect();
-        }
+    /// Whether this run has made the hold in order to pay from it.
+    pub fn is_own(&self) -> bool {
+        self.run == *RUN && !self.is_parked
     }
 
     pub fn is_keyed(&self) -> bool {
-        self.sample.is_some()
+        !self.sample.is_empty()
     }
 
     /// Whether it is known to be that of a named payroll. Version 17 did not always say.
@@ -168,49 +146,90 @@ impl Label {
         !self.is_keyed() && (self.repeats.is_some() || !self.run.is_empty())
     }
 
-    /// How many of these keys its sample has.
-    pub fn count_among<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> usize {
-        let Some(sample) = &self.sample else { return 0 };
-        let sample = HashSet::<_>::from_iter(sample.as_bytes().chunks(DIGITS));
-        keys.filter(|key| sample.contains(fingerprint(key).as_bytes())).count()
+    /// Whether the payer's rows have the same keys and payees in the two files. Version 17 did not say.
+    pub fn has_rows_of(&self, other: &Self) -> Option<bool> {
+        Some(self.rows?.digest == other.rows?.digest)
     }
 
-    /// Whether a file with these keys seems to be an extract of its file, rather than a correction.
-    pub fn is_wider_than<'a>(&self, keys: impl ExactSizeIterator<Item = &'a Key>) -> bool {
-        let is_longer = self.rows.is_some_and(|it| 2 * keys.len() <= it.count as usize);
-        self.sample
-            .as_ref()
-            .is_some_and(|it| is_longer || 2 * self.count_among(keys) <= it.len() / DIGITS)
+    /// Whether the two files have the same keys and payees, whoever pays them.
+    pub fn has_file_of(&self, other: &Self) -> bool {
+        self.rows.zip(other.rows).is_some_and(|(a, b)| a.file == b.file && a.file != 0)
     }
 
-    /// Whether rows that the payer's `keys` lack seem to have gone to another payer of the `file`, which
-    /// is given as fingerprints.
-    pub fn has_lost_rows_to(&self, keys: &[&Key], file: &HashSet<String>) -> bool {
-        let (Some(sample), Some(rows)) = (&self.sample, self.rows) else { return false };
-        let is_in_file = |print| str::from_utf8(print).is_ok_and(|it| file.contains(it));
-        let in_file = sample.as_bytes().chunks(DIGITS).filter(|&it| is_in_file(it)).count();
-        in_file > self.count_among(keys.iter().copied())
-            && 2 * in_file > sample.len() / DIGITS
-            && 2 * file.len() > rows.count as usize
+    /// How many of these fingerprints its sample has.
+    pub fn count_among(&self, prints: &HashSet<String>) -> usize {
+        self.sample.iter().filter(|&it| prints.contains(it)).count()
     }
 
-    pub fn take_sample_of(&mut self, other: Self) {
-        if self.is_keyed() && other.is_keyed() {
-            self.sample = other.sample;
-            if let (Some(ours), Some(theirs)) = (&mut self.rows, other.rows) {
-                ours.count = theirs.count;
-            }
-            self.make_room();
+    /// False if its run surely has none of the keys with these fingerprints.
+    pub fn may_have_any(&self, prints: &HashSet<String>) -> bool {
+        self.is_mixed || self.count() != self.sample.len() || self.count_among(prints) > 0
+    }
+
+    fn count(&self) -> usize {
+        self.rows.map_or(0, |it| it.count as usize)
+    }
+
+    /// What a file with a `key` column may do with a `hold`, given the fingerprints of `all` its payer's
+    /// rows and of those that are `due`.
+    pub fn claim_on(
+        &self,
+        hold: &Self,
+        all: &HashSet<String>,
+        due: &HashSet<String>,
+    ) -> Option<Claim> {
+        let has_same_rows = self.has_rows_of(hold) == Some(true);
+        let has_most =
+            2 * self.count() > hold.count() && 2 * hold.count_among(all) > hold.sample.len();
+        if hold.is_own() {
+            Some(Claim::Own)
+        } else if hold.is_named() {
+            None
+        } else if self.has_file_of(hold) || has_same_rows && !hold.is_mixed {
+            Some(Claim::Whole)
+        } else if has_same_rows || has_most || !hold.is_keyed() {
+            Some(Claim::Most)
+        } else {
+            (!due.is_empty() && hold.count_among(due) == due.len()).then_some(Claim::Part)
+        }
+    }
+
+    /// That of a hold which takes over the `old` one, and so may have money for rows that this file lacks.
+    pub fn after(&self, old: &Self, claim: Claim) -> Self {
+        if !self.is_keyed() || self.has_rows_of(old) == Some(true) && !old.is_mixed {
+            return self.clone();
+        }
+        let longest = if claim == Claim::Part || old.count() > self.count() { old } else { self };
+        let file = old.rows.filter(|_| claim != Claim::Most).map_or(0, |it| it.file);
+        Self {
+            sample: longest.sample.clone(),
+            is_mixed: true,
+            rows: self.rows.map(|it| Rows { count: longest.count() as u32, file, ..it }),
+            ..self.clone()
         }
     }
 }
 
-pub fn fingerprint(key: &Key) -> String {
-    hash(key).to_hex()[..DIGITS].into()
+/// Of the rows' keys and payees, in any order.
+pub(super) fn digest<'a>(rows: impl Iterator<Item = &'a Row>) -> u32 {
+    let number = |row: &Row| {
+        let hash = blake3::hash(format!("{} {}", row.payment.id.key, row.payee()).as_bytes());
+        u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"))
+    };
+    rows.map(number).fold(0, u32::wrapping_add)
 }
 
-fn hash(key: &Key) -> blake3::Hash {
-    blake3::hash(key.to_string().as_bytes())
+pub(super) fn fingerprints<'a>(rows: impl Iterator<Item = &'a Row>) -> HashSet<String> {
+    rows.map(|row| fingerprint(&row.payment.id.key)).collect()
+}
+
+fn fingerprint(key: &Key) -> String {
+    const ALPHABET: &[u8; 64] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz-_";
+    let hash = blake3::hash(key.to_string().as_bytes());
+    hash.as_bytes()[..LETTERS]
+        .iter()
+        .map(|&it| char::from(ALPHABET[usize::from(it % 64)]))
+        .collect()
 }
 
 #[cfg(test)]
@@ -222,13 +241,18 @@ mod tests {
 
     #[test]
     fn the_longest_label_fits_a_reference_and_is_read_back() {
-        let keys = [(); SAMPLE_MAX].map(|()| new_key());
-        let mut label = Label::keyed(&keys.each_ref());
-        label.lead_to(WalletId::new(u64::MAX).unwrap());
-        label.take_sample_of(Label::keyed(&keys.each_ref()));
-        let hold = authorization("1:a".parse().unwrap(), Amount(1), Default::default());
-        assert_eq!(Label::of(&hold.with_reference(Some(label.reference()))).unwrap(), label);
-        assert_eq!(label.count_among(keys.iter()), SHORT_SAMPLE_MAX);
-        assert_eq!(label.count_among(keys.last().into_iter()), 1);
+        for flag in [false, true] {
+            let label = Label {
+                repeats: None,
+                sample: [(); SAMPLE_MAX].map(|()| fingerprint(&new_key())).into(),
+                is_mixed: flag,
+                run: RUN.clone(),
+                is_parked: flag,
+                rows: Some(Rows { digest: u32::MAX, count: COUNT_MAX as u32, file: 1 }),
+                next_payer: WalletId::new(u64::MAX),
+            };
+            let hold = authorization("1:a".parse().unwrap(), Amount(1), Default::default());
+            assert_eq!(Label::of(&hold.with_reference(Some(label.reference()))).unwrap(), label);
+        }
     }
 }

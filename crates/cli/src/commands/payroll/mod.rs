@@ -8,17 +8,21 @@
 //! So at most one of them ever pays, however many runs there are, and even if they overlap.
 //!
 //! Each run pays from a hold of its own, which takes over that of the run before in one step (`payer`).
-//! So the money is never free in between, and no run takes another's payment for its own.
-//! Runs with different kinds of key share no keys or holds, and take turns instead (`rivals`).
+//! That hold never shrinks, and only a file that is known to have all its rows releases it (`claims`).
+//! No row is paid while any other hold could pay it under another ID (`rivals`).
 //! Each payer's holds name another, so a run finds the payers that have left the file (`ring`).
 
 mod ambiguity;
+mod claims;
 mod file;
 mod history;
 mod holds;
 mod keys;
 mod label;
+mod old_holds;
+mod parking;
 mod pay;
+mod payees;
 mod payer;
 mod recent;
 mod report;
@@ -29,7 +33,7 @@ mod totals;
 mod tries;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     time::{Duration, Instant},
 };
 
@@ -42,6 +46,7 @@ use tollgate_ledger::{Key, Reason, Status, Tier, Transfer, TransferId, WalletId}
 use self::{
     payer::{Payer, Secured},
     report::Progress,
+    rivals::Watch,
 };
 use crate::{
     exit::{self, Exit},
@@ -52,9 +57,12 @@ use crate::{
 const WINDOW: usize = 4_096;
 /// How often a run starts over with no more rows paid, before it gives up.
 const RESTARTS_MAX: u32 = 8;
+/// How often it lets other payrolls finish first, which does not count as starting over.
+const TURNS_MAX: u32 = 64;
 /// Another run is taken to have ended once its hold has not changed for so long.
 const QUIET: Duration = Duration::from_secs(2);
 
+#[derive(Default)]
 pub struct Payroll {
     /// None if each row has its own key.
     name: Option<Key>,
@@ -63,6 +71,13 @@ pub struct Payroll {
     payers: BTreeMap<WalletId, Payer>,
     /// Whether the ledger has told what became of every row. Until then no sum is known.
     is_surveyed: bool,
+    /// One for each wallet that the last survey has read.
+    watches: Vec<Watch>,
+    /// Payers of the runs that have overlapped with this one, and of those that may have ended its holds.
+    neighbours: HashSet<WalletId>,
+    overtakers: HashSet<WalletId>,
+    /// Idle holds that stop nothing: those of version 17, and any that the user has overruled.
+    abandoned: HashSet<TransferId>,
 }
 
 struct Row {
@@ -115,6 +130,9 @@ impl Payroll {
     pub async fn run(mut self, client: &Client, terms: Terms, format: Format) -> Result<Exit> {
         self.form_ring();
         let result = self.settle(client, &terms).await;
+        if result.is_err() || self.rows.iter().any(|row| row.is_due() || row.stops_all()) {
+            self.release_unused(client).await;
+        }
         let exit = self.report(format, result.is_ok());
         let Err(error) = result else { return Ok(exit) };
         if !self.rows.iter().any(Row::is_sent) {
@@ -129,11 +147,10 @@ impl Payroll {
 
     /// Goes on under new holds if one has ended early, for as long as more rows get paid.
     async fn settle(&mut self, client: &Client, terms: &Terms) -> Result<()> {
-        let (mut paid_before, mut restarts) = (0, 0);
+        let (mut paid_before, mut restarts, mut turns) = (0, 0, 0);
         loop {
             let began = Instant::now();
             if !self.survey(client, terms).await? {
-                self.release_unused(client).await;
                 return Ok(());
             }
             let paid = self.rows.iter().filter(|row| row.is_paid()).count();
@@ -144,16 +161,24 @@ impl Payroll {
             }
             // Another run pays nothing while it surveys, which takes it about as long as it took this one.
             let quiet = QUIET + 2 * began.elapsed();
-            if self.secure(client, terms.hold_for, quiet).await? == Secured::Held
-                && self.record_ring(client).await? == Secured::Held
-                && (terms.pays_ambiguous
-                    || self.await_rivals(client, quiet).await? == Secured::Held)
-            {
-                self.pay(client, terms.tier).await?;
-                if !self.resume() {
-                    self.release_finished(client).await;
-                    return Ok(());
+            let mut secured = self.secure(client, terms.hold_for, quiet).await?;
+            if secured == Secured::Held {
+                secured = self.record_ring(client).await?;
+            }
+            if secured == Secured::Held {
+                secured = self.await_rivals(client, terms, quiet).await?;
+            }
+            match secured {
+                Secured::Held => {
+                    self.pay(client, terms.tier).await?;
+                    if !self.resume() {
+                        self.release_finished(client).await;
+                        return Ok(());
+                    }
+                    self.note_overtakers(client).await?;
                 }
+                Secured::NextTurn if turns < TURNS_MAX => (turns, restarts) = (turns + 1, 0),
+                Secured::NextTurn | Secured::SurveyAgain => {}
             }
         }
         warn("another run of this payroll is under way, or its holds keep ending early");

@@ -6,20 +6,19 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use tollgate_client::{Client, Outcome, authorization};
 use tollgate_ledger::{Amount, Hold, HoldEnd, Key, Kind, Reason, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
-    Row,
     file::NamedAsset,
     keys,
-    label::Label,
+    label::{Claim, Label},
+    parking::{Parked, park},
     patiently,
     recent::Recent,
-    rivals::Rivals,
-    survey::{is_undated, look_up},
+    survey::{is_undated, look_up, refusal, without_effect},
 };
 use crate::exit::Declined;
 
@@ -29,26 +28,30 @@ pub struct Payer {
     pub wallet: WalletId,
     /// What its holds are named after.
     name: Key,
-    /// That of this run's holds.
+    /// That of this run's holds, unless they have another file's money too.
     pub label: Label,
     /// The other payers that its holds name.
     pub leads_to: HashSet<WalletId>,
     /// The runs that have named them.
     pub runs: HashSet<String>,
+    /// The payers that its other holds name, if those may be this payroll's.
+    pub may_lead_to: HashSet<WalletId>,
     pub asset: Option<NamedAsset>,
     /// Whether a retention refuses new holds under its name.
     pub is_undated: bool,
     /// Whether it is no longer in the file.
     pub has_left: bool,
-    /// What its due rows need beyond a wider file's hold.
-    extra: Amount,
-    /// The rest of another file's hold that version 17 could not take over, until it is held again.
-    pub to_restore: Option<(Amount, Duration)>,
     /// How many holds all runs have asked for under that name.
     asked: u32,
-    /// The last that was granted, as it was last seen.
+    /// Those that were granted, until the survey has chosen among them.
+    pub series: Vec<Outcome>,
+    /// The one that it pays from or takes over, as it was last seen.
     pub hold: Option<Box<Outcome>>,
-    /// When the first was granted, and what each has paid.
+    /// What it may do with the money that it has taken over, or is about to.
+    pub claim: Claim,
+    /// When the payroll's first known hold was granted, under any name.
+    pub began_at_ms: Option<u64>,
+    /// When the first of the series was granted, and what each has paid.
     pub granted_at_ms: Option<u64>,
     pub captured: HashMap<Key, Amount>,
     /// Whether any of them has expired.
@@ -56,12 +59,9 @@ pub struct Payer {
     /// Whether an earlier run had left money held.
     has_inherited: bool,
     /// From the first survey on, the active hold that this run has last seen to be at rest, if any.
-    at_rest: Option<Option<Key>>,
-    /// Whether its hold may be for rows that this file lacks: it was a later run's, or a wider file's.
-    pub keeps_rest: bool,
+    pub at_rest: Option<Option<Key>>,
     /// The active holds of what seem to be its other payrolls.
     pub other_holds: Vec<TransferId>,
-    pub rivals: Rivals,
     /// Set once the rest of its rows would only fail as the last one did.
     pub is_halted: Cell<bool>,
 }
@@ -71,6 +71,15 @@ pub enum Secured {
     Held,
     /// Another run may have paid rows since the survey.
     SurveyAgain,
+    /// The same, and that run has paid all that it held.
+    NextTurn,
+}
+
+enum Asked {
+    Granted,
+    Rejected(Reason),
+    /// Another run has used this key first.
+    Taken(TransferId),
 }
 
 impl Payer {
@@ -84,8 +93,10 @@ impl Payer {
             asset: None,
             is_undated: false,
             has_left: false,
-            extra: Amount::ZERO,
-            to_restore: None,
+            may_lead_to: HashSet::new(),
+            series: Vec::new(),
+            claim: Claim::Own,
+            began_at_ms: None,
             asked: 0,
             hold: None,
             granted_at_ms: None,
@@ -93,9 +104,7 @@ impl Payer {
             has_expired: false,
             has_inherited: false,
             at_rest: None,
-            keeps_rest: false,
             other_holds: Vec::new(),
-            rivals: Rivals::default(),
             is_halted: Cell::new(false),
         }
     }
@@ -108,10 +117,18 @@ impl Payer {
         self.hold.as_deref().filter(|hold| !remaining(hold).is_zero())
     }
 
+    pub fn active_label(&self) -> Option<Label> {
+        Label::of(&self.active_hold()?.transfer)
+    }
+
     /// Whether its hold is this run's, and has taken over none of another's.
     pub fn has_first_hold(&self) -> bool {
-        let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
-        !self.has_inherited && label.as_ref() == Some(&self.label)
+        !self.has_inherited && self.active_label().is_some_and(|it| it.is_own())
+    }
+
+    /// Whether its hold may be for rows that this file lacks.
+    pub fn keeps_rest(&self) -> bool {
+        self.claim < Claim::Whole
     }
 
     fn hold_id(&self, number: u32) -> TransferId {
@@ -123,7 +140,7 @@ impl Payer {
     }
 
     pub async fn find_holds(&mut self, client: &Client) -> Result<()> {
-        self.hold = None;
+        self.series.clear();
         for number in 1.. {
             let hold = match look_up(client, self.hold_id(number)).await {
                 Err(error) if is_undated(&error) => {
@@ -138,10 +155,8 @@ impl Payer {
                 None => break,
             };
             self.asked = self.asked.max(number);
-            self.note_label_of(&hold.transfer);
-            let (Some(state), Some(label), Kind::Hold { expires_in_ms }) =
-                (&hold.hold, Label::of(&hold.transfer), hold.transfer.kind)
-            else {
+            self.note_hold(&hold);
+            let (Some(state), Some(label)) = (&hold.hold, Label::of(&hold.transfer)) else {
                 continue;
             };
             let captured = hold.transfer.amount - state.remaining - state.released;
@@ -153,26 +168,24 @@ impl Payer {
                     self.wallet, self.name
                 )));
             }
-            self.granted_at_ms.get_or_insert(state.expires_at_ms.saturating_sub(expires_in_ms));
+            self.granted_at_ms = self.granted_at_ms.or(granted_at_ms(&hold));
             self.captured.insert(hold.transfer.id.key.clone(), captured);
             self.has_expired |= state.end == Some(HoldEnd::Expired);
-            // An extract may have a hold in the same series.
-            let is_own = |it: &Outcome| {
-                Label::of(&it.transfer).is_some_and(|it| !it.has_other_rows_than(&self.label))
-            };
-            if self.active_hold().is_none_or(|it| !state.remaining.is_zero() && !is_own(it)) {
-                self.hold = Some(hold.into());
-            }
+            self.series.push(hold);
         }
+        self.hold = self.series.iter().rfind(|it| !remaining(it).is_zero()).cloned().map(Box::new);
         Ok(())
     }
 
-    pub fn note_label_of(&mut self, hold: &Transfer) {
-        Label::of(hold).inspect(|it| self.note_label(it));
+    /// This hold is one of the payroll's.
+    pub fn note_hold(&mut self, hold: &Outcome) {
+        let Some(label) = Label::of(&hold.transfer) else { return };
+        self.note_label(&label);
+        self.began_at_ms = self.began_at_ms.into_iter().chain(granted_at_ms(hold)).min();
     }
 
     pub fn note_label(&mut self, label: &Label) {
-        if let Some(next) = label.next_payer() {
+        if let Some(next) = label.next_payer {
             self.leads_to.insert(next);
             self.runs.insert(label.run().into());
         }
@@ -192,55 +205,15 @@ impl Payer {
         last.inspect(|&number| self.asked = number).is_some()
     }
 
-    /// Whether its rows may differ from those of its last hold.
-    pub fn may_have_changed(&self) -> bool {
-        let label = self.hold.as_ref().and_then(|hold| Label::of(&hold.transfer));
-        label.is_none_or(|it| it.run() == self.label.run() || it.has_other_rows_than(&self.label))
-    }
-
-    /// Ends a survey of its `rows`. `changed` has the keys' fingerprints of all payers that may have changed.
-    pub(super) fn note_whose_hold(&mut self, rows: &[&mut Row], changed: &HashSet<String>) {
-        let keys = Vec::from_iter(rows.iter().map(|row| &row.payment.id.key));
-        let is_wider = |label: &Label| {
-            label.is_wider_than(keys.iter().copied()) && !label.has_lost_rows_to(&keys, changed)
-        };
-        let due = rows.iter().filter(|row| row.is_due()).map(|row| &row.payment.id.key);
-        self.extra = Amount::ZERO;
-        // A wider file's money pays only rows that are known to be that file's.
-        if let Some(hold) = self.active_hold()
-            && let Some(label) = Label::of(&hold.transfer).filter(|it| *it != self.label)
-            && is_wider(&label)
-            && label.count_among(due.clone()) < due.count()
-        {
-            if self.label.next_payer().is_some() {
-                // That hold must end, since its other rows may have moved to another payer.
-                let amounts =
-                    rows.iter().filter(|row| row.is_due()).map(|row| row.payment.amount.0);
-                self.extra = Amount(amounts.fold(0, u64::saturating_add));
-            } else {
-                self.other_holds.push(hold.transfer.id.clone());
-                self.hold = None;
-            }
-        }
-        self.at_rest.get_or_insert(self.active_key());
-        let label = self.active_hold().and_then(|hold| Label::of(&hold.transfer));
-        if let Some(label) = label.filter(|it| *it != self.label)
-            && (self.has_new_hold() || is_wider(&label))
-        {
-            self.keeps_rest = true;
-            self.label.take_sample_of(label);
-        }
-    }
-
-    fn active_key(&self) -> Option<Key> {
+    pub fn active_key(&self) -> Option<Key> {
         self.active_hold().map(|hold| hold.transfer.id.key.clone())
     }
 
-    fn has_new_hold(&self) -> bool {
+    pub fn has_new_hold(&self) -> bool {
         self.at_rest != Some(self.active_key())
     }
 
-    /// Gets this run a hold of its own on `sum`. If that fails, an earlier hold stays as it is.
+    /// Gets this run a hold of its own on at least `sum`. If that fails, an earlier hold's money stays held.
     pub async fn secure(
         &mut self,
         client: &Client,
@@ -248,92 +221,130 @@ impl Payer {
         lifetime: Duration,
         quiet: Duration,
     ) -> Result<Secured> {
-        let (id, reference) = (self.next_hold_id(), Some(self.label.reference()));
-        let ask = |sum, lifetime| authorization(id, sum, lifetime).with_reference(reference);
-        let (mut is_enough, mut may_share, mut if_granted) = (false, false, Secured::Held);
-        let seen = self.active_hold().map_or(Amount::ZERO, remaining);
-        let request = if let Some(old) = self.active_hold() {
-            let label = Label::of(&old.transfer).expect("it is a payroll's");
-            let (old, time_left) = (old.transfer.id.clone(), time_left(old));
-            is_enough = seen >= sum && self.extra.is_zero();
-            may_share = !label.has_other_rows_than(&self.label)
-                || self.keeps_rest && label.is_keyed() && self.label.next_payer().is_none();
-            if label == self.label && is_enough {
-                return Ok(Secured::Held);
-            } else if label != self.label && self.has_new_hold() {
-                self.at_rest = Some(self.active_key());
-                return await_other_run(client, old, quiet).await;
-            }
-            // Until the takeover, rows of the other file can still be paid under this one's keys.
-            if label.repeats != self.label.repeats {
-                if_granted = Secured::SurveyAgain;
-            }
-            self.has_inherited |= label != self.label;
-            let request = match self.keeps_rest {
-                true => ask(
-                    sum.max(Amount(seen.0.saturating_add(self.extra.0))),
-                    lifetime.max(time_left),
-                ),
-                false => ask(sum, lifetime),
+        let (Some(old), Some(label)) = (self.active_hold().cloned(), self.active_label()) else {
+            return match self.ask(client, self.request(sum, lifetime, &self.label)).await? {
+                Asked::Granted => Ok(Secured::Held),
+                Asked::Taken(id) => await_other_run(client, id, quiet).await,
+                Asked::Rejected(reason) => Err(self.declined(sum, reason)),
             };
-            request.taking_over(old.key, !is_enough)
-        } else if let Some((rest, time_left)) = self.to_restore.take() {
-            ask(sum.max(rest), lifetime.max(time_left))
-        } else {
-            ask(sum, lifetime)
         };
-        let old = request.takeover().map(|it| it.hold);
-        let hold = match patiently(client, async || client.authorize(request.clone()).await).await {
-            Ok(hold) => hold,
-            Err(error) => match error.refusal() {
-                Some(Refusal::Conflict) => return await_other_run(client, request.id, quiet).await,
+        let (id, seen) = (old.transfer.id.clone(), remaining(&old));
+        if label.is_own() && seen >= sum {
+            return Ok(Secured::Held);
+        } else if !label.is_own() && !label.is_parked && self.has_new_hold() {
+            self.at_rest = Some(self.active_key());
+            return await_other_run(client, id, quiet).await;
+        }
+        self.has_inherited |= !label.is_own();
+        // Until the takeover, rows of the other file can still be paid under this one's keys.
+        let has_same_repeats = label.repeats == self.label.repeats;
+        let lifetime = if self.keeps_rest() { lifetime.max(time_left(&old)) } else { lifetime };
+        let request = self.request(sum.max(seen), lifetime, &self.label.after(&label, self.claim));
+        let asked =
+            match self.ask(client, request.clone().taking_over(id.key.clone(), sum > seen)).await {
                 // Until version 18 is active, runs of one file share a hold. Only a void stops another file's.
-                Some(Refusal::Invalid(_))
-                    if may_share && is_enough && if_granted == Secured::Held =>
-                {
-                    return Ok(Secured::Held);
+                Err(error) if matches!(refusal(&error), Some(Refusal::Invalid(_))) => {
+                    if seen >= sum && has_same_repeats && self.may_share(&label) {
+                        return Ok(Secured::Held);
+                    }
+                    self.void_and_ask(client, request, &label).await?
                 }
-                Some(Refusal::Invalid(_)) if old.is_some() => {
-                    self.void(client).await?;
-                    let kept =
-                        self.hold.as_deref().filter(|_| self.keeps_rest && self.label.is_keyed());
-                    self.to_restore = kept
-                        .and_then(|it| Some((it.hold.as_ref()?.released, time_left(it))))
-                        .filter(|(rest, _)| !rest.is_zero());
-                    return Ok(Secured::SurveyAgain);
-                }
-                _ => return Err(error).context(self.cannot_hold(sum)),
-            },
+                asked => asked?,
+            };
+        let state = look_up(client, id.clone()).await?.and_then(|it| it.hold);
+        let has_paid_since = state.is_none_or(|it| it.remaining + it.released != seen);
+        match asked {
+            Asked::Granted if has_same_repeats && !has_paid_since => Ok(Secured::Held),
+            Asked::Taken(id) => await_other_run(client, id, quiet).await,
+            Asked::Rejected(reason) if has_paid_since || reason == Reason::ExceedsHold => {
+                await_other_run(client, id, quiet).await
+            }
+            Asked::Granted | Asked::Rejected(Reason::HoldNotActive) => Ok(Secured::SurveyAgain),
+            Asked::Rejected(reason) => Err(self.declined(sum, reason)),
+        }
+    }
+
+    /// Whether the run of the hold with this `label` can pay none of this file's rows under another ID.
+    fn may_share(&self, label: &Label) -> bool {
+        let is_alone = label.is_keyed() && self.label.is_keyed() && self.label.next_payer.is_none();
+        match label.has_rows_of(&self.label) {
+            Some(true) => label.next_payer == self.label.next_payer,
+            Some(false) => is_alone && self.claim == Claim::Part,
+            None => true,
+        }
+    }
+
+    /// What version 17 has in place of a takeover. The money is free in between, and is held again under
+    /// its old `label` if the `request` is rejected.
+    async fn void_and_ask(
+        &mut self,
+        client: &Client,
+        request: Transfer,
+        label: &Label,
+    ) -> Result<Asked> {
+        let balance = patiently(client, async || client.balance(self.wallet).await).await;
+        let seen = self.active_hold().map_or(Amount::ZERO, remaining);
+        match balance.map_err(without_effect)? {
+            Some(it) if it.frozen => return Ok(Asked::Rejected(Reason::PayerFrozen)),
+            Some(it) if it.r#final - it.held < request.amount - seen => {
+                return Ok(Asked::Rejected(Reason::InsufficientFunds));
+            }
+            _ => self.void(client).await?,
+        }
+        let rest =
+            self.hold.as_deref().and_then(|it| Some((it.hold.as_ref()?.released, time_left(it))));
+        let asked = self.ask(client, request).await?;
+        if let (Asked::Rejected(_), Some((rest, time_left))) = (&asked, rest)
+            && !rest.is_zero()
+            && time_left.as_millis() > 0
+        {
+            self.ask(client, self.request(rest, time_left, label)).await?;
+        }
+        Ok(asked)
+    }
+
+    fn request(&self, sum: Amount, lifetime: Duration, label: &Label) -> Transfer {
+        authorization(self.next_hold_id(), sum, lifetime).with_reference(Some(label.reference()))
+    }
+
+    async fn ask(&mut self, client: &Client, request: Transfer) -> Result<Asked> {
+        let hold = match patiently(client, async || client.authorize(request.clone()).await).await {
+            Err(error) if error.refusal() == Some(&Refusal::Conflict) => {
+                return Ok(Asked::Taken(request.id));
+            }
+            hold => hold.with_context(|| self.cannot_hold(request.amount))?,
         };
         self.asked += 1;
-        self.note_label_of(&request);
-        let reason = hold.status.reason();
-        if reason.is_none() {
-            self.hold = Some(hold.into());
+        if let Some(reason) = hold.status.reason() {
+            return Ok(Asked::Rejected(reason));
         }
-        let mut has_paid_since = false;
-        if let Some(old) = &old {
-            let state = look_up(client, old.clone()).await?.and_then(|it| it.hold);
-            has_paid_since = state.is_none_or(|it| it.remaining + it.released != seen);
+        self.hold = Some(hold.into());
+        Ok(Asked::Granted)
+    }
+
+    fn declined(&self, sum: Amount, reason: Reason) -> anyhow::Error {
+        let mut why = format!("{}: {}", self.cannot_hold(sum), reason.name());
+        for id in &self.other_holds {
+            why += &format!(". An unfinished payroll holds money under {id}");
         }
-        match (reason, old) {
-            (None, _) => Ok(if has_paid_since { Secured::SurveyAgain } else { if_granted }),
-            (Some(reason), Some(old)) if has_paid_since || reason == Reason::ExceedsHold => {
-                await_other_run(client, old, quiet).await
-            }
-            (Some(Reason::HoldNotActive), _) => Ok(Secured::SurveyAgain),
-            (Some(reason), _) => {
-                let mut why = format!("{}: {}", self.cannot_hold(sum), reason.name());
-                for id in &self.other_holds {
-                    why += &format!(". An unfinished payroll holds money under {id}");
-                }
-                bail!(Declined(why))
-            }
-        }
+        anyhow!(Declined(why))
     }
 
     fn cannot_hold(&self, sum: Amount) -> String {
         format!("wallet {} cannot hold the {sum} that its unpaid rows need", self.wallet)
+    }
+
+    /// Parks what is left of this run's hold.
+    pub async fn park(&mut self, client: &Client) -> Result<()> {
+        let Some(hold) = self.active_hold() else { return Ok(()) };
+        self.hold = look_up(client, hold.transfer.id.clone()).await?.map(Box::new);
+        if let Some(hold) = self.active_hold()
+            && self.active_label().is_some_and(|it| it.is_own())
+            && let Parked::As(new) = park(client, hold, self.next_hold_id().key).await?
+        {
+            self.hold = Some(new);
+        }
+        Ok(())
     }
 
     pub async fn void(&mut self, client: &Client) -> Result<()> {
@@ -347,6 +358,11 @@ impl Payer {
 
 pub fn remaining(hold: &Outcome) -> Amount {
     hold.hold.as_ref().map_or(Amount::ZERO, |it| it.remaining)
+}
+
+fn granted_at_ms(hold: &Outcome) -> Option<u64> {
+    let Kind::Hold { expires_in_ms } = hold.transfer.kind else { return None };
+    Some(hold.hold.as_ref()?.expires_at_ms.saturating_sub(expires_in_ms))
 }
 
 fn time_left(hold: &Outcome) -> Duration {

@@ -11,11 +11,17 @@ use tollgate_client::{Client, Error};
 use tollgate_ledger::{Fact, Key, Period, Step, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Order, Refusal, Statement, StatementQuery};
 
-use super::{history::EVENTS_PER_ROW_MAX, label::Label, patiently, survey::without_effect};
+use super::{
+    history::EVENTS_PER_ROW_MAX,
+    label::Label,
+    old_holds::active_holds,
+    patiently,
+    survey::{refusal, without_effect},
+};
 use crate::output::note;
 
 /// How many of a payer's events are always read, besides some for each row.
-const LATEST_EVENTS: usize = 250_000;
+pub const LATEST_EVENTS: usize = 250_000;
 /// How many payees' histories are read at once.
 const PAYEES_AT_ONCE: usize = 4;
 
@@ -29,8 +35,8 @@ pub struct Recent {
     /// The holds of payrolls, and those of them that are active, newest first.
     pub labels: HashMap<Key, Label>,
     pub active: Vec<Key>,
-    /// The labels that name another payer, even of holds that were not granted.
-    pub links: Vec<Label>,
+    /// Every hold that a payroll has asked for, even if it was not granted, newest first.
+    pub asked: Vec<(Key, Label)>,
     /// The number of the latest event that was read.
     pub last_event: u64,
     /// Those whose refund or release has been read, but not yet their beginning.
@@ -38,7 +44,7 @@ pub struct Recent {
 }
 
 impl Recent {
-    /// Reads the payer's latest events. With `seeks_all` it finds every older payment too.
+    /// Reads the payer's latest events. With `seeks_all` it finds every older payment and active hold too.
     pub async fn read(
         client: &Client,
         payer: WalletId,
@@ -54,6 +60,12 @@ impl Recent {
         note(format_args!(
             "searching the older payments of wallet {payer}, which --pay-ambiguous skips"
         ));
+        for (key, label) in active_holds(client, payer).await? {
+            if latest.labels.insert(key.clone(), label.clone()).is_none() {
+                latest.active.push(key.clone());
+                latest.asked.push((key, label));
+            }
+        }
         // A payment is in the histories of both its sides, and either may have billions of events.
         let mut all = latest.clone();
         let payers_side = async {
@@ -70,6 +82,18 @@ impl Recent {
         }
     }
 
+    /// The same for a wallet outside the file. None if the token cannot read it.
+    pub async fn read_if_allowed(
+        client: &Client,
+        wallet: WalletId,
+        sought: &Sought,
+    ) -> Result<Option<Self>> {
+        match Self::read(client, wallet, sought, 0, !sought.is_empty()).await {
+            Err(error) if matches!(refusal(&error), Some(Refusal::OutOfRange(_))) => Ok(None),
+            recent => recent.map(Some),
+        }
+    }
+
     /// Reads about so many more of the payer's events. Says whether they were the last.
     async fn read_on(
         &mut self,
@@ -79,12 +103,8 @@ impl Recent {
         mut events_left: usize,
     ) -> Result<bool> {
         while events_left > 0 {
-            let page = match pages.try_next().await {
-                Ok(Some(page)) => page,
-                Ok(None) => return Ok(true),
-                // The payer was never opened, which the request for its hold will tell.
-                Err(error) if error.refusal() == Some(&Refusal::NotFound) => return Ok(true),
-                Err(error) => return Err(without_effect(error).into()),
+            let Some(page) = pages.try_next().await.map_err(without_effect)? else {
+                return Ok(true);
             };
             events_left = events_left.saturating_sub(page.lines.len());
             for line in page.lines {
@@ -94,14 +114,17 @@ impl Recent {
                     continue;
                 }
                 let (key, label) = (transfer.id.key.clone(), Label::of(&transfer));
-                self.links.extend(label.clone().filter(|it| it.next_payer().is_some()));
+                if !matches!(step, Step::Released(_)) {
+                    self.asked.extend(label.clone().map(|it| (key.clone(), it)));
+                }
                 match step {
                     Step::Refunded(_) | Step::Released(_) => _ = self.ended.insert(key),
                     Step::Completed | Step::Debited(_) | Step::Held(_) => {
                         let stands = !self.ended.remove(&key);
                         if let Some(label) = label {
-                            self.active.extend(stands.then(|| key.clone()));
-                            self.labels.insert(key, label);
+                            if self.labels.insert(key.clone(), label).is_none() && stands {
+                                self.active.push(key);
+                            }
                         } else if stands && is_sought(&transfer, sought) {
                             self.payments.push(transfer);
                         }
@@ -159,10 +182,20 @@ impl Recent {
     }
 }
 
-/// A wallet's events, newest first. They end early if the shard forgets the rest meanwhile.
+/// A wallet's events, newest first, if it was ever opened. They end early if the shard forgets the rest
+/// meanwhile.
 pub fn history(client: &Client, wallet: WalletId) -> impl Stream<Item = Result<Statement, Error>> {
-    let all = Period { from_ms: None, to_ms: None };
-    until_forgotten(client.statement_pages(StatementQuery::new(wallet, all, Order::Newest)))
+    history_by(client, wallet, u16::MAX)
+}
+
+/// The same in pages of at most `limit` events.
+pub fn history_by(
+    client: &Client,
+    wallet: WalletId,
+    limit: u16,
+) -> impl Stream<Item = Result<Statement, Error>> {
+    let all = StatementQuery::new(wallet, Period { from_ms: None, to_ms: None }, Order::Newest);
+    until_forgotten(client.statement_pages(StatementQuery { limit, ..all }))
 }
 
 fn until_forgotten<T>(
@@ -172,7 +205,7 @@ fn until_forgotten<T>(
         let refusal = page.as_ref().err().and_then(Error::refusal);
         std::future::ready(!matches!(
             refusal,
-            Some(Refusal::Forgotten(..) | Refusal::ForgottenTime)
+            Some(Refusal::Forgotten(..) | Refusal::ForgottenTime | Refusal::NotFound)
         ))
     })
 }

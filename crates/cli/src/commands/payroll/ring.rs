@@ -6,18 +6,18 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     time::Duration,
 };
 
-use anyhow::{Context, Result, bail};
-use tollgate_client::{Client, Error, authorization};
-use tollgate_ledger::{Amount, Key, Transfer, TransferId, WalletId};
+use anyhow::{Context, Result, bail, ensure};
+use tollgate_client::{Client, authorization};
+use tollgate_ledger::{Amount, Key, Transfer, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
     Payer, Payroll, Row, Secured, State, ambiguity::removed_payments, for_each, label::Label,
-    patiently, recent::Recent, survey::look_up_former_hold, tries::Tries,
+    patiently, recent::Recent, rivals::Watch, tries::Tries,
 };
 use crate::exit::Declined;
 
@@ -26,14 +26,9 @@ impl Payroll {
         let wallets = Vec::from_iter(self.payers.keys().copied());
         if wallets.len() > 1 {
             for (payer, &next) in self.payers.values_mut().zip(wallets.iter().cycle().skip(1)) {
-                payer.label.lead_to(next);
+                payer.label.next_payer = Some(next);
             }
         }
-    }
-
-    /// The runs with several payers that are known to be this payroll's.
-    pub(super) fn runs(&self) -> HashSet<String> {
-        self.payers.values().flat_map(|it| &it.runs).cloned().collect()
     }
 
     /// Call it once every due row's money is held. Every other payer asks for a hold of 1, which
@@ -44,7 +39,7 @@ impl Payroll {
             .payers
             .values()
             .filter(|it| has_work && it.active_hold().is_none() && !it.is_undated);
-        let result = for_each("holding", payers, async |payer| {
+        for_each("holding", payers, async |payer| {
             let hold = authorization(payer.next_hold_id(), Amount(1), Duration::from_secs(60))
                 .with_reference(Some(payer.label.reference()));
             match patiently(client, async || client.authorize(hold.clone()).await).await {
@@ -59,17 +54,13 @@ impl Payroll {
             }
             Ok(())
         })
-        .await;
-        if result.is_err() {
-            self.release_unused(client).await;
-        }
-        result.map(|()| secured.get())
+        .await?;
+        Ok(secured.get())
     }
 
     /// Marks each due row whose key has paid its payee from another of the payroll's payers, unless that
     /// payment is a row too.
     pub(super) async fn mark_paid_by_another(&mut self, client: &Client) -> Result<()> {
-        self.read_renamed_holds(client).await?;
         let (payments, removed) = self.paid_around_ring(client).await?;
         self.mark_corrected(&removed);
         if payments.is_empty() {
@@ -85,61 +76,60 @@ impl Payroll {
         Ok(())
     }
 
-    /// With a `key` column, a correction can rename the holds. The rows that they have paid still name them.
-    async fn read_renamed_holds(&mut self, client: &Client) -> Result<()> {
-        let mut renamed = HashMap::<_, HashSet<_>>::new();
-        for row in &self.rows {
-            if let Some(key) = &row.paid_from
-                && !self.payers[&row.payer()].captured.contains_key(key)
-            {
-                renamed.entry(row.payer()).or_default().insert(key);
-            }
-        }
-        let payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, renamed.remove(id)?)));
-        for_each("finding holds", payers, async |(payer, keys)| {
-            for key in keys {
-                let hold = look_up_former_hold(
-                    client,
-                    TransferId { wallet: payer.wallet, key: key.clone() },
-                )
-                .await?;
-                hold.inspect(|it| payer.note_label_of(&it.transfer));
-            }
-            Ok(())
-        })
-        .await
-    }
-
     /// What the payroll's present and former payers have paid to the due rows' payees, and all that
     /// the former payers of a named one have paid.
-    async fn paid_around_ring(&self, client: &Client) -> Result<(Vec<Transfer>, Vec<Transfer>)> {
+    async fn paid_around_ring(
+        &mut self,
+        client: &Client,
+    ) -> Result<(Vec<Transfer>, Vec<Transfer>)> {
         let mut unread = HashSet::<WalletId>::from_iter(
             self.payers.values().flat_map(|it| &it.leads_to).copied(),
         );
         unread.extend(self.payers.keys().filter(|_| self.payers.len() > 1));
-        let runs = self.runs();
+        unread.extend(&self.overtakers);
+        unread.extend(self.payers_known_to_payees(client).await?);
+        // These may well be another payroll's, so they come last, and the token need not be able to read them.
+        let unsure = self.payers.values().flat_map(|it| &it.may_lead_to).chain(&self.neighbours);
+        let mut unsure = Some(HashSet::from_iter(unsure.copied()));
+        let runs = HashSet::<_>::from_iter(self.payers.values().flat_map(|it| it.runs.clone()));
         let payees = self.rows.iter().filter(|row| row.is_due()).map(Row::payee).collect();
         // The holds of a named payroll already tell what its present payers have paid.
         let mut read =
             HashSet::<_>::from_iter(self.payers.keys().copied().filter(|_| self.name.is_some()));
         let (payments, further) = (RefCell::new(Vec::new()), RefCell::new(unread));
-        let removed = RefCell::new(Vec::new());
+        let (removed, watches) = (RefCell::new(Vec::new()), RefCell::new(Vec::new()));
         loop {
             let wallets = Vec::from_iter(further.take().into_iter().filter(|&it| read.insert(it)));
             if wallets.is_empty() {
+                if let Some(unsure) = unsure.take() {
+                    further.replace(unsure);
+                    continue;
+                }
+                self.watches.extend(watches.into_inner());
                 return Ok((payments.into_inner(), self.paid_in_this_file(removed.into_inner())));
             }
             for_each("comparing", wallets.into_iter(), async |wallet| {
-                let recent = read_payer(client, wallet, &payees).await?;
+                let Some(recent) = Recent::read_if_allowed(client, wallet, &payees).await? else {
+                    ensure!(
+                        unsure.is_none(),
+                        Declined(format!(
+                            "wallet {wallet} may have paid some of these rows before it left the file, \
+                             and this token cannot read it. Use one that can, or give --pay-ambiguous"
+                        ))
+                    );
+                    return Ok(());
+                };
                 if !self.payers.contains_key(&wallet) {
                     // Its run may only be paused.
-                    if let Some(key) = recent.active.iter().find(|&it| runs.contains(recent.labels[it].run())) {
+                    let may_pay = |it: &Label| runs.contains(it.run()) && !it.is_parked;
+                    if let Some(key) = recent.active.iter().find(|&it| may_pay(&recent.labels[it])) {
                         bail!(Declined(format!(
                             "wallet {wallet} has left the file, but an earlier run may yet pay these \
                              rows from {wallet}:{key}. Void that hold, or give --pay-ambiguous"
                         )));
                     }
-                    further.borrow_mut().extend(recent.links.iter().filter_map(Label::next_payer));
+                    watches.borrow_mut().push(Watch::new(wallet, &recent));
+                    further.borrow_mut().extend(recent.asked.iter().filter_map(|it| it.1.next_payer));
                     if let Some(name) = &self.name {
                         let paid = paid_before_leaving(client, name, wallet, &recent).await?;
                         removed.borrow_mut().push(paid);
@@ -175,7 +165,7 @@ async fn paid_before_leaving(
     wallet: WalletId,
     recent: &Recent,
 ) -> Result<(Payer, Vec<Transfer>)> {
-    let mut payer = Payer::new(wallet, name.clone(), Label::named([].iter(), None));
+    let mut payer = Payer::new(wallet, name.clone(), Label::default());
     payer.has_left = true;
     payer.find_holds(client).await?;
     while payer.finds_holds_beyond_a_gap(recent) {
@@ -183,20 +173,4 @@ async fn paid_before_leaving(
     }
     let paid = removed_payments(client, name, &payer, &[]).await?;
     Ok((payer, paid))
-}
-
-async fn read_payer(
-    client: &Client,
-    wallet: WalletId,
-    payees: &HashSet<WalletId>,
-) -> Result<Recent> {
-    let result = Recent::read(client, wallet, payees, 0, true).await;
-    let refusal = result.as_ref().err().and_then(|it| it.downcast_ref::<Error>()?.refusal());
-    if let Some(Refusal::OutOfRange(_)) = refusal {
-        bail!(Declined(format!(
-            "wallet {wallet} may have paid some of these rows before it left the file, and this token \
-             cannot read it. Use one that can, or give --pay-ambiguous"
-        )));
-    }
-    result
 }

@@ -1,138 +1,191 @@
-//! Keeps a payroll with `--key` and one with a `key` column from paying out of one wallet at once.
+//! Keeps two runs from paying one row under two IDs, which the ledger would take for two payments.
 //!
-//! They may be the same file, and a survey sees only what has been paid. So a run that has its hold looks
-//! for *rivals*: earlier holds that are keyed the other way, and may have paid since the survey. It lets
-//! them end, and surveys again. The ledger orders any two holds, so one of the runs always sees the other.
+//! A run pays only from its own holds. Once it has them all, it looks for *rivals*: other holds that may
+//! have paid one of its due rows since the survey, or may yet. It pays only if there is none. So of two
+//! runs, the one that looks last sees the other's hold, or has seen its payments in the survey.
 //!
-//! Two files with a `key` column and several payers are rivals too if both have begun since the survey,
-//! because a row that moves can rename the holds.
+//! A rival is given time to end. If it has stalled, it is [parked](park), and its run must survey again.
 
 use std::{
-    cell::Cell,
-    collections::{HashMap, HashSet},
+    cell::{Cell, LazyCell, RefCell},
+    collections::HashSet,
     pin::pin,
     time::Duration,
 };
 
 use anyhow::{Result, bail};
 use futures::TryStreamExt;
+use tokio::time::timeout;
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, Key, Step, TransferId, WalletId};
+use tollgate_ledger::{Fact, HoldEnd, Key, Step, TransferId, WalletId};
 
 use super::{
-    Payer, Payroll, Row, Secured, for_each,
-    label::Label,
+    Payer, Payroll, QUIET, Row, Secured, Terms, for_each, keys,
+    label::{Label, fingerprints},
+    parking::{Parked, park},
     payer::{await_other_run, remaining},
     recent::{Recent, history},
     survey::{look_up, without_effect},
 };
-use crate::exit::Declined;
+use crate::{exit::Declined, output::note};
 
-#[derive(Default)]
-pub struct Rivals {
-    /// The payer's last event at the survey, and the payrolls' holds that were then active, newest first.
-    surveyed_event: u64,
+/// What the survey has seen of the holds of a present or former payer.
+pub struct Watch {
+    wallet: WalletId,
+    last_event: u64,
+    /// The payrolls' holds that were active, newest first.
     active: Vec<(Key, Label)>,
-    /// Holds of version 17, which do not say how they are keyed, whose runs seem to have ended.
-    abandoned: HashSet<Key>,
 }
 
-impl Rivals {
-    pub fn note_survey(&mut self, recent: &Recent) {
-        self.surveyed_event = recent.last_event;
-        self.active =
-            recent.active.iter().map(|it| (it.clone(), recent.labels[it].clone())).collect();
+impl Watch {
+    pub fn new(wallet: WalletId, recent: &Recent) -> Self {
+        let active = recent.active.iter().map(|it| (it.clone(), recent.labels[it].clone()));
+        Self { wallet, last_event: recent.last_event, active: active.collect() }
     }
 
-    /// The payrolls' holds that have been active at any time since the survey, newest first.
-    async fn since_survey(&self, client: &Client, payer: WalletId) -> Result<Vec<(Key, Label)>> {
-        let (mut pages, mut holds) = (pin!(history(client, payer)), Vec::new());
+    /// The payrolls' holds that have been active at any time since, newest first, and the payers that
+    /// files with a `key` column have named since.
+    async fn since_survey(&self, client: &Client) -> Result<(Vec<(Key, Label)>, Vec<WalletId>)> {
+        let mut pages = pin!(history(client, self.wallet));
+        let (mut holds, mut named) = (Vec::new(), Vec::new());
         'pages: while let Some(page) = pages.try_next().await.map_err(without_effect)? {
             for line in page.lines {
-                if line.number <= self.surveyed_event {
+                if line.number <= self.last_event {
                     break 'pages;
                 }
-                if let Fact::Transfer { transfer, step: Step::Held(_), .. } = line.event.fact {
-                    holds.extend(Label::of(&transfer).map(|label| (transfer.id.key, label)));
+                if let Fact::Transfer { transfer, step, .. } = line.event.fact
+                    && let Some(label) = Label::of(&transfer)
+                {
+                    named.extend(label.next_payer.filter(|_| label.is_keyed()));
+                    if let Step::Held(_) = step {
+                        holds.push((transfer.id.key, label));
+                    }
                 }
             }
         }
         holds.extend_from_slice(&self.active);
-        Ok(holds)
+        Ok((holds, named))
     }
 }
 
 impl Payroll {
-    /// Call it once every due row's money is held.
+    /// Call it once every due row's money is held, and the ring is recorded.
     pub(super) async fn await_rivals(
         &mut self,
         client: &Client,
+        terms: &Terms,
         quiet: Duration,
     ) -> Result<Secured> {
-        let (is_named, secured) = (self.name.is_some(), Cell::new(Secured::Held));
-        let mut keys = HashMap::<_, Vec<_>>::new();
-        for row in &self.rows {
-            keys.entry(row.payer()).or_default().push(&row.payment.id.key);
-        }
-        let has_work = self.rows.iter().any(Row::is_due);
-        let payers = self.payers.values_mut().filter(|_| has_work);
-        let result = for_each("comparing", payers, async |payer| {
-            for (key, label) in payer.find_rivals(client, is_named, &keys[&payer.wallet]).await? {
-                secured.set(Secured::SurveyAgain);
-                payer.await_rival(client, key, &label, quiet).await?;
+        let (rivals, named) = self.find_rivals(client, terms).await?;
+        let mut secured = Secured::Held;
+        for wallet in named.into_iter().filter(|_| self.name.is_none() && !terms.pays_ambiguous) {
+            if !self.payers.contains_key(&wallet) && self.neighbours.insert(wallet) {
+                secured = Secured::SurveyAgain;
             }
-            Ok(())
-        })
-        .await;
-        if result.is_err() {
-            self.release_unused(client).await;
         }
-        result.map(|()| secured.get())
-    }
-}
-
-impl Payer {
-    async fn find_rivals(
-        &self,
-        client: &Client,
-        is_named: bool,
-        keys: &[&Key],
-    ) -> Result<Vec<(Key, Label)>> {
-        let own = self.active_hold().map(|it| &it.transfer.id.key);
-        let holds = self.rivals.since_survey(client, self.wallet).await?;
-        let later = holds.iter().position(|(key, _)| Some(key) == own).map_or(0, |place| place + 1);
-        let is_rival = |(key, label): &(Key, Label)| {
-            let may_have_moved_rows = self.label.next_payer().is_some()
-                && label.run() != self.label.run()
-                && label.has_other_rows_than(&self.label)
-                && label.count_among(keys.iter().copied()) > 0
-                && !self.rivals.active.iter().any(|(it, _)| it == key);
-            let is_alike =
-                if is_named { label.is_named() } else { label.is_keyed() && !may_have_moved_rows };
-            !is_alike && !self.captured.contains_key(key) && !self.rivals.abandoned.contains(key)
-        };
-        Ok(holds.into_iter().skip(later).filter(is_rival).collect())
-    }
-
-    async fn await_rival(
-        &mut self,
-        client: &Client,
-        key: Key,
-        label: &Label,
-        quiet: Duration,
-    ) -> Result<()> {
-        let id = TransferId { wallet: self.wallet, key };
-        await_other_run(client, id.clone(), quiet).await?;
-        if look_up(client, id.clone()).await?.is_some_and(|it| !remaining(&it).is_zero()) {
-            // Its run may only be paused.
-            if label.is_named() || label.is_keyed() {
+        let Some(first) = rivals.iter().map(|(_, it)| it.run()).max() else { return Ok(secured) };
+        // Runs that are each other's rivals would all wait, so they go in the order of their nonces.
+        // Even the first waits only briefly with its holds, or a third run would take it for stalled.
+        let ended = for_each("waiting", rivals.iter(), async |(id, _)| {
+            await_other_run(client, id.clone(), quiet).await.map(drop)
+        });
+        if self.payers.values().any(|it| it.label.run() < first)
+            || timeout(QUIET / 2, ended).await.is_err()
+        {
+            self.step_aside(client).await?;
+        }
+        let (secured, abandoned) = (Cell::new(Secured::SurveyAgain), RefCell::new(Vec::new()));
+        for_each("waiting", rivals.iter(), async |(id, label)| {
+            await_other_run(client, id.clone(), quiet).await?;
+            let Some(hold) = look_up(client, id.clone()).await? else { return Ok(()) };
+            if remaining(&hold).is_zero() {
+                if hold.hold.is_some_and(|it| it.end == Some(HoldEnd::Captured)) {
+                    secured.set(Secured::NextTurn);
+                }
+                return Ok(());
+            }
+            if self.name.is_none() && label.is_keyed() {
+                match park(client, &hold, keys::of_parked(&id.key)).await? {
+                    Parked::As(new) => {
+                        note(format_args!(
+                            "the money of {id} is now held under {}",
+                            new.transfer.id
+                        ));
+                        return Ok(());
+                    }
+                    Parked::Changed => return Ok(()),
+                    Parked::Unsupported => {}
+                }
+            }
+            if !terms.pays_ambiguous && (label.is_named() || label.is_keyed()) {
                 bail!(Declined(format!(
                     "an unfinished payroll with other keys holds money under {id}, and \
                      may yet pay these rows. Finish it, void that hold, or give --pay-ambiguous"
                 )));
             }
-            self.rivals.abandoned.insert(id.key);
-        }
+            abandoned.borrow_mut().push(id.clone());
+            Ok(())
+        })
+        .await?;
+        self.abandoned.extend(abandoned.into_inner());
+        Ok(secured.get())
+    }
+
+    /// Also gives the payers that have been named since the survey.
+    async fn find_rivals(
+        &self,
+        client: &Client,
+        terms: &Terms,
+    ) -> Result<(Vec<(TransferId, Label)>, Vec<WalletId>)> {
+        let due = || self.rows.iter().filter(|row| row.is_due());
+        let (paying, prints) =
+            (HashSet::<_>::from_iter(due().map(Row::payer)), LazyCell::new(|| fingerprints(due())));
+        let found = RefCell::new((Vec::new(), Vec::new()));
+        let watches = self.watches.iter().filter(|_| !paying.is_empty());
+        for_each("comparing", watches, async |watch| {
+            let (wallet, payer) = (watch.wallet, self.payers.get(&watch.wallet));
+            let (holds, named) = watch.since_survey(client).await?;
+            let own = payer.and_then(Payer::active_hold).map(|it| &it.transfer);
+            // What this one has paid since the survey was seen as it was taken over.
+            let inherited = own.and_then(|it| it.takeover()).map(|it| it.hold);
+            let own = holds.iter().position(|(key, _)| Some(key) == own.map(|it| &it.id.key));
+            let found = &mut *found.borrow_mut();
+            found.1.extend(named);
+            for (place, (key, label)) in holds.into_iter().enumerate() {
+                let is_rival = if self.name.is_none() && label.is_keyed() {
+                    // A row may have moved from this wallet to another.
+                    paying.iter().any(|&it| it != wallet)
+                        && payer.is_none_or(|it| it.label.has_rows_of(&label) != Some(true))
+                        && label.may_have_any(&prints)
+                } else {
+                    // A row may have another kind of key in this wallet, where the earlier hold goes first.
+                    !(self.name.is_some() && label.is_named() || terms.pays_ambiguous)
+                        && paying.contains(&wallet)
+                        && Some(place) > own
+                };
+                let id = TransferId { wallet, key };
+                let is_ours =
+                    label.is_own() || Some(place) == own || Some(&id) == inherited.as_ref();
+                if is_rival && !is_ours && !label.is_parked && !self.abandoned.contains(&id) {
+                    found.0.push((id, label));
+                }
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(found.into_inner())
+    }
+
+    /// Whichever run has ended this one's hold has named its next payer before, however long ago.
+    pub(super) async fn note_overtakers(&mut self, client: &Client) -> Result<()> {
+        let named = RefCell::new(Vec::new());
+        for_each("comparing", self.watches.iter().filter(|_| self.name.is_none()), async |watch| {
+            let (_, payers) = watch.since_survey(client).await?;
+            named.borrow_mut().extend(payers);
+            Ok(())
+        })
+        .await?;
+        self.overtakers.extend(named.into_inner());
         Ok(())
     }
 }

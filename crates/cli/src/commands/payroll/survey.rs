@@ -43,7 +43,7 @@ impl Payroll {
     async fn find_holds(&mut self, client: &Client) -> Result<()> {
         for_each("finding holds", self.payers.values_mut(), async |it| it.find_holds(client).await)
             .await?;
-        if self.payers.values().any(|it| it.is_undated && it.hold.is_none()) {
+        if self.payers.values().any(|it| it.is_undated && it.series.is_empty()) {
             return Err(Refusal::UndatedKey).context(
                 "if this payroll has ever run, take its paid rows out before you change its keys, or they are paid again",
             );
@@ -188,13 +188,14 @@ pub(super) async fn look_up_former_hold(
     client: &Client,
     id: TransferId,
 ) -> Result<Option<Outcome>> {
-    let has_expired = |error: &anyhow::Error| {
-        error.downcast_ref().and_then(Error::refusal) == Some(&Refusal::Expired)
-    };
     match look_up(client, id).await {
-        Err(error) if is_undated(&error) || has_expired(&error) => Ok(None),
+        Err(error) if is_undated(&error) || refusal(&error) == Some(&Refusal::Expired) => Ok(None),
         result => result,
     }
+}
+
+pub(super) fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
+    error.downcast_ref().and_then(Error::refusal)
 }
 
 /// Whether [`look_up`] has failed because a retention refuses the key for its lack of a date.
