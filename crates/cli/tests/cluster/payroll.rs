@@ -6,10 +6,12 @@ mod reruns;
 
 use std::fs;
 
+use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use tollgate_ledger::WalletId;
+use tollgate_client::new_key;
+use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
 
 use crate::harness::{Daemon, Dev, patiently, until};
 
@@ -35,6 +37,29 @@ fn wallets(count: u64) -> impl Iterator<Item = WalletId> {
 async fn finals(dev: &Dev, count: u64) -> Vec<u64> {
     let balances = dev.client.balances(wallets(count)).await.unwrap();
     balances.into_iter().map(|it| it.map_or(0, |it| it.r#final.0)).collect()
+}
+
+/// Gives the payer more events than a survey always reads.
+async fn bury_history(dev: &Dev, payer: u64, payee: u64) {
+    let [payer, payee] = [payer, payee].map(|it| WalletId::new(it).unwrap());
+    let pay = async || {
+        let payment = Transfer::new(
+            TransferId { wallet: payer, key: new_key() },
+            Kind::Payment(payee),
+            Amount(1),
+        );
+        until(
+            async || {
+                dev.client
+                    .submit_for_acknowledgment(payment.clone(), Tier::Fast, false, Vec::new())
+                    .await
+            },
+            Result::is_ok,
+        )
+        .await
+        .unwrap();
+    };
+    stream::iter(0..255_000).for_each_concurrent(1_024, |_| pay()).await;
 }
 
 /// With a mark, other line ends, semicolons and quotes, and with the rows in reverse.
@@ -115,7 +140,7 @@ async fn rows_may_have_their_own_keys_and_payers_who_pay_all_or_none() {
 #[tokio::test]
 async fn with_a_retention_a_payroll_is_named_by_a_dated_key() {
     let dev = Dev::start_with(1, 1, |config| config.settings.retention_hours = Some(1.0)).await;
-    let (file, firm, key) = (File::new(), dev.wallet(0, 1_000).await, tollgate_client::new_key());
+    let (file, firm, key) = (File::new(), dev.wallet(0, 1_000).await, new_key());
     dev.client.open(wallets(2)).await.unwrap();
     dev.run(&file.pay(STAFF, &format!("--from {firm} --key jan")))
         .await

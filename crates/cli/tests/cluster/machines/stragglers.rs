@@ -7,7 +7,7 @@ use tokio::{
 use tollgate_wire::{frame::Welcome, upgrade::GREETING_ADVICE};
 
 use super::*;
-use crate::harness::Raw;
+use crate::harness::{Ran, Raw};
 
 impl Site {
     /// Adds a machine, and leaves it running without a seat.
@@ -195,24 +195,39 @@ async fn until_finalizing_only_runs_of_one_file_share_a_hold() {
     }
 }
 
-#[tokio::test]
-async fn until_finalizing_an_extract_holds_again_what_it_voids() {
+async fn pay_rows(site: &Site, rows: &str) -> Ran {
+    fs::write(site.scratch.path().join("p.csv"), format!("key,from,to,amount\n{rows}")).unwrap();
+    site.run("transfer --csv p.csv").await
+}
+
+/// Wallets 1 to 3 have 15 each, and all of wallet 2's is held for the rows `a` to `c`.
+async fn with_a_killed_payroll() -> Site {
     let site = Site::before_an_upgrade(ALL).await;
     site.run("wallet open 1-4").await.says(0, "");
     for from in 1..=3 {
         site.run(&format!("issue --to {from} --amount 15 --key funds")).await.says(0, "");
     }
-    let pay = async |rows| {
-        fs::write(site.scratch.path().join("p.csv"), format!("key,from,to,amount\n{rows}"))
-            .unwrap();
-        site.run("transfer --csv p.csv").await.says(0, "");
-    };
-    pay("a,1,4,5\nb,1,4,5\nc,1,4,5\n").await;
+    pay_rows(&site, "a,1,4,5\nb,1,4,5\nc,1,4,5\n").await.says(0, "");
     // What a killed run of that file from wallet 2 would have left.
     let mut killed = site.client().hold("1:a.hold1".parse().unwrap()).await.unwrap().transfer;
     killed.id.wallet = "2".parse().unwrap();
     site.client().authorize(killed).await.unwrap();
-    pay("c,2,4,5\nd,3,4,5\n").await;
+    site
+}
+
+#[tokio::test]
+async fn until_finalizing_an_extract_holds_again_what_it_voids() {
+    let site = with_a_killed_payroll().await;
+    pay_rows(&site, "c,2,4,5\nd,3,4,5\n").await.says(0, "");
     let hold = site.client().hold("2:c.hold1".parse().unwrap()).await.unwrap();
     assert_eq!(hold.hold.unwrap().remaining.0, 10);
+}
+
+#[tokio::test]
+async fn until_finalizing_a_refused_extract_leaves_the_money_held() {
+    let site = with_a_killed_payroll().await;
+    site.run("issue --to 1 --amount 1 --key more").await.says(0, "");
+    pay_rows(&site, "e,1,4,1\nc,2,3,5\nd,3,4,16\n").await.says(3, "insufficient_funds");
+    let balance = site.client().balance("2".parse().unwrap()).await.unwrap();
+    assert_eq!(balance.unwrap().held.0, 15);
 }

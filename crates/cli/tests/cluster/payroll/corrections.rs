@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use tollgate_client::{authorization, new_key};
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, WalletId};
 
-use super::{File, finals, wallets};
-use crate::harness::{Dev, Ran, until};
+use super::{File, bury_history, finals, wallets};
+use crate::harness::{Dev, Ran};
 
 /// Wallet 90 has 10,000 EUR, and three payees are open.
 struct Firm(Dev, File);
@@ -121,25 +120,7 @@ async fn a_switch_of_keys_is_stopped_however_much_the_payer_has_done_since() {
     let token = dev.run("token create hr --scopes read,transfer --wallets 90-99 --json").await;
     dev.run(&file.pay(NAMED, "--from 90 --key jan")).await.says(0, "");
 
-    let [payer, payee] = [90, 91].map(|it| WalletId::new(it).unwrap());
-    let pay = async || {
-        let payment = Transfer::new(
-            TransferId { wallet: payer, key: new_key() },
-            Kind::Payment(payee),
-            Amount(1),
-        );
-        until(
-            async || {
-                dev.client
-                    .submit_for_acknowledgment(payment.clone(), Tier::Fast, false, Vec::new())
-                    .await
-            },
-            Result::is_ok,
-        )
-        .await
-        .unwrap();
-    };
-    stream::iter(0..255_000).for_each_concurrent(1_024, |_| pay()).await;
+    bury_history(&dev, 90, 91).await;
 
     // A tied token cannot read the payees' side.
     for flags in [String::new(), format!("--token {}", token.json()["token"].as_str().unwrap())] {
@@ -353,18 +334,6 @@ async fn every_payer_records_each_run_with_one_nonce_in_a_hold_that_a_recovery_b
     assert_eq!(nonce(10).await, nonce(11).await);
 }
 
-/// A known issue (bug 448). A recovery brings back no hold that was rejected.
-#[tokio::test]
-#[should_panic(expected = "a recovery would lose the ring")]
-async fn even_a_payer_without_money() {
-    let group = Group::new().await;
-    group.pay_rows("a,10,900001,900\n", "--key jan").await.says(0, "");
-    group.pay_rows("a,10,900001,900\nb,11,900002,20\n", "--key jan").await.says(0, "");
-    let hold =
-        group.0.client.lookup("10:jan.hold2".parse().unwrap(), None, Tier::Fast).await.unwrap();
-    assert!(hold.hold.is_some(), "a recovery would lose the ring");
-}
-
 #[tokio::test]
 async fn a_hold_ends_if_half_its_rows_move_to_another_payer() {
     let group = Group::new().await;
@@ -404,9 +373,7 @@ async fn a_hold_is_taken_over_and_released_however_few_of_its_rows_stay() {
     }
 }
 
-/// A known issue (bug 353).
 #[tokio::test]
-#[should_panic(expected = "the paused run can still pay")]
 async fn even_if_the_file_had_no_other_payer() {
     let group = Group::new().await;
     let rows = |payer, moved_to| {
@@ -432,9 +399,7 @@ async fn a_payer_of_last_months_file_may_use_this_months_name() {
     pay("b,10,900002,885").await.says(0, "paid now: 2 rows");
 }
 
-/// A known issue (bug 459).
 #[tokio::test]
-#[should_panic(expected = "holds money under 10:jan.hold1")]
 async fn another_payroll_of_a_payer_without_due_rows_stops_nothing() {
     let group = Group::new().await;
     group.pay(&[10, 11], "").await.says(0, "");
@@ -444,9 +409,7 @@ async fn another_payroll_of_a_payer_without_due_rows_stops_nothing() {
     group.pay(&[10, 11, 11], "").await.says(0, "paid now: 1 row");
 }
 
-/// A known issue (bug 459).
 #[tokio::test]
-#[should_panic(expected = "an unfinished payroll with other keys")]
 async fn two_live_payrolls_that_share_payers_take_turns() {
     let (group, other) = (Group::new().await, File::new());
     let (named, keyed) = ("a,10,900001,1\nb,11,900001,2\n", "a,10,900002,3\nb,11,900002,4\n");

@@ -67,7 +67,10 @@ async fn a_payroll_from_before_a_retention_names_the_rows_that_need_new_keys() {
     dev.run(&pay("")).await.says(0, "paid earlier: 1 row");
     dev.run(&pay("900002,20\n")).await.says(3, "row 2  unpaid").says(3, "put only such rows");
     assert_eq!(finals(&dev, 2).await, [10, 0]);
-    dev.run(&keyed(&format!("{},900003,900002,7\n", new_key()))).await.says(0, "paid now: 1 row");
+    let key = new_key();
+    dev.run(&keyed(&format!("{key},900003,900002,7\n"))).await.says(0, "paid now: 1 row");
+    // Wallet 90 could not record that payer.
+    dev.run(&keyed(&format!("{key},900001,900002,7\n"))).await.says(3, "ambiguous");
 }
 
 #[tokio::test]
