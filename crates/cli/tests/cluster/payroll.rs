@@ -2,6 +2,7 @@
 
 mod corrections;
 mod holds;
+mod moves;
 mod reruns;
 
 use std::fs;
