@@ -23,6 +23,23 @@ A capture that finds its hold expired is rejected, and uses up its key. So each 
 - Of 61 ways to save a sample, 39 read as the sample did, and 21 were refused with their cause. In the last, a row of totals had also summed the wallets' numbers, and **the whole payroll was paid again to that wallet**. Such a row is now refused.
 - Of two runs that overlapped, one saw the other's rows as `debited`, and ended in doubt although all were paid. It now waits for them.
 
+## Whose hold it is
+
+With a `key` column nothing names a payroll, and a hold's 128 bytes can only sample its rows. Runs guessed from that sample whether a hold was their own. One guess decided three things: whether to stop the hold's run, to pay from its money, and to release the rest. Each better guess mended one of those and broke another ([353](bugs/bug-353-payroll-paid-again.md), [450](bugs/bug-450-extract-took-a-payrolls-money.md)). Now only the paying is a guess.
+
+1. **No row is paid while another hold could pay it under another ID.** A run gets all its holds, and then looks at every other hold of its present and former payers. It needs proof to pass one over. A stalled one is *parked*: one op moves its money to a hold that no run pays from. That is harmless if it was unrelated.
+2. **A hold never shrinks as it changes hands, and is released only on proof.** The proof is an equal digest of keys and payees, for the payer or for the whole file. The second survives any move between payers.
+
+| considered, and not built | why not |
+|---|---|
+| Cancel each due row's key at every other payer | It uses up keys that are that payer's own, if payers number their rows alike |
+| Refuse beside any stalled hold | A killed payroll would stop an unrelated one. Version 17 has no other safe way, and does so |
+| Let each wallet's order of holds decide | Two wallets can order two runs differently, and each then pays a moved row from the wallet where it came last |
+| Let a run pay from its parked hold | Two runs could park each other, and both go on |
+| List all rows in the ledger | A million rows would take tens of thousands of references |
+
+A script ran two to four files of one payroll against a real cluster, with random moves, extracts, pauses and kills. All files kept one row. Rows were paid twice in 7 of 250 cases at `4d6c4269`, and in 0 of 900 afterwards.
+
 ## Time
 
 `tollgate dev --shards 4 --replicas 1` and the command shared two cores of a machine with a load of about 60 on 32 cores. Each row had its own payee, in random order, and a reference. There were three runs of each, in turns.

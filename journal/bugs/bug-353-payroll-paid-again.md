@@ -51,10 +51,14 @@ A tester of the ring (a model) found seven faults.
 
 **A row outside the sample.** The next tester (a model) paused a file with a `key` column, and moved all but one of a payer's rows. That row was unpaid and not in the hold's sample, so the hold stayed, and both runs paid. A hold is now taken over too if another payer's holds name its run. `a_hold_is_taken_over_and_released_however_few_of_its_rows_stay` shows it.
 
-**Open.** If no payer keeps a paid row, a sampled one or its least key, nothing names that run, and its hold looks like another payroll's. No fix was tried. `even_if_the_file_had_no_other_payer` is expected to fail.
-
 **What has [no fix](../no-fix.md#payrolls).** A file whose payers have all been corrected pays again. So can a payroll that the command of `288e0d4b` runs or has paid, because that command looks for no other hold, and records neither its payers nor its kind of key.
 
 **An upgrade step.** The command of `288e0d4b` cannot finish a payroll that this release began. It refuses and pays nothing, and this release's command finishes the payroll, also on machines that have gone back. So no promise is broken, and the changelog has the step.
 
-**Two more ways**, found by an independent tester of the last fix (a model), and present in `288e0d4b` too. A paused run pays moved rows again if the old payer keeps only a paid row outside the sample, since `read_renamed_holds` learns of the run too late. It also does if that payer has a killed extract's hold, which makes it skip `find_renamed_hold`. No fix has been tried, and no test shows them.
+**Three more ways**, two of them found by an independent tester of the last fix (a model), and present in `288e0d4b` too. A paused run paid moved rows again if the old payer kept only an unpaid row outside the sample, only a paid one, or had a killed extract's hold. In each the corrected run took the paused one's hold for another payroll's.
+
+A run now [parks every stalled hold that could pay its rows](../payroll.md#whose-hold-it-is), whosever it seems to be. A run that finds its hold ended follows every payer that has been named at its wallets since its survey. We also found that a hold behind 250,000 events could be missed, so a run reads on until it has accounted for the wallet's held sum.
+
+The tests are in `payroll::moves`, with real paused runs, and `even_if_the_file_had_no_other_payer`.
+
+That has three costs. Files with a `key` column and several payers take turns at a shared one: eight at once took 2 to 3 s instead of under 1. A stalled one delays the next by about 3 s, once, and under version 17 stops it. A busy payer's history is read back to its oldest active hold.

@@ -12,4 +12,10 @@
 
 **Tests.** `a_recovered_payroll_is_found_although_its_failures_are_missing` and `a_row_that_was_recovered_as_a_plain_payment_is_noticed_if_it_leaves_the_file`.
 
-**Open.** A payer that has no money, or is frozen, can record [a later payer](bug-353-payroll-paid-again.md) only in a rejected hold, which a recovery loses. One whose keys a retention has barred cannot record it at all. If no other payer leads to the later one, its row is paid again once its payer is corrected. `even_a_payer_without_money` is expected to fail.
+**A later payer.** A payer that has no money, or is frozen, can record [a later payer](bug-353-payroll-paid-again.md) only in a rejected hold, which a recovery loses. One whose keys a retention has barred cannot record it at all. If no other payer led to the later one, its row was paid again once its payer was corrected.
+
+A run of a payroll that has begun now also asks the due rows' payees who has paid them under those keys. It believes such a wallet only if its hold leads back to the file, so an unrelated firm stops nothing. It skips payers that have an active hold for the same rows. With a round trip of 20 ms, a run that added 30,000 rows took 3.3 s instead of 0.8.
+
+The tests are `a_later_payer_is_found_after_a_recovery_although_the_others_had_no_money` and `a_payroll_from_before_a_retention_names_the_rows_that_need_new_keys`. The first replaces `even_a_payer_without_money`, which asked for a granted hold and never looked at what was paid.
+
+**Open.** That attempt fails if the token cannot read the payee, if the payee was corrected too, or if it has had 250,000 events since. Nothing that the run reads then differs from a payroll that has simply gained a row. A hold of 0 would record the ring for an empty payer, but changes the ledger's rules and does not help under a retention, so we did not build it. `even_by_a_token_that_cannot_read_the_payee` is expected to fail.

@@ -17,9 +17,9 @@
 - A correction that moved most of a payer's rows to another passed for an extract, and needed its money twice. A hold's sample is now also looked for among the other payers whose rows have changed. The test is `a_hold_is_taken_over_and_released_however_few_of_its_rows_stay`.
 - Before finalizing, an extract voided the wider file's hold, and held only its own sum. The void must stay, since version 17 has no other way to stop a paused run. The run now holds again what the void released, and pays from that. The money is free for one survey in between, and stays free if the run stops there. The test is `until_finalizing_an_extract_holds_again_what_it_voids`.
 
-## Open
+## Four more
 
-An independent tester of `5b99faff` (a model) found these. That commit caused the first three. We kept it, since it ended a double payment and unblocked corrected files. No fix has been tried, and no test shows them.
+An independent tester of `5b99faff` (a model) found these. That commit caused the first three. We kept it, since it ended a double payment and unblocked corrected files.
 
 | What happens | Cause |
 |---|---|
@@ -27,3 +27,9 @@ An independent tester of `5b99faff` (a model) found these. That commit caused th
 | An extract releases a payer's whole hold if payers number their rows alike | `has_lost_rows_to` takes another payer's own keys for moved rows |
 | An extract's sum stays held after a paused run of the whole file has ended | That run sees a new hold, and keeps its rest |
 | Under version 17, a refused extract leaves a payer's money free | Another payer's failure returns before that money is held again |
+
+**Fix.** A hold [never shrinks as it is taken over, and is released only on proof](../payroll.md#whose-hold-it-is). The guess at moved rows is gone, and so is the adding of an extract's sum to the wider hold. Under version 17 a run checks the funds before it voids, and holds the money again with its next request. It is still free for that round trip, and stays free if the run is killed in it.
+
+**Cost.** The money of an unpaid row that is removed from a file with a `key` column stays held until it expires. A correction that both moves most of a payer's rows and changes the file's keys or payees needs free money for the rows that stay, or a void of the old hold.
+
+**Tests.** `a_refused_correction_frees_no_money`, `an_extract_frees_no_money_although_payers_number_their_rows_alike`, `nothing_stays_held_once_a_run_that_was_paused_beside_an_extract_has_ended` and `until_finalizing_a_refused_extract_leaves_the_money_held`.

@@ -10,8 +10,8 @@
 
 **Cause.** In the first case, a run followed the links of all of a former payer's payrolls. In the second, it looks for rivals at every payer. In the third, each wallet orders its own holds, so each run can wait for the other.
 
-**Fix.** Only the first is fixed. A wallet's payments count as removed rows only if holds of this name link it to the file. That costs no further reads.
+**Fix.** A wallet's payments count as removed rows only if holds of this name link it to the file. That costs no further reads.
 
-**Tests.** `a_payer_of_last_months_file_may_use_this_months_name`.
+A hold with the other kind of key is now a rival only at a payer with due rows, since only that payer's payments are compared with them. Of runs that wait for each other, all but the one with the greatest nonce end their holds first, and park what they have taken over. That one does so after a second, so that a third run does not take it for stalled.
 
-**Open.** No fix was tried for the other two, which pay nothing wrong. Skipping payers without due rows would be unsafe: their rival may be a paused run of this file, from before a row moved. `another_payroll_of_a_payer_without_due_rows_stops_nothing` and `two_live_payrolls_that_share_payers_take_turns` are expected to fail.
+**Tests.** `a_payer_of_last_months_file_may_use_this_months_name`, `another_payroll_of_a_payer_without_due_rows_stops_nothing`, `two_live_payrolls_that_share_payers_take_turns`, `a_run_makes_way_for_a_rival_that_may_be_waiting_for_it` and `a_run_that_goes_first_does_not_look_stalled_while_it_waits`.

@@ -36,7 +36,5 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A tie of three edits shortens a retention](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 341](bug-341-replicas-on-different-settings.md) | `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
 | [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup` |
-| [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_a_payer_without_money` |
-| [A paused payroll pays rows that have moved](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 353](bug-353-payroll-paid-again.md) | `even_if_the_file_had_no_other_payer` |
-| [Two payrolls stop each other](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 459](bug-459-sound-payrolls-refused.md) | `another_payroll_of_a_payer_without_due_rows_stops_nothing`, `two_live_payrolls_that_share_payers_take_turns` |
+| [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_by_a_token_that_cannot_read_the_payee` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
