@@ -61,4 +61,24 @@ Such a tie now gives the longest retention, 1,000,000 hours. Every shard then de
 
 **Tests.** `a_tie_drops_no_retention` and `nor_does_it_bring_a_short_one_back`.
 
-**Open: three different edits with one revision.** That test first had such a case, which failed. The two that meet first make the next revision, and the third takes that for an operator's, even if its own retention is longer. No fix has been built. Marking such a revision needs a field that `288e0d4b` refuses, and so would miss the ties that an upgrade finds. `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first` is expected to fail.
+## Three edits with one revision
+
+The two that met first made the next revision, and the third took that for an operator's, even if its own retention was longer. A made-up revision could also tie with the operator's next one.
+
+So replicas no longer make revisions. A merge joins the settings of one revision: the retention is the longest, and the rest comes from the edit that ranks highest without its retention. Any order gives the same result. A leader joins its file with what the books have logged, and logs the result if that is news. The digests that replicas keep telling each other now cover the settings. Before version 18 only one in eleven does, since `288e0d4b` answers each of those with its whole file.
+
+Two things had relied on the new revision:
+
+- `up` refuses other settings under a known revision, which would now keep the loser's machine down. It notes the edit that it was started with in `cluster.given`, and accepts that one again.
+- A server watches its file, and would now have spread an edit whose revision was not raised. It drops such an edit, as a start does.
+
+| Option not taken | Why |
+|---|---|
+| Send the file once to each machine after each change | We built that first. Replicas that shared a machine never agreed, and one lost message would have left a shard behind |
+| Mark the made-up revision | `288e0d4b` refuses a new field |
+| The edit with the longest retention wins whole | Two others can join into a longer retention than any, so the order would matter |
+| `up` accepts any edit that would lose | An operator who forgot to raise the revision would often get only a warning |
+
+**Cost.** The result can mix two edits, and a replica of `288e0d4b` takes it only once it is upgraded. `up` refuses a losing file on a machine that was not last started with it.
+
+**Tests.** `edits_merge_alike_in_any_order_and_however_often`, `a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first`, `a_successor_goes_by_every_tied_edit_that_was_logged_and_logs_its_own`, and on real processes `three_edits_with_one_revision_end_as_the_longest_and_their_machines_start_again`.

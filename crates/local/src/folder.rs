@@ -54,6 +54,11 @@ impl Folder {
         self.0.join("founding.toml")
     }
 
+    /// The revision and settings that `tollgate up` was last given, if they were not the first.
+    pub(crate) fn given_file(&self) -> PathBuf {
+        self.0.join("cluster.given")
+    }
+
     /// A secure dev cluster's certificates and root token.
     pub fn secrets(&self) -> PathBuf {
         self.0.join("secrets")

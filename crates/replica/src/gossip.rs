@@ -4,13 +4,13 @@
 //! Two followers say little else to each other, so this also shows whether they still can.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use tollgate_consensus::MAX_SEATS;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, VERSION_18, Version};
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
 use crate::{Output, message::Body};
@@ -23,10 +23,13 @@ const HALTED_PAUSE: Duration = Duration::from_millis(500);
 const SILENT_AFTER: Duration = Duration::from_secs(12);
 /// The least time between two rounds of digests that requests for the status bring about.
 const REMINDER_PAUSE: Duration = Duration::from_millis(500);
+/// Before version 18, one digest in so many covers the settings. `288e0d4b` answers each with its whole file.
+const FULL_DIGEST_TURNS: usize = 11;
 
 pub(crate) struct Gossip {
     pub cluster: Arc<Cluster>,
     digest: u64,
+    settings_digest: u64,
     epoch: u64,
     node: Node,
     turns: usize,
@@ -38,14 +41,13 @@ pub(crate) struct Gossip {
     heard_at: [Option<Instant>; MAX_SEATS],
     reminded_at: Option<Instant>,
     halted_told_at: Option<Instant>,
-    /// A revision, and the machines that have been sent our copy to compare its settings.
-    compared: (u64, BTreeSet<String>),
 }
 
 impl Gossip {
     pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
         Self {
             digest: cluster.digest(),
+            settings_digest: cluster.settings_digest(),
             epoch: cluster.epoch(),
             cluster,
             node,
@@ -55,7 +57,6 @@ impl Gossip {
             heard_at: Default::default(),
             reminded_at: None,
             halted_told_at: None,
-            compared: Default::default(),
         }
     }
 
@@ -95,6 +96,13 @@ impl Gossip {
         let Some(merged) = merged.map_err(|flaw| Refusal::Invalid(flaw.to_string()))? else {
             return Ok(false);
         };
+        if merged.revision == self.cluster.revision && merged.settings != self.cluster.settings {
+            tracing::warn!(
+                revision = merged.revision,
+                "two files had one revision and different settings; see which won with `tollgate set`"
+            );
+        }
+        self.settings_digest = merged.settings_digest();
         (self.digest, self.epoch) = (merged.digest(), merged.epoch());
         (self.cluster, self.told_at) = (Arc::new(merged), None);
         Ok(true)
@@ -107,6 +115,7 @@ impl Gossip {
             // The host may have heard it from a greeting, and then no neighbour spreads it for us.
             let own = usize::from(self.node.shard);
             self.told_at.take_if(|_| cluster.shards[own] != self.cluster.shards[own]);
+            self.settings_digest = cluster.settings_digest();
             (self.digest, self.epoch, self.cluster) = (digest, cluster.epoch(), cluster.clone());
         }
         is_another
@@ -116,21 +125,15 @@ impl Gossip {
     pub fn compare(&mut self, with: Node, (digest, epoch): (u64, u64), out: &mut Output) {
         if epoch > self.epoch {
             self.tell(with, out);
-        } else if digest != self.digest {
+        } else if digest != self.digest ^ self.settings_digest {
             self.offer(with, digest, out);
-        } else if self.cluster.may_be_tied() {
-            self.compare_settings(with, out);
         }
     }
 
-    /// The digest does not cover the settings, so each machine is sent each revision once.
-    fn compare_settings(&mut self, with: Node, out: &mut Output) {
-        let (revision, machines) = &mut self.compared;
-        if std::mem::replace(revision, self.cluster.revision) != self.cluster.revision {
-            machines.clear();
-        }
-        if self.cluster.placement(with).is_some_and(|it| machines.insert(it.machine.clone())) {
-            out.peers.push((with, Body::Cluster(self.cluster.clone()).into()));
+    /// Sends our copy to a peer whose own has just been merged into it, unless they are the same.
+    pub fn answer_copy(&self, to: Node, theirs: &Cluster, out: &mut Output) {
+        if (theirs.digest(), theirs.settings_digest()) != (self.digest, self.settings_digest) {
+            out.peers.push((to, Body::Cluster(self.cluster.clone()).into()));
         }
     }
 
@@ -158,6 +161,7 @@ impl Gossip {
         &mut self,
         now: Instant,
         replaced: bool,
+        version: Version,
         neighbours: impl FnOnce() -> Vec<Node>,
         out: &mut Output,
     ) {
@@ -169,9 +173,14 @@ impl Gossip {
         self.turns += 1;
         let neighbours =
             if everyone { self.one_on_each_machine(neighbours()) } else { neighbours() };
+        let is_full = version >= VERSION_18 || self.turns % FULL_DIGEST_TURNS == 1;
+        let (digest, epoch) =
+            (self.digest ^ if is_full { self.settings_digest } else { 0 }, self.epoch);
         for group in [self.own_shard().collect(), neighbours] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
-            (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
+            for place in (0..group.len()).filter(chosen) {
+                out.peers.push((group[place], Body::ClusterDigest { digest, epoch }.into()));
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Revisions of the cluster file spread by gossip, so the next leader may not have heard of the last.
 //! A leader therefore logs each revision's settings as it takes them up, and the
-//! [rules](Settings::with_rules_of) come from the books unless the file is later.
+//! [rules](Settings::with_rules_of) come from the books unless the file has news.
 
 use tollgate_ledger::{Books, FileSettings, VERSION_18};
 use tollgate_wire::{Cluster, Settings};
@@ -10,8 +10,8 @@ use tollgate_wire::{Cluster, Settings};
 pub(crate) struct OwnSettings {
     /// The file's at boot, made as cautious about disks as any revision since.
     local: Settings,
-    /// The latest revision that this replica has proposed to log in its present term.
-    proposed: Option<u64>,
+    /// The latest settings that this replica has proposed to log in its present term.
+    proposed: Option<FileSettings>,
 }
 
 impl OwnSettings {
@@ -20,12 +20,7 @@ impl OwnSettings {
     }
 
     pub fn in_force(&self, cluster: &Cluster, books: &Books) -> Settings {
-        let rules = match books.file_settings() {
-            Some(logged) if logged.revision >= cluster.revision => {
-                Settings::from_stored(&logged.text).expect("it was read with its entry")
-            }
-            Some(_) | None => cluster.settings.clone(),
-        };
+        let rules = latest(cluster, books.file_settings());
         self.local.with_rules_of(rules).with_overrides(books.overrides())
     }
 
@@ -39,13 +34,30 @@ impl OwnSettings {
         self.proposed = None;
     }
 
-    /// What a leader must log, if the file is later than all that the log has.
+    /// What a leader must log, if the file adds to all that the log has.
     pub fn take_unlogged(&mut self, cluster: &Cluster, books: &Books) -> Option<FileSettings> {
-        let logged = books.file_settings().map(|it| it.revision).max(self.proposed);
-        if books.version() < VERSION_18 || logged >= Some(cluster.revision) {
+        let logged = self.proposed.as_ref().or(books.file_settings());
+        let latest = latest(cluster, logged);
+        let is_logged =
+            logged.is_some_and(|it| it.revision >= cluster.revision && read(it) == latest);
+        if books.version() < VERSION_18 || is_logged {
             return None;
         }
-        self.proposed = Some(cluster.revision);
-        Some(FileSettings { revision: cluster.revision, text: cluster.settings.to_stored() })
+        self.proposed = Some(FileSettings { revision: cluster.revision, text: latest.to_stored() });
+        self.proposed.clone()
     }
+}
+
+fn latest(cluster: &Cluster, logged: Option<&FileSettings>) -> Settings {
+    match logged {
+        Some(logged) if cluster.may_be_tied() => {
+            cluster.settings_merged_with(logged.revision, &read(logged))
+        }
+        Some(logged) if logged.revision >= cluster.revision => read(logged),
+        Some(_) | None => cluster.settings.clone(),
+    }
+}
+
+fn read(logged: &FileSettings) -> Settings {
+    Settings::from_stored(&logged.text).expect("it was read with its entry")
 }

@@ -226,7 +226,9 @@ impl EventLoop {
                 }
                 Some(Event::Summed(node, cut)) => self.host.handle_summed(node, cut),
                 Some(Event::ArchiveChanged(node)) => self.host.handle_archive_changed(node),
-                Some(Event::Cluster(cluster)) => self.host.handle_cluster(&cluster),
+                Some(Event::Cluster(cluster)) => {
+                    self.host.handle_cluster(&cluster.without_edit_ignored_by(self.host.cluster()));
+                }
                 Some(Event::Newcomer(newcomer)) => {
                     self.host.note_read(clock::now());
                     self.host.handle_newcomer(&newcomer);

@@ -220,6 +220,26 @@ impl Settings {
         }
     }
 
+    /// What two edits come to if nothing tells which is the later. Any number of them come to the same,
+    /// in whatever order and however often they meet.
+    ///
+    /// The longer retention wins. If only one has a retention, a shard may have begun it, which cannot be
+    /// undone, so the result has the longest. All else comes from one of the two, a `strict` one if possible.
+    #[must_use]
+    pub fn joined(&self, other: &Self) -> Self {
+        if self == other {
+            return self.clone();
+        }
+        let retention_hours = match (self.retention_hours, other.retention_hours) {
+            (Some(ours), Some(theirs)) => Some(ours.max(theirs)),
+            (ours, theirs) => ours.or(theirs).and(Some(Self::RETENTION_HOURS_MAX)),
+        };
+        let [ours, theirs] = [self, other].map(|it| Self { retention_hours, ..it.clone() });
+        let rank =
+            |it: &Self| (it.strict, Self { retention_hours: None, ..it.clone() }.to_stored());
+        std::cmp::max_by_key(ours, theirs, rank)
+    }
+
     /// Becomes at least as slow to trust a disk as `other` is.
     pub fn take_caution_of(&mut self, other: &Self) {
         self.strict |= other.strict;

@@ -481,6 +481,33 @@ async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_it
     load.finish().await;
 }
 
+/// Bug 341.
+#[tokio::test]
+async fn three_edits_with_one_revision_end_as_the_longest_and_their_machines_start_again() {
+    let (mut site, load) = Site::found(ALL).await;
+    load.finish().await;
+    let dir = site.scratch.path().to_owned();
+    let mut edited = Cluster { revision: 2, ..site.cluster() };
+    for (name, hours) in [("a", 24.0), ("b", 48.0), ("c", 720.0)] {
+        edited.settings.retention_hours = Some(hours);
+        write_cluster(&dir.join(format!("{name}.toml")), &edited).unwrap();
+    }
+    for name in MACHINES {
+        site.stop(name, Signal::TERM).await;
+    }
+    for (names, hours) in [(&["a", "b"][..], 48.0), (&["c"], 720.0)] {
+        names.iter().for_each(|name| _ = site.up(name, &format!("--cluster {name}.toml")));
+        for name in ["a", "b"] {
+            let saved = async || read_cluster(&dir.join(name).join("cluster.toml")).unwrap();
+            until(saved, |it| it.settings.retention_hours == Some(hours)).await;
+        }
+    }
+    site.stop("a", Signal::TERM).await;
+    site.run("up --machine a --dir a --cluster b.toml").await.says(1, "raise its revision to 3");
+    site.up("a", "--cluster a.toml");
+    site.healthy().await;
+}
+
 #[tokio::test]
 async fn a_shared_server_is_founded_late_but_never_over_data_or_after_losing_it() {
     let mut site = Site::init(ALL).await;

@@ -10,7 +10,7 @@
 //! | which of a shard's replicas the other shards can find | the shard's `heard_of` | that shard, with a move |
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
-//! | the settings | the `revision` | the operator who edits them, or a replica that [breaks a tie](Cluster::with_tie_broken) |
+//! | the settings | the `revision` | the operator who edits them |
 //!
 //! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
 //! It may even be given a seat, by a lie or by a move that crossed the removal. It then stays listed at
@@ -19,13 +19,17 @@
 //! The `revision`, which people type, only orders the settings. So an old copy takes nobody's seat,
 //! however it has been edited, and a wrong address harms only the machine that was started with it.
 
-use std::collections::BTreeSet;
+use std::{cmp::Ordering, collections::BTreeSet};
 
 use super::{BadCluster, Cluster, Machine, Node};
 use crate::Settings;
 
 /// The host of a removed machine that a seat still names. No name under `invalid` resolves (RFC 6761).
 const REMOVED_HOST: &str = "removed.invalid";
+
+fn hash(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes"))
+}
 
 impl Cluster {
     /// Rises with every change to the seats, the joiners or the machines. It is 1 in a new cluster.
@@ -51,7 +55,12 @@ impl Cluster {
         let counters = (self.revision, Vec::from_iter(generations), Vec::from_iter(versions));
         let joinings = self.shards.iter().map(|it| (it.joining_version, &it.joining, &it.heard_of));
         tollgate_ledger::encode(&(counters, Vec::from_iter(joinings)), &mut bytes);
-        u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes"))
+        hash(&bytes)
+    }
+
+    /// A hash of the settings, or 0 if they cannot be tied.
+    pub fn settings_digest(&self) -> u64 {
+        if self.may_be_tied() { hash(self.settings.to_stored().as_bytes()) } else { 0 }
     }
 
     /// How often a machine has been added, removed or given another address, if it is known at all.
@@ -93,7 +102,8 @@ impl Cluster {
         self.id == other.id && identity(self) == identity(other)
     }
 
-    /// This copy, with all that is newer in `other`. Where the counters are equal this one stands.
+    /// This copy, with all that is newer in `other`. Where the counters are equal this one stands,
+    /// except that [settings are joined](Self::settings_merged_with).
     ///
     /// # Panics
     /// If they are not of the [same cluster](Self::is_same_cluster). Both must have been checked.
@@ -149,9 +159,8 @@ impl Cluster {
         };
         merged.machines = self.machines.iter().chain(added).filter_map(latest).collect();
 
-        if other.revision > self.revision {
-            (merged.revision, merged.settings) = (other.revision, other.settings.clone());
-        }
+        merged.settings = self.settings_merged_with(other.revision, &other.settings);
+        merged.revision = self.revision.max(other.revision);
         merged
     }
 
@@ -169,25 +178,13 @@ impl Cluster {
         merged.map(|merged| merged.check_bounds().map(|()| merged)).transpose()
     }
 
-    /// If a peer's copy has other settings under the same revision, the next revision, which ends that.
-    ///
-    /// Nothing tells which settings are the later. Those win that keep more history, or else are
-    /// `strict`, and every replica picks the same. If only one copy has a retention, a shard may have
-    /// begun it, which cannot be undone. The result then has the longest, under which nothing is forgotten.
-    pub fn with_tie_broken(&self, other: &Self) -> Option<Self> {
-        if self.revision != other.revision || !self.may_be_tied() || self.settings == other.settings
-        {
-            return None;
+    /// The later of its settings and those of another `revision`. In a tie, their [join](Settings::joined).
+    pub fn settings_merged_with(&self, revision: u64, settings: &Settings) -> Settings {
+        match revision.cmp(&self.revision) {
+            Ordering::Greater => settings.clone(),
+            Ordering::Equal if self.may_be_tied() => self.settings.joined(settings),
+            Ordering::Equal | Ordering::Less => self.settings.clone(),
         }
-        let rank = |it: &&Self| {
-            let hours = it.settings.retention_hours.unwrap_or(f64::INFINITY);
-            (hours.to_bits(), it.settings.strict, it.settings.to_stored())
-        };
-        let mut settings = std::cmp::max_by_key(self, other, rank).settings.clone();
-        if self.settings.retention_hours.xor(other.settings.retention_hours).is_some() {
-            settings.retention_hours = Some(Settings::RETENTION_HOURS_MAX);
-        }
-        Some(Self { revision: self.revision.checked_add(1)?, settings, ..self.clone() })
     }
 
     /// Whether another copy may have reached this revision by another edit, or by a move of version 17.
