@@ -96,9 +96,9 @@ fn a_tie_drops_no_retention() {
     (without.revision, without.settings.retention_hours) = (2, None);
     let mut with = without.clone();
     with.settings.retention_hours = Some(24.0);
-    let next = with.with_tie_broken(&without).unwrap();
+    let next = with.merged(&without);
     assert!(next.settings.retention_hours.is_some(), "the retention was dropped");
-    assert_eq!(without.with_tie_broken(&with), Some(next));
+    assert_eq!(without.merged(&with), next);
 }
 
 /// The file without one may be the later edit, which removed it.
@@ -113,12 +113,34 @@ fn nor_does_it_bring_a_short_one_back() {
     }
 }
 
-/// A known issue (bug 341). The revision that two of them make looks like an operator's to the third.
 #[test]
-#[should_panic(expected = "the longest has lost")]
 fn a_tie_of_three_edits_keeps_the_longest_retention_whichever_two_meet_first() {
-    for replica in &after_a_tie([24.0, 48.0, 720.0].map(Some)).replicas {
-        assert_eq!(replica.settings().retention_hours, Some(720.0), "the longest has lost");
+    for (third, longest) in [(Some(720.0), 720.0), (None, Settings::RETENTION_HOURS_MAX)] {
+        let mut hours = [Some(24.0), Some(48.0), third];
+        for _ in 0..3 {
+            for replica in &after_a_tie(hours).replicas {
+                assert_eq!(
+                    replica.settings().retention_hours,
+                    Some(longest),
+                    "the longest has lost"
+                );
+            }
+            hours.rotate_left(1);
+        }
+    }
+}
+
+#[test]
+fn a_successor_goes_by_every_tied_edit_that_was_logged_and_logs_its_own() {
+    let mut shard = Shard::new(0);
+    shard.loses_files = true;
+    shard.revise(0, |settings| settings.retention_hours = Some(48.0));
+    shard.revise(1, |settings| settings.retention_hours = Some(720.0));
+    shard.revise(2, |settings| settings.retention_hours = Some(24.0));
+    shard.send(Request::HandOver(Some(1)));
+    shard.pass(200);
+    for replica in &shard.replicas {
+        assert_eq!(replica.settings().retention_hours, Some(720.0));
     }
 }
 
@@ -133,7 +155,7 @@ fn after_a_tie(hours: [Option<f64>; 3]) -> Shard {
     shard.pass(10_000);
     for replica in &shard.replicas {
         assert_eq!(replica.cluster(), shard.replicas[0].cluster());
-        assert!(replica.cluster().revision <= 4);
+        assert_eq!(replica.cluster().revision, 2);
     }
     shard
 }
