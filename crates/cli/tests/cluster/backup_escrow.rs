@@ -49,7 +49,7 @@ async fn ends_alike_after_a_restore(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
     end: Status,
 ) {
-    let (dev, paid, kept) = back_up_around(prepare).await;
+    let (dev, paid, kept) = back_up_around(prepare, &[0]).await;
     assert_eq!(paid.status, end);
 
     let dev = replace(dev, &kept.path().join("backup")).await;
@@ -58,9 +58,11 @@ async fn ends_alike_after_a_restore(
     dev.assert_balanced().await;
 }
 
-/// Takes a backup, with such a payment in each of its checkpoints. Gives the first of them.
+/// Takes backups, with such a payment in each checkpoint, until one has escrow for shard 1 from each
+/// of `payers`. Gives the payment of its checkpoint.
 async fn back_up_around(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
+    payers: &[usize],
 ) -> (Dev, Outcome, TempDir) {
     let (dev, gate) = (Dev::start(3, 1).await, Arc::new(Mutex::new(())));
     let alice = dev.wallet(0, 1_000).await;
@@ -90,15 +92,19 @@ async fn back_up_around(
                     && !met.contains(&leaders[1].checkpoint)
                 {
                     met.push(leaders[1].checkpoint);
-                    paid.get_or_insert(
-                        dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0,
-                    );
+                    paid = Some(dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0);
                     opened = dev.wallet(1, 0).await;
                 }
             }
         };
-        assert!(tokio::join!(take, pay).0.is_balanced());
-        paid.zip(Some(kept))
+        let checkpoint = tokio::join!(take, pay).0;
+        assert!(checkpoint.is_balanced());
+        // On a busy machine a payment may have come after its shard's cut.
+        let has_escrow = |&payer: &usize| {
+            let sent = &checkpoint.cuts[payer].channels[1];
+            sent.settled + sent.outbox.len() as u64 > checkpoint.cuts[1].channels[payer].received
+        };
+        paid.zip(Some(kept)).filter(|_| payers.iter().all(has_escrow))
     };
     let (paid, kept) = until(stage, Option::is_some).await.unwrap();
     (dev, paid, kept)
@@ -123,7 +129,7 @@ async fn a_backup_is_taken_although_none_of_its_checkpoints_can_be_amended() {
         dev.pay(wallet, bank, 1, Tier::Safe).await;
         dev.client.close(wallet).await.map(|()| wallet).unwrap()
     };
-    let (dev, _, kept) = back_up_around(use_and_close).await;
+    let (dev, _, kept) = back_up_around(use_and_close, &[0]).await;
     replace(dev, &kept.path().join("backup")).await.assert_balanced().await;
 }
 
@@ -136,13 +142,10 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
         dev.run(&format!("wallet open {payee}")).await.says(0, "");
         payee
     };
-    let (dev, _, kept) = back_up_around(pay_and_open).await;
+    let (dev, _, kept) = back_up_around(pay_and_open, &[0, 2]).await;
     let dev = replace(dev, &kept.path().join("backup")).await;
-    // On a busy machine it may have come after its shard's cut.
-    match dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await {
-        Ok(outcome) => assert_eq!(outcome.status, Status::Refunded(Reason::UnknownPayee)),
-        Err(error) => assert_eq!(error.refusal(), Some(&tollgate_wire::Refusal::NotFound)),
-    }
+    let outcome = dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await;
+    assert_eq!(outcome.unwrap().status, Status::Refunded(Reason::UnknownPayee));
 }
 
 /// A known issue (bug 433).
