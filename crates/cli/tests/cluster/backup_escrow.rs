@@ -12,11 +12,11 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options, Outcome};
 use tollgate_ledger::{Reason, Status, Tier, WalletId};
-use tollgate_wire::{Cluster, Fault, Node, Request};
+use tollgate_wire::{Cluster, Fault, Node, Refusal, Request};
 
 use crate::{
     backup::replace,
-    harness::{Dev, PATIENCE, until},
+    harness::{Dev, PATIENCE, payment, until},
 };
 
 /// Passes each request on to `port` after a delay, and once `gate` is free.
@@ -122,15 +122,27 @@ async fn and_one_to_a_wallet_that_is_closed_between_them_stays_refunded() {
 }
 
 #[tokio::test]
-async fn a_backup_is_taken_although_none_of_its_checkpoints_can_be_amended() {
+async fn also_if_that_wallet_was_used_between_them() {
     let use_and_close = async |dev: &Dev, wallet| {
         let bank = dev.wallet(1, 1).await;
         dev.pay(bank, wallet, 1, Tier::Safe).await;
         dev.pay(wallet, bank, 1, Tier::Safe).await;
         dev.client.close(wallet).await.map(|()| wallet).unwrap()
     };
-    let (dev, _, kept) = back_up_around(use_and_close, &[0]).await;
-    replace(dev, &kept.path().join("backup")).await.assert_balanced().await;
+    ends_alike_after_a_restore(use_and_close, Status::Refunded(Reason::PayeeClosed)).await;
+}
+
+#[tokio::test]
+async fn a_payment_stays_completed_beside_one_that_is_stuck() {
+    let strand_and_open = async |dev: &Dev, _| {
+        let (payer, payee) = (dev.wallet(2, 5).await, dev.unopened(1));
+        let cut_off = Request::Fault(Fault::CutOff(Node { shard: 1, seat: 0 }));
+        dev.client.ask_node(Node { shard: 2, seat: 0 }, cut_off).await.unwrap();
+        dev.pay(payer, payee, 5, Tier::Fast).await;
+        dev.run(&format!("wallet open {payee}")).await.says(0, "");
+        payee
+    };
+    ends_alike_after_a_restore(strand_and_open, Status::Completed).await;
 }
 
 #[tokio::test]
@@ -142,10 +154,22 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
         dev.run(&format!("wallet open {payee}")).await.says(0, "");
         payee
     };
-    let (dev, _, kept) = back_up_around(pay_and_open, &[0, 2]).await;
+    let (dev, paid, kept) = back_up_around(pay_and_open, &[0, 2]).await;
     let dev = replace(dev, &kept.path().join("backup")).await;
     let outcome = dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await;
     assert_eq!(outcome.unwrap().status, Status::Refunded(Reason::UnknownPayee));
+
+    let payee = paid.transfer.payee().unwrap();
+    let outcome = dev.client.lookup(paid.transfer.id, None, Tier::Safe).await;
+    assert_eq!(outcome.unwrap().status, Status::Completed);
+    // Nor does its leader count the money that has gone back.
+    let overdraft = payment(payee, dev.wallet(1, 0).await, 6);
+    let refused = dev.client.submit(overdraft, Tier::Instant, false).acknowledged().await;
+    assert_eq!(
+        refused.unwrap_err().refusal(),
+        Some(&Refusal::Recovering(Reason::InsufficientFunds))
+    );
+    dev.assert_balanced().await;
 }
 
 /// A known issue (bug 433).
