@@ -6,21 +6,32 @@
 
 **Cause.** Cuts are ordered only by the frames between shards, and not by what clients have seen.
 
-**Fix.** `backup` reads the payee of each payment in its escrow from the running cluster. If that wallet has been opened or closed since its cut, it looks up how the payment ended. A wallet that was paid is added to the backup's books, which changes no format. One that was closed is closed there, unless it has been used since the cut. If any payment would still end differently, it takes a new checkpoint, and keeps the third as it is.
-Our first fix cut again for every closing, and failed after five tries. A tester (a model) made 10 of 12 backups fail that way.
-The second opened a wallet even if another payment in the escrow had come back from it, so a restore paid both. A further tester (a model) found that. Such a wallet now stays unopened, and if the third checkpoint has one, both payments come back.
+**Fix.** A backup either has the end of a payment in its escrow, or names it as `in_doubt`. It waits for the last payment of each channel to end, and then reads the payees from the running cluster. If one has been opened or closed since its cut, it looks up how each of its payments ended.
+The payee of a completed payment is added to the backup's books. A payment that came back is noted there, and the restored shard sends it back however its payee stands.
+
+Books below version 18 cannot hold that note. There the wallet is left unopened, or closed unless it has been used since the cut. If a payment would still end differently, the backup takes a new checkpoint. It keeps the third, and names that payment.
+
+**Three earlier fixes** changed only wallets. Independent testers (models) broke each.
+
+| Fix | What broke |
+|---|---|
+| Cut again for every closing, and fail after five tries | 10 of 12 backups failed |
+| Open or close the wallet | A restore paid both a payment that had come back and its replacement |
+| Leave such a wallet unopened | Both came back, and the backup did not say so. And one stuck payment left its payee's whole shard unamended |
+
+No single state of a wallet fits two payments that found it in different states, which is why the note is about the payment.
 
 | Option not taken | Why |
 |---|---|
 | Hold the credit back during a recovery | A payee that never existed would block its whole channel |
+| Hold all escrow until the openings and closings are repeated | It would pay what had come back before an opening. And a closing may need payments that need the held money |
 | Answer an opening only once all shards have made the last cut | One shard that is down would stop all openings |
 | Always cut again | With steady openings and a slow path, 3 of 3 first backups showed the case |
+| Fail if a payment is in doubt | A partition or a halted channel would leave users without a backup |
 
-**Cost.** The books of shards with escrow are read up to twice more.
+**Cost.** The books of shards with escrow are read up to twice more, and each channel with escrow takes a lookup. A stuck payment delays a backup or an export by 10 s. That becomes 20 s for each 32 stuck channels if their payers' leaders have changed, since those lookups get no answer. Restored books keep their notes, of a few bytes each.
 
-**What remains.** Backups that an earlier release took are not amended, and a third checkpoint may not be in full. And another tester (a model) showed that a payment can stay in escrow until after the backup, if its two shards are cut apart. If its payee is opened or closed meanwhile, the backup cannot know. The restored cluster delivers its escrow before the operator can repeat that step, so the payment ends the other way. No money is lost or created.
-A fix would hold all escrow back until the operator has repeated those steps, and so would add a step to every restore. It has not been tried. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
+**What remains.** Backups that an earlier release took are not amended. And a payment in doubt ends the other way if its payee was opened or closed before it arrived, as another tester (a model) showed. No money is lost or created.
+[No restored cluster can know that end](../no-fix.md#backups) unless the operator states it, and there is no command for that. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
 
-**Tests.** `crates/cli/tests/cluster/backup_escrow.rs`. They replace an expected failure that asked the books alone for the first option above.
-
-**A stuck payment.** An independent tester of the last change (a model) showed that one lookup which does not end, as between shards that are cut apart, now leaves that payee's whole shard unamended. A restore then sends back a third shard's completed payment, as `288e0d4b` would. Before that change, the payments ahead of the stuck one were amended. We kept it, since paying twice was worse. `amend` should go on with the payees whose payments have all ended. That has not been tried, and no test shows it.
+**Tests.** `crates/cli/tests/cluster/backup_escrow.rs`.

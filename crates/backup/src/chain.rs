@@ -176,7 +176,11 @@ impl Backup {
     pub(crate) fn check_copies(&self) -> Result<()> {
         let (_, copies) = Manifest::read_with(&self.dir)?;
         ensure!(
-            copies.is_empty() || copies.iter().eq(self.passed_over()),
+            copies.is_empty()
+                || copies
+                    .iter()
+                    .map(Manifest::id)
+                    .eq(self.passed_over().into_iter().map(Manifest::id)),
             "the manifest in {} is damaged; use another copy",
             self.dir.display()
         );

@@ -16,6 +16,7 @@
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod chain;
+mod ends;
 mod escrow;
 mod export;
 mod file;

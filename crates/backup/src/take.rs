@@ -21,7 +21,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Base, Manifest, ShardManifest,
     chain::WITHOUT_BASE,
-    escrow,
+    escrow::{self, Doubts},
     file::{Part, Writer},
     flaw, folder, history,
     reminder::{Bookmark, Reminder, announce_backup},
@@ -32,7 +32,8 @@ const SHARDS_AT_ONCE_MAX: usize = 32;
 
 /// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
-/// After so many, one is kept even if its [escrow] will end differently. That is better than no backup.
+/// After so many, one is kept even if its [escrow] will end differently, which takes a version below 18.
+/// That is better than no backup, and its manifest names those payments.
 const ALIGNING_TRIES_MAX: usize = 3;
 
 /// The least time that one piece is given. A piece that fails wastes all the work before it, so a
@@ -62,7 +63,7 @@ impl Backup {
         let (mut lock, mut bookmarks) = (None, Vec::new());
         let fetched = fetch(client, dir, (&mut lock, &mut bookmarks), &starts).await;
         Bookmark::remove_all(&mut bookmarks).await;
-        let (checkpoint, shards, ends) = fetched?;
+        let (checkpoint, shards, ends, Doubts { unended, misfits }) = fetched?;
         let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
         let describe = |base: &Self| {
             anyhow::Ok(Base {
@@ -78,6 +79,7 @@ impl Backup {
             version: checkpoint.cuts.iter().map(|cut| cut.version).max(),
             shards,
             flaw: None,
+            in_doubt: misfits.iter().chain(&unended).map(ToString::to_string).collect(),
             base: base.as_ref().map(describe).transpose()?,
         };
         let mut backup = Self::new(dir, manifest)?;
@@ -92,13 +94,13 @@ impl Backup {
     }
 }
 
-/// Gives the checkpoint that it got, and for each shard what it wrote and where its events end.
+/// Gives the checkpoint that it got, for each shard what it wrote and where its events end, and the doubts about its escrow.
 async fn fetch(
     client: &Client,
     dir: &Path,
     (lock, bookmarks): (&mut Option<File>, &mut Vec<Bookmark>),
     starts: &[Cursor],
-) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
+) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>, Doubts)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
     for tried in 0..TRIES_MAX {
@@ -142,8 +144,8 @@ async fn fetch(
             ShardManifest { digest, events, term, books_hash, events_hash: String::new() }
         };
         let mut shards = Vec::from_iter(checkpoint.cuts.iter().zip(books).map(describe));
-        let is_aligned = escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await?;
-        if !is_aligned && tried + 1 < ALIGNING_TRIES_MAX {
+        let doubts = escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await?;
+        if !doubts.misfits.is_empty() && tried + 1 < ALIGNING_TRIES_MAX {
             continue;
         }
         let events = each_shard(&checkpoint, |shard, cut| {
@@ -153,7 +155,7 @@ async fn fetch(
         });
         let Some(events) = events.await? else { continue };
         shards.iter_mut().zip(events).for_each(|(listed, hash)| listed.events_hash = hash);
-        return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
+        return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect(), doubts));
     }
     bail!(
         "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"

@@ -49,6 +49,7 @@ async fn backup() -> TempDir {
         at_ms: 9,
         shards: vec![],
         flaw: None,
+        in_doubt: Vec::new(),
         base: None,
         version: None,
     };

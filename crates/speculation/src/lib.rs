@@ -378,7 +378,8 @@ impl Speculation {
         let wallet = receipt.beneficiary().expect("the caller has checked the receipt");
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         lot.inspect(|&lot| self.unshown.remove(lot));
-        let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset());
+        let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset())
+            && books.known_return(source, &receipt).is_none();
         if payable {
             self.overlays.credit(
                 wallet,
@@ -406,9 +407,9 @@ impl Speculation {
                 #[inline(always)]
                 move || self.posted(books, transfer, acceptance.attempt()),
             ),
-            Op::Credit { receipt, .. } => {
+            Op::Credit { source, receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
-                if books.unpayable(wallet, receipt.transfer.asset()).is_none() {
+                if books.returns(*source, receipt).is_none() {
                     self.overlays.credited(wallet, receipt.posting().amount);
                 }
             }

@@ -8,7 +8,10 @@ use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluste
 use tollgate_storage::in_parallel;
 use tollgate_wire::{Cluster, durable};
 
-use super::dev::{paced, processes};
+use super::{
+    backup::warn_of_doubts,
+    dev::{paced, processes},
+};
 use crate::{
     exit::Exit,
     output::{counted, note, println, warn},
@@ -58,6 +61,7 @@ pub fn run(args: Args) -> Result<Exit> {
         Some(flaw) => return Ok(refuse(&flaw)),
         None => {}
     }
+    warn_of_doubts(&backup);
     let (dir, file) = (args.dir.display(), args.cluster.display());
     let folder = Folder::new(&args.dir);
     let (cluster, machine, layout, next) = match args.machine {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
@@ -11,13 +12,20 @@ use tokio::{
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options, Outcome};
-use tollgate_ledger::{Reason, Status, Tier, WalletId};
+use tollgate_ledger::{Amount, Leg, Reason, ShardId, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{Cluster, Fault, Node, Refusal, Request};
 
 use crate::{
-    backup::replace,
+    backup::{replace, run},
     harness::{Dev, PATIENCE, payment, until},
 };
+
+/// Cuts a shard off from that of the payees.
+const CUT_OFF: Fault = Fault::CutOff(Node { shard: 1, seat: 0 });
+
+async fn inject(dev: &Dev, shard: ShardId, fault: Fault) {
+    dev.client.ask_node(Node { shard, seat: 0 }, Request::Fault(fault)).await.unwrap();
+}
 
 /// Passes each request on to `port` after a delay, and once `gate` is free.
 async fn relay(port: u16, gate: Arc<Mutex<()>>) -> u16 {
@@ -136,8 +144,7 @@ async fn also_if_that_wallet_was_used_between_them() {
 async fn a_payment_stays_completed_beside_one_that_is_stuck() {
     let strand_and_open = async |dev: &Dev, _| {
         let (payer, payee) = (dev.wallet(2, 5).await, dev.unopened(1));
-        let cut_off = Request::Fault(Fault::CutOff(Node { shard: 1, seat: 0 }));
-        dev.client.ask_node(Node { shard: 2, seat: 0 }, cut_off).await.unwrap();
+        inject(dev, 2, CUT_OFF).await;
         dev.pay(payer, payee, 5, Tier::Fast).await;
         dev.run(&format!("wallet open {payee}")).await.says(0, "");
         payee
@@ -172,6 +179,26 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
     dev.assert_balanced().await;
 }
 
+#[tokio::test]
+async fn a_backup_names_just_the_payments_whose_end_it_lacks() {
+    let (dev, kept) = (Dev::start(3, 1).await, TempDir::new().unwrap());
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(2, 0).await);
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    inject(&dev, 0, CUT_OFF).await;
+    let legs = [carol, bob].map(|to| Leg { to, amount: Amount(5) });
+    for key in ["a", "b", "c"] {
+        let split = Transfer::split(format!("{alice}:{key}").parse().unwrap(), legs.to_vec());
+        dev.client.submit(split, Tier::Fast, false).acknowledged().await.unwrap();
+    }
+
+    let dir = kept.path().join("backup");
+    let taken = dev.run(&format!("backup {} --json", dir.display())).await;
+    let stuck = ["a", "b", "c"].map(|key| format!("{alice}:{key}~1"));
+    assert_eq!(taken.says(0, "lacks the end of 3 payments").json()["in_doubt"], json!(stuck));
+    run(&dir, "restore . --dev --replicas 1 --dir ../copy").await.says(0, &stuck[0]);
+}
+
 /// A known issue (bug 433).
 #[tokio::test]
 #[should_panic(expected = "it has come back")]
@@ -180,18 +207,16 @@ async fn so_does_one_whose_payee_is_opened_after_the_backup() {
     let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(1));
     let carol = dev.wallet(1, 0).await;
     dev.pay(alice, carol, 1, Tier::Safe).await;
-    let [payers, payees] = [0, 1].map(|shard| Node { shard, seat: 0 });
-    let inject = async |fault| dev.client.ask_node(payers, Request::Fault(fault)).await.unwrap();
     let resend = async |dev: &Dev, payment| {
         dev.client.submit(payment, Tier::Safe, false).acknowledged().await.unwrap().status
     };
 
-    inject(Fault::CutOff(payees)).await;
+    inject(&dev, 0, CUT_OFF).await;
     let (payment, dir) =
         (dev.pay(alice, bob, 5, Tier::Fast).await.0.transfer, kept.path().join("backup"));
     Backup::take(&dev.client, &dir).await.unwrap();
     dev.run(&format!("wallet open {bob}")).await.says(0, "");
-    inject(Fault::Heal).await;
+    inject(&dev, 0, Fault::Heal).await;
     assert_eq!(resend(&dev, payment.clone()).await, Status::Completed);
 
     let dev = replace(dev, &dir).await;

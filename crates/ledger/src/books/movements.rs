@@ -159,7 +159,7 @@ impl Books {
             self.front.channels[peer].outbox[slot].refunded = true;
             self.record(transfer, Step::Refunded(reason), None, archive);
             self.count_return(transfer, archive);
-        } else if let Some(reason) = self.unpayable(wallet, asset) {
+        } else if let Some(reason) = self.returns(source, receipt) {
             let returned = Return { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);
         } else {

@@ -55,6 +55,7 @@ mod tag {
     pub const UNCOUNTED_FREEZES: Tag = 19;
     pub const UNCOUNTED_CLOSINGS: Tag = 20;
     pub const UNCOUNTED_REFUNDS: Tag = 24;
+    pub const KNOWN_RETURNS: Tag = 27;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -180,6 +181,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref has_uncounted_freezes,
         ref has_uncounted_closings,
         ref has_uncounted_refunds,
+        ref known_returns,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -209,6 +211,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
     page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
+    page.put(tag::KNOWN_RETURNS, known_returns);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -246,6 +249,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
         has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,
+        known_returns: page.take(tag::KNOWN_RETURNS)?,
     };
     page.finish().map(|()| front)
 }
