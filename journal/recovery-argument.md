@@ -79,7 +79,7 @@ The argument assumes four things.
 ## Meeting through a third replica
 
 From version 18, two replicas of a shard without a leader exchange their reports through a third if the direct path is silent. The report is the same, and leaves after the same syncs, so it counts for meetings, claims and floors as any other.
-It does not show that its author is within reach, so it counts for no grace, and nobody tries to copy that log directly.
+It does not show that its author is within reach, so nobody tries to copy that log directly. It counts for the grace only of [a disk that is vouched for](bugs/bug-456-hub-never-stands.md#a-survivor-that-has-restarted).
 
 No connection is closed at such a meeting, so assumption 2 needs other grounds. The process is known by *hearsay* until a message of its own arrives directly.
 

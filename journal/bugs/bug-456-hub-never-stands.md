@@ -20,4 +20,19 @@ Over 899 runs of the liveness check, the longest stall went from 1.61 to 1.52 s 
 
 **Test.** `the_only_replica_that_reaches_a_majority_is_elected_whatever_its_claim` has three or four survivors, equal or unequal logs, and syncs of up to a second. The hub must win in the next term.
 
-**What remains.** An independent tester of this fix (a model) also restarted one of the other survivors. That one must hear a majority directly before it votes, so nobody is elected until the path is repaired. `288e0d4b` waits too. No fix has been tried. `even_if_one_of_the_others_has_restarted` is expected to fail.
+## A survivor that has restarted
+
+An independent tester of that fix (a model) also restarted one of the other survivors. Nobody was elected until the path was repaired, and `288e0d4b` waits too.
+
+**Cause.** With two peers dead, a restarted replica can get a floor only by trusting its disk, after hearing a majority for the grace. Reports that came [through the hub](../recovery-argument.md#meeting-through-a-third-replica) did not count for that.
+
+**Fix.** They count if a mark or `vouch` speaks for the disk, nothing speaks against it, and the direct reports are no majority (`heard_at` in `recovery/rejoin.rs`). No message is new. Reports are relayed only from version 18.
+
+**Why it is safe.** Such a disk has forgotten nothing, unless its mark is stale. It hears a majority so that some peer can tell it of a later claim, start or commit in its seat.
+A relayed report is the same report, is addressed to this very process, and is searched for that evidence before it counts. The floor covers the whole log of each relayed peer, so it is no lower than over sound paths.
+Such a disk never needed an answer from another shard, so a grace in which it reaches none gives up nothing that was promised.
+
+**Tests.** `a_restarted_replica_with_a_mark_votes_although_it_hears_a_majority_only_through_a_peer` fails without the fix. In it, each survivor in turn is the only one with a commit. `but_not_without_one_since_its_disk_may_have_gone_back` demands the wait.
+
+**What remains.** With `strict = false`, a disk without a mark still needs a direct majority. The grace is its only guard, and should not pass while it is cut off from the shards that could expose it.
+`even_if_one_of_the_others_has_restarted` has that setting, and is expected to fail. Under `strict` such a disk waits for the dead machines on any network.

@@ -583,3 +583,40 @@ fn even_if_one_of_the_others_has_restarted() {
     shard.start(2);
     assert!(shard.try_commit(ms(10_000)).is_some(), "nobody was elected\n{}", shard.describe());
 }
+
+/// Seats 2 and 3 reach only 4, and the others die just after a commit that only `holder` shares with them.
+/// Also returns the disk of seat 2 from before that commit.
+fn spokes_with_marks(seed: u64, holder: Id) -> (Shard, Drive) {
+    let mut shard = Shard::found(seed, Config { strict: true, ..Config::new(0, 5) });
+    shard.keeps_marks = true;
+    shard.run(ms(500));
+    let before = shard.machines[2].drive.clone();
+    shard.cut(&[0], &Vec::from_iter((2..5).filter(|&id| id != holder)));
+    shard.commit();
+    shard.cut(&[2], &[3]);
+    [0, 1].into_iter().for_each(|id| shard.crash(id));
+    (shard, before)
+}
+
+/// The oracle objects to any leader that lacks the commit.
+#[test]
+fn a_restarted_replica_with_a_mark_votes_although_it_hears_a_majority_only_through_a_peer() {
+    for seed in 0..6 {
+        for holder in 2..5 {
+            for restarted in [&[2][..], &[2, 3], &[2, 4], &[2, 3, 4]] {
+                let (mut shard, _) = spokes_with_marks(seed, holder);
+                restarted.iter().for_each(|&id| shard.crash(id));
+                restarted.iter().for_each(|&id| shard.start(id));
+                let case = format!("seed {seed}, holder {holder}, restarted {restarted:?}");
+                assert!(shard.try_commit(ms(10_000)).is_some(), "{case}\n{}", shard.describe());
+            }
+        }
+    }
+}
+
+#[test]
+fn but_not_without_one_since_its_disk_may_have_gone_back() {
+    let (mut shard, before) = spokes_with_marks(0, 2);
+    shard.restart_with(2, before);
+    assert_eq!(shard.try_commit(ms(30_000)), None);
+}

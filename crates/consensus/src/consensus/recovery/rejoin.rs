@@ -20,6 +20,7 @@
 //!    speaks against it. Only this way can be wrong, so `strict` opens it only to a disk that is
 //!    *vouched for*, by a mark outside its volume or by an operator. A disk that is wrongly trusted may
 //!    have forgotten whole terms too, so the next election skips over them (see `forgotten_terms`).
+//!    A disk that is vouched for may hear that majority through a third replica (see `detours`).
 //!
 //! A disk with any evidence against it may be the twin of one that is still in use. So may one that
 //! nothing vouches for, since a clone of a whole volume leaves no evidence. Its first floor therefore
@@ -153,6 +154,8 @@ pub(crate) struct Rejoin {
     first_doubt: Doubt,
     /// Each peer's last report, and when one last came directly, which shows that the peer is within reach.
     reports: BySeat<Option<(Option<Instant>, Box<RecoveryReport>)>>,
+    /// When each peer's report last came through a third replica.
+    relayed_at: BySeat<Option<Instant>>,
     /// None while no majority is heard.
     grace: Option<Grace>,
     /// The peers that report a better log than ours, and do not send it when asked.
@@ -176,6 +179,7 @@ impl Rejoin {
             doubt,
             first_doubt: doubt,
             reports: BySeat::default(),
+            relayed_at: BySeat::default(),
             grace: None,
             unresponsive: BySeat::default(),
             overridden: false,
@@ -334,9 +338,9 @@ impl Rejoin {
     /// A disk that may be old counts its grace in rounds of greetings that a majority has answered.
     /// A pause or a cut, in which no witness could answer either, then uses up next to none of it.
     fn count_grace(&mut self, now: Instant, config: &Config) {
+        let heard_at = self.heard_at(now, config);
         let is_majority_heard = |is_heard: &dyn Fn(Option<Instant>) -> bool| {
-            let heard = self.reports.iter().flatten().filter(|(at, _)| is_heard(*at));
-            1 + heard.count() >= config.majority()
+            1 + heard_at.into_iter().filter(|at| is_heard(*at)).count() >= config.majority()
         };
         if !is_majority_heard(&|at| is_recent(at, now, config)) {
             self.grace = None;
@@ -458,8 +462,9 @@ impl Rejoin {
         }
     }
 
-    pub fn note_relayed_report(&mut self, from: Seat, report: Box<RecoveryReport>) {
+    pub fn note_relayed_report(&mut self, now: Instant, from: Seat, report: Box<RecoveryReport>) {
         if self.is_under_way() {
+            self.relayed_at[usize::from(from)] = Some(now);
             let kept = &mut self.reports[usize::from(from)];
             *kept = Some((kept.as_ref().and_then(|(at, _)| *at), report));
         }
@@ -471,6 +476,7 @@ impl Rejoin {
 
     pub fn forget(&mut self, seat: Seat) {
         self.reports[usize::from(seat)] = None;
+        self.relayed_at[usize::from(seat)] = None;
     }
 
     /// Looks for a floor, or a lower one. Our own log ends at `last`.
@@ -552,7 +558,7 @@ impl Rejoin {
         PeerSummary {
             silent,
             hears_majority: 1 + heard.len() >= config.majority(),
-            has_sound_majority: self.has_sound_majority(now, config),
+            has_sound_majority: self.is_sound_majority(self.heard_at(now, config), now, config),
             all_blank: last.max(self.witnessed).index == 0
                 && self.reports().all(|report| report.last.index == 0),
             beyond_repair: self.is_beyond_repair(config, roster),
@@ -673,10 +679,27 @@ impl Rejoin {
         })
     }
 
+    /// When each peer was last heard, for the grace and for trust. Relayed reports count only for a disk
+    /// that is vouched for, and only if it needs them, since their logs may be out of every candidate's reach.
+    fn heard_at(&self, now: Instant, config: &Config) -> BySeat<Option<Instant>> {
+        let direct = self.reports.each_ref().map(|it| it.as_ref().and_then(|(at, _)| *at));
+        let is_sound = config.is_vouched_for && self.doubt == Doubt::None && !self.overridden;
+        if !is_sound || self.is_sound_majority(direct, now, config) {
+            return direct;
+        }
+        std::array::from_fn(|seat| direct[seat].max(self.relayed_at[seat]))
+    }
+
     /// Whether a majority is within reach, not counting doubted peers that have no floor. Such a
     /// peer may be a superseded twin, which cannot speak for its seat.
-    fn has_sound_majority(&self, now: Instant, config: &Config) -> bool {
-        let sound = self.reports.iter().flatten().filter(|(at, report)| {
+    fn is_sound_majority(
+        &self,
+        heard_at: BySeat<Option<Instant>>,
+        now: Instant,
+        config: &Config,
+    ) -> bool {
+        let sound = self.reports.iter().zip(heard_at).filter(|(report, at)| {
+            let Some((_, report)) = report else { return false };
             let is_suspect = report.doubt != Doubt::None && report.needs_floor;
             is_recent(*at, now, config) && (self.overridden || !is_suspect)
         });
@@ -684,10 +707,11 @@ impl Rejoin {
     }
 
     fn by_trust(&self, now: Instant, config: &Config) -> Option<Position> {
+        let heard_at = self.heard_at(now, config);
         let recent = || {
-            let reports = self.reports.iter().zip(self.unresponsive);
-            reports.filter_map(|(report, is_unresponsive)| {
-                let (_, report) = report.as_ref().filter(|(at, _)| is_recent(*at, now, config))?;
+            let reports = self.reports.iter().zip(heard_at).zip(self.unresponsive);
+            reports.filter_map(|((report, at), is_unresponsive)| {
+                let (_, report) = report.as_ref().filter(|_| is_recent(at, now, config))?;
                 Some((&**report, is_unresponsive || report.doubt == Doubt::Superseded))
             })
         };
@@ -701,7 +725,7 @@ impl Rejoin {
         };
         let needed = recent().map(|(report, _)| report.last).filter(is_majority_within).min();
         let highest = recent().map(required).max().max(needed);
-        let has_sound_majority = self.has_sound_majority(now, config);
+        let has_sound_majority = self.is_sound_majority(heard_at, now, config);
         let has_waited = self.is_grace_over(config);
         highest.filter(|_| self.is_trustworthy(config) && has_sound_majority && has_waited)
     }

@@ -119,7 +119,7 @@ impl Consensus {
             return;
         }
         if way == Way::Relayed {
-            return self.recovery.rejoin.note_relayed_report(from, report);
+            return self.recovery.rejoin.note_relayed_report(self.now, from, report);
         }
         let last = match report.doubt {
             Doubt::Superseded => Position::default(),
