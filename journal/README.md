@@ -606,3 +606,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [458](bugs/bug-458-last-rename-not-synced.md) | A power cut undid the end of `found` |
 | [459](bugs/bug-459-sound-payrolls-refused.md) | Sound payrolls were refused |
 | [460](bugs/bug-460-bench-blamed-the-retention.md) | `bench` reported wrong balances on a sound cluster |
+| [461](bugs/bug-461-reverts-from-a-stale-replica.md) | A cut-off gateway called its list of reverts whole |
+| [462](bugs/bug-462-expired-token-in-an-outage.md) | An expired token read the status during an outage |
+| [464](bugs/bug-464-full-disk-alert-ended.md) | The alert for a full disk ended while it was full |

@@ -10,7 +10,7 @@
 
 **Cost.** While no shard has a leader, a false token gets 503 and not 401, and every replica is asked about it. A replica that refuses a token still has no figures in that token's status and metrics, and is not counted as up there.
 
-**Tests.** The last three in `cli/tests/cluster/http/survey.rs`.
+**Tests.** `an_empty_replica_calls_no_token_invalid` and the two after it.
 
 **A follower that had just resumed.** An independent tester of the clients (a model) got a 401 for a valid token from a follower that had been paused and cut off, and still named its leader. No follower can be sure that it has every grant, so now only a leader with a lease calls an unlisted token false. The test is `a_follower_that_has_just_resumed_calls_no_token_invalid`.
 That first made `move` and `upgrade` report a follower's doubt in place of the leader's refusal, which CI caught.

@@ -44,6 +44,7 @@ pub(crate) struct Clocks {
     slow: Option<Reading>,
     is_overruled: bool,
     doubt_ms: u64,
+    lag_ms: u64,
 }
 
 impl Clocks {
@@ -78,6 +79,12 @@ impl Clocks {
         self.doubt_ms
     }
 
+    /// How much later than the last [reading](Self::read) it is by every clock that it has heard, if
+    /// those are too few to decide.
+    pub fn lag_ms(&self) -> u64 {
+        self.lag_ms
+    }
+
     /// The time of a shard with so many `seats`, given this machine's and that of the last commit.
     pub fn read(&mut self, now: Instant, own_ms: u64, committed_ms: u64, seats: u8) -> u64 {
         self.own = Some(Reading { at: now, wall_ms: own_ms, setback_at: None });
@@ -91,8 +98,10 @@ impl Clocks {
         let Some(spare) = count.checked_sub(majority) else {
             // No leader has heard so few.
             self.doubt_ms = u64::MAX;
+            self.lag_ms = all[0].saturating_sub(committed_ms);
             return committed_ms;
         };
+        self.lag_ms = 0;
         let latest_ms = all[majority - 1];
         let median_ms = self.earliest(now, &all[spare..majority], committed_ms);
         let is_overruled = !agree(own_ms, median_ms);

@@ -509,6 +509,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             checkpoint: 0,
             diverged: false,
             keeps_mark: true,
+            is_disk_full: false,
             is_reconciled: true,
             leader,
             counters: Counters::default(),

@@ -95,6 +95,7 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         checkpoint: 6,
         diverged: false,
         keeps_mark: true,
+        is_disk_full: false,
         is_reconciled: true,
         leader: Some(leader),
         counters: Default::default(),

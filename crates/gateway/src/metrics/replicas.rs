@@ -27,9 +27,7 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
         "1 if its disk, or its followers', would keep it from committing as a leader",
         |of| is_stalled(of).into(),
     ),
-    ("disk_full", "1 if its volume has no room", |of| {
-        (of.trouble == Some(Trouble::DiskFull)).into()
-    }),
+    ("disk_full", "1 if its volume has no room", |of| of.is_disk_full.into()),
     ("term", "Its term", |of| of.leadership.term),
     ("applied_index", "Its last log entry applied; lag is the gap to its shard's highest", |of| {
         of.applied_index

@@ -58,7 +58,11 @@ pub async fn reverts(
     let (mut events, mut unreachable) = (Vec::new(), Vec::new());
     for (shard, found) in (0..).zip(join_all(reads).await) {
         match found.map_err(Problem::from) {
-            Ok(found) => events.extend(found),
+            Ok(found) => {
+                events.extend(found);
+                // Without a leader, the replicas that answered may have missed any number of reverts.
+                unreachable.extend(survey.leader(shard).is_none().then_some(shard));
+            }
             Err(problem) if problem.is_transient() => unreachable.push(shard),
             Err(problem) => return Err(problem),
         }

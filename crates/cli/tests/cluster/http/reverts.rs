@@ -40,3 +40,13 @@ async fn the_list_says_so_if_no_running_replica_has_seen_the_whole_history() {
     let list = async || http.get("/v1/reverts").await.ok();
     until(list, |it| it["truncated"] == true).await;
 }
+
+#[tokio::test]
+async fn or_if_only_a_replica_without_a_leader_has_answered() {
+    let dev = Dev::start(1, 3).await;
+    let http = Http::new(&dev);
+    let list = async || http.get("/v1/reverts").await.ok();
+    until(list, |it| it["unreachable"] == json!([])).await;
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    until(list, |it| it["unreachable"] == json!([0])).await;
+}

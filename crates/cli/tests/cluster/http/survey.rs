@@ -111,3 +111,24 @@ async fn a_token_that_one_shard_refuses_changes_nobody_elses_status() {
     until(async || trouble(&reader).await, |code| code == "refused").await;
     assert_ne!(trouble(&root).await, "refused");
 }
+
+#[tokio::test]
+async fn a_token_that_has_expired_gets_no_status_in_an_outage() {
+    let dev = Dev::start_with(1, 3, |config| config.secure = true).await;
+    let reader = async |life: &str| {
+        let line = format!("token create t{life} --scopes read --expires {life} --json");
+        let token = dev.run(&line).await.says(0, "").json()["token"].clone();
+        Http::new(&dev).with("authorization", format!("Bearer {}", token.as_str().unwrap()))
+    };
+    let (lasting, brief) = (reader("1h").await, reader("6s").await);
+    let expiry = tokio::time::sleep(std::time::Duration::from_secs(6));
+    let alone = Node { shard: 0, seat: 0 };
+    dev.caught_up(alone).await;
+    for node in dev.cluster().nodes().skip(1) {
+        dev.kill(node).await;
+    }
+    dev.restart(alone).await;
+    expiry.await;
+    lasting.get("/v1/status").await.ok();
+    assert_ne!(brief.once("GET /v1/status", "").await.status, 200);
+}
