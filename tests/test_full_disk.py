@@ -43,3 +43,8 @@ def test_the_check_fails_while_a_disk_is_full(tmp_path: Path) -> None:
         for number in range(20):
             (ballast / str(number)).unlink()
         wait_until("so do its inodes", lambda: "Its disk is full" in fleet.run("status"))
+
+        fleet.kill(fleet.machines[1:])
+        with fleet.connect() as gateway:
+            wait_until("a worse trouble", lambda: "no_leader" in gateway.get("/v1/status").text)
+            wait_until("it still tells", lambda: bool(is_full(gateway.get("/metrics").text)))
