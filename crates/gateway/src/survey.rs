@@ -250,6 +250,33 @@ async fn sum(caller: &Client, number: u64) -> Result<Checkpoint, tollgate_client
 }
 
 #[cfg(test)]
+pub fn idle_follower() -> ReplicaStatus {
+    ReplicaStatus {
+        node: Node { shard: 0, seat: 0 },
+        role: tollgate_wire::Role::Follower,
+        trouble: None,
+        silent: Vec::new(),
+        leadership: Default::default(),
+        last_index: 1,
+        applied_index: 1,
+        last_event: 0,
+        last_event_leader: (0, 0),
+        wallets: 0,
+        holds: 0,
+        checkpoint: 0,
+        diverged: false,
+        keeps_mark: true,
+        is_disk_full: false,
+        is_reconciled: true,
+        settings: Default::default(),
+        overridden: Vec::new(),
+        versions: Default::default(),
+        leader: None,
+        counters: Default::default(),
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use crate::routes::status_by;

@@ -7,7 +7,7 @@ use prometheus_client::{
     encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet},
     metrics::{MetricType, counter::ConstCounter},
 };
-use tollgate_ledger::{Tier, VERSION_18};
+use tollgate_ledger::Tier;
 use tollgate_wire::{
     Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings, Trouble,
 };
@@ -49,7 +49,7 @@ fn is_stalled(of: &ReplicaStatus) -> bool {
     match of.trouble {
         Some(Trouble::Stalled { .. } | Trouble::SlowDisk { .. }) => true,
         // Version 17 also says this of a full disk that still serves.
-        Some(Trouble::ArchiveBehind) => of.versions.stage.active >= VERSION_18,
+        Some(Trouble::ArchiveBehind) => !of.is_disk_full,
         _ => false,
     }
 }
@@ -239,4 +239,20 @@ fn gauge<'a>(
 
 fn labels(node: Node) -> [(&'static str, u16); 2] {
     [("shard", node.shard), ("seat", node.seat.into())]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::survey::idle_follower;
+
+    #[test]
+    fn under_version_17_a_stuck_archive_is_a_stall_and_a_full_disk_is_not() {
+        for is_disk_full in [false, true] {
+            let trouble = Some(Trouble::ArchiveBehind);
+            let mut status = ReplicaStatus { trouble, is_disk_full, ..idle_follower() };
+            status.versions.stage.active = 17;
+            assert_eq!(is_stalled(&status), !is_disk_full);
+        }
+    }
 }
