@@ -196,7 +196,7 @@ async fn even_by_a_token_that_cannot_read_the_payee() {
 }
 
 async fn assert_later_payer_is_found(header: &str, flags: &str, readable: &str) {
-    let (lost, recovered) = (Payers::new(&[9, 2, 2]).await, Payers::new(&[9, 2, 2, 2]).await);
+    let lost = Payers::new(&[9, 2, 2]).await;
     let pay = async |payers: &Payers, rows| {
         let create = format!(
             "token create t{} --scopes read,transfer --wallets {readable} --json",
@@ -211,6 +211,7 @@ async fn assert_later_payer_is_found(header: &str, flags: &str, readable: &str) 
     pay(&lost, "a,10,900001,9\n").await.says(0, "");
     pay(&lost, "a,10,900001,9\nb,11,900002,2\n").await.says(0, "");
     // A recovery brings back all but the failures.
+    let mut kept = Vec::new();
     for payer in [10, 11].map(|it| WalletId::new(it).unwrap()) {
         let all = StatementQuery::new(payer, Period { from_ms: None, to_ms: None }, Order::Oldest);
         let pages: Vec<_> = lost.0.client.statement_pages(all).try_collect().await.unwrap();
@@ -221,13 +222,16 @@ async fn assert_later_payer_is_found(header: &str, flags: &str, readable: &str) 
                 ..
             } = line.event.fact
             {
-                let client = &recovered.0.client;
-                client
-                    .submit_for_acknowledgment(transfer, Tier::Safe, false, Vec::new())
-                    .await
-                    .unwrap();
+                kept.push(transfer);
             }
         }
+    }
+    // A test that waited for a second cluster while it had one could block all the others.
+    lost.0.stop().await;
+    let recovered = Payers::new(&[9, 2, 2, 2]).await;
+    for transfer in kept {
+        let client = &recovered.0.client;
+        client.submit_for_acknowledgment(transfer, Tier::Safe, false, Vec::new()).await.unwrap();
     }
     let corrected = pay(&recovered, "a,10,900001,9\nb,12,900002,2\n").await;
     assert_eq!(finals(&recovered.0, 2).await, [9, 2], "both have paid");
