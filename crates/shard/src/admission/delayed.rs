@@ -5,7 +5,7 @@
 //!
 //! Nobody has acknowledged that money, so waiting for it must not jam wallets that pay each other. Two rules see to that:
 //!
-//! - A spend that holds up a funded payment soon gives up. That one may be what its own funding is waiting for.
+//! - A spend that holds up a funded payment, or one that names it, soon gives up. Its own funding may be waiting for that.
 //! - A spend that has itself been announced waits only for what was heard of before. Later ones may rest on it.
 
 use std::{collections::BTreeSet, time::Instant};

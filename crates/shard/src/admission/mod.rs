@@ -250,7 +250,8 @@ impl Admission {
         let prospect =
             if submission.after.is_empty() { Prospect::Nothing } else { Prospect::Unanswered };
         let mut waiter = Waiter::new(now, submission, permit);
-        self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, true));
+        waiter.is_named =
+            self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, true));
         self.announce(now, peers, &mut waiter, delay);
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(&waiter.submission.after);
@@ -316,8 +317,8 @@ impl Admission {
     }
 
     /// What a spend of `payee` can hope for from the transfer with this ID, which has not been accepted.
-    pub fn outlook(&self, id: &TransferId, payee: WalletId) -> Outlook {
-        self.outlooks.get(id, payee)
+    pub fn outlook(&mut self, id: &TransferId, payee: WalletId) -> Outlook {
+        self.outlooks.ask(id, payee)
     }
 
     /// A transfer has been accepted or rejected, whatever was said of an earlier sending.
@@ -418,7 +419,8 @@ impl Admission {
             Err(delay) => {
                 let prospect = self.prospect(now, &waiter.submission, peers);
                 let is_early = now < waiter.submission.sender.since + review.funds_wait;
-                self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, is_early));
+                let outlook = delay.outlook(prospect, is_early);
+                waiter.is_named |= self.outlooks.set(&waiter.submission.transfer, outlook);
                 self.announce(now, peers, &mut waiter, delay);
                 let has_asked = waiter.needs_roll_call();
                 let course = self.course(now, review, peers, &mut waiter, delay, prospect);
@@ -486,13 +488,15 @@ impl Admission {
         if delay == Delay::Blocked(Obstacle::Turn) {
             line.note_held_up();
         }
+        // One that waits for a named funding would free nobody by giving up.
+        let is_holding_up = (line.is_holding_up() || waiter.is_named) && prospect != Prospect::Live;
         if delay == Delay::Blocked(Obstacle::DelayedFunds)
-            && waiter.gives_up_on_delayed(now, line.is_holding_up(), funds_wait, roll)
+            && waiter.gives_up_on_delayed(now, is_holding_up, funds_wait, roll)
         {
             return Course::Wait;
         }
         let awaits_resend = waiter.has_needed_delayed
-            && !line.is_holding_up()
+            && !is_holding_up
             && line.funding_refused_at >= Some(waiter.submission.sender.since);
         let course = waiter.course(now, delay, prospect, funds_wait, roll, peers);
         if course == Course::Reject && awaits_resend {

@@ -26,16 +26,20 @@ struct Entry {
     outlook: Outlook,
     /// Set once it has been told to try again.
     until: Option<Instant>,
+    is_asked: bool,
 }
 
 impl Outlooks {
-    pub fn set(&mut self, transfer: &Transfer, outlook: Outlook) {
-        if outlook == Outlook::Bad {
-            self.remove(&transfer.id);
+    /// Says whether a spend has asked for the outlook that this replaces.
+    pub fn set(&mut self, transfer: &Transfer, outlook: Outlook) -> bool {
+        let replaced = if outlook == Outlook::Bad {
+            self.0.remove(&transfer.id)
         } else {
-            let entry = Entry { payees: transfer.payees().collect(), outlook, until: None };
-            self.0.insert(transfer.id.clone(), entry);
-        }
+            let payees = transfer.payees().collect();
+            let entry = Entry { payees, outlook, until: None, is_asked: false };
+            self.0.insert(transfer.id.clone(), entry)
+        };
+        replaced.is_some_and(|it| it.is_asked)
     }
 
     #[inline]
@@ -61,8 +65,12 @@ impl Outlooks {
         }
     }
 
-    pub fn get(&self, id: &TransferId, payee: WalletId) -> Outlook {
-        self.0.get(id).filter(|it| it.payees.contains(&payee)).map_or(Outlook::Bad, |it| it.outlook)
+    pub fn ask(&mut self, id: &TransferId, payee: WalletId) -> Outlook {
+        let Some(entry) = self.0.get_mut(id).filter(|it| it.payees.contains(&payee)) else {
+            return Outlook::Bad;
+        };
+        entry.is_asked = true;
+        entry.outlook
     }
 
     pub fn trim(&mut self, now: Instant) {

@@ -100,6 +100,8 @@ pub(crate) struct Waiter {
     roll_call: Option<u64>,
     /// Whether its payees have been told to expect it.
     pub(super) is_announced: bool,
+    /// Whether a spend has named it in `after`.
+    pub(super) is_named: bool,
     /// Which delayed payments it waits for.
     pub cutoff: Heard,
     /// Whether it has needed any, and until when it may hold up others for them.
@@ -125,6 +127,7 @@ impl Waiter {
             placed_at: now,
             roll_call: None,
             is_announced: false,
+            is_named: false,
             cutoff: Heard::ALL,
             has_needed_delayed: false,
             holds_up_until: None,

@@ -166,6 +166,25 @@ stories! {
         heard alice:1                           => rejected, insufficient_funds
         heard alice:2                           => completed
     "
+    nor_if_one_of_them_names_the_other: "
+        fund alice 100; fund bob 100; fund carol 1
+        stall carol towards alice for 70ms ; stall carol towards bob for 70ms ; send alice bob 150 safe ; send bob carol 900 safe after alice:1 ; send bob alice 60 safe
+        wait 150ms
+        heard alice:1                           => rejected, insufficient_funds
+        status bob:1                            => rejected, insufficient_funds
+        status bob:2                            => completed
+    "
+    a_chain_that_names_its_fundings_is_told_to_try_again_as_a_whole: "
+        fund alice 100; fund bob 10; fund carol 1; fund dave 600
+        slow disks of dave by 1000ms
+        pay dave alice 600 instant              => tentative
+        send alice dave 700 safe
+        send alice bob 100 safe ; send bob carol 110 safe after alice:2 ; send bob carol 5 safe
+        wait 100ms
+        send carol dave 111 safe after bob:1 ; send carol dave 1 safe
+        status bob:1                            => refused, FundsPending
+        status carol:1                          => refused, FundsPending
+    "
     but_a_spend_that_holds_up_another_outwaits_its_fundings_roll_call: "
         fund alice 1; fund bob 10; fund carol 1; fund dave 100
         stall carol towards dave for 90ms ; stall carol towards bob for 60ms
