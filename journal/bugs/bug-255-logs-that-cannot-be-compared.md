@@ -63,3 +63,15 @@ The asker's rule is unchanged: a log that was compared must hold that entry, and
 **Cost.** No format changes.
 
 **What is left.** If its last entry has been replaced, no compared log holds it. That entry may be a commit which the peers have forgotten, so the asker waits. `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` is expected to fail.
+
+## Two attempts at the replaced entry
+
+In both, a replica named a peer's entry in place of its own uncommitted tail, if sound peers that make a majority held all of its commits and had gone on.
+
+| the peers must have | result |
+|---|---|
+| a commit of a later term | The expected failure still failed |
+| a log that ends in a later term | It passed, as did all 457 stories, 100 seeds with `--rollbacks` and 500 with `--forks` |
+
+The second is in [a patch](../patches/disowned-tail.patch), and was not kept. Such a tail cannot win an election among those disks. But if they have gone back, it may be the only trace of a credit that was paid out, and the asker would go on without comparing it.
+No wrong answer was seen. The forks had the same digest with and without the change, though, so they never reached it. And the end of a like wait had [created money](bug-303-lineage-through-a-third-shard.md) twice.

@@ -37,3 +37,16 @@ Both stories above passed.
 Bug 438 is now fixed, so the second attempt is back unchanged, at the same cost. The tester's script, which had paid twice with it, no longer does.
 
 **Tests.** The first story is an ordinary test. `a_leaderless_fourth_hides_nothing_after_a_further_election` is the tester's case. `however_many_shards_there_are` shows that a frame leaves out the 65th lineage, and is expected to fail.
+
+## An attempt for larger clusters
+
+[A patch](../patches/every-lineage.patch) lifts the limit of 64, and the expected failure then passes. Its probe encodes what a link's first receipts bring along, with eight leaders in each lineage. The last column is by arithmetic.
+
+| shards | records | lineages | both, on all the links of one new leader |
+|--:|--:|--:|--:|
+| 66 | 1.3 kB | 7.6 kB | 0.6 MB |
+| 128 | 2.5 kB | 14.9 kB | 2.2 MB |
+| 256 | 5.2 kB | 30.1 kB | 9.0 MB |
+| 1,024 | 21.3 kB | 121.5 kB | 146 MB, against 30 MB with the limit |
+
+It was not kept. A server drops a replica's messages once 8 MiB are unsent, so any election in a large cluster would risk that, to shorten a wait that takes a rollback of a whole shard. It was not run on real processes.

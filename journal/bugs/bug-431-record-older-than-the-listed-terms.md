@@ -16,3 +16,6 @@ A first form kept only the told term, and so failed a shard that returned for ju
 
 **Tests.** `a_shard_may_miss_any_number_of_elections_of_another` was expected to fail. New are `even_if_it_has_seen_hundreds_before`, `or_if_it_misses_as_many_again`, `however_briefly_it_has_returned` and `an_old_term_is_judged_exactly_while_another_shard_records_it_and_counts_as_lost_after`.
 `or_if_it_was_paid_through_a_third_shard_meanwhile` is expected to fail. Two stories that demand the wait now run at version 17.
+
+**An attempt at the rest.** [A patch](../patches/every-term-since-a-note.patch) keeps every term since the oldest note, and the expected failure then passes. But with one shard silent, its probe found all of 20,000 terms still in the books, which is 640 kB, where 4,096 are kept now.
+That list would grow without limit, in memory and in every snapshot, and each election walks it. Any bound on it only moves the wait, which loses nothing and which `vouch` ends. So it was not kept.

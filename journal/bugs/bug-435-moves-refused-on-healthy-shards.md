@@ -6,6 +6,7 @@
 Two shards whose channel had halted refused such moves for good.
 
 **Cause.** [Bug 43](bug-43-shards-lose-each-other.md)'s guard keeps a majority of a shard's seats where each other shard has said that it knows them. An absent shard says nothing, and a halted link drops the item that says it.
+`288e0d4b` has the same guard, and a story that demands the refusal, so this is no regression.
 
 **Fix for a halted channel.** Twice a second, a leader tells every seat of such a shard which of its moves it has heard of, and the digest of its cluster file. That bypasses the link, which no longer follows the other leader. The guard is unchanged. The message is new, so it waits for version 18.
 
