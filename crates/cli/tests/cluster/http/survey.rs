@@ -120,10 +120,15 @@ async fn a_token_that_has_expired_gets_no_status_in_an_outage() {
         let token = dev.run(&line).await.says(0, "").json()["token"].clone();
         Http::new(&dev).with("authorization", format!("Bearer {}", token.as_str().unwrap()))
     };
-    let (lasting, brief) = (reader("1h").await, reader("6s").await);
+    // A replica that knows the second grant knows the first.
+    let (brief, lasting) = (reader("6s").await, reader("1h").await);
     let expiry = tokio::time::sleep(std::time::Duration::from_secs(6));
     let alone = Node { shard: 0, seat: 0 };
-    dev.caught_up(alone).await;
+    // Its log learns of a commit only with later entries.
+    for _ in 0..3 {
+        dev.wallet(0, 1).await;
+        dev.caught_up(alone).await;
+    }
     for node in dev.cluster().nodes().skip(1) {
         dev.kill(node).await;
     }
