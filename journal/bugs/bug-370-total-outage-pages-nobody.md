@@ -12,6 +12,6 @@
 
 **Half an outage.** An independent tester of this fix (a model) killed one of two groups of five machines, and nothing paged. Each gateway reports only its own machine, so those shards had no series while the others had. The rule now also compares the shards that report with `tollgate_shards`. The second case of `tests/alerts.yml` fails without that.
 
-**Hung disks.** An independent tester of the operator's tools (a model) hung the syncs of two machines of three. Every fast payment failed for three minutes, and nothing paged, because a leader that commits nothing still counts as one. The new metrics `stalled` and `disk_full` each have a page. The third case of `tests/alerts.yml` checks the rules, and `tests/test_full_disk.py` the second metric. Only the tester's script hangs real disks for the first.
+**Hung disks.** An independent tester of the operator's tools (a model) hung the syncs of two machines of three. Every fast payment failed for three minutes, and nothing paged, because a leader that commits nothing still counts as one. The new metrics `stalled` and `disk_full` each have a page. The third case of `tests/alerts.yml` checks the rules, and `tests/test_full_disk.py` the second metric. `a_leader_whose_followers_disks_hang_is_stalled_in_the_metrics` checks the first.
 Another tester (a model) then showed that a full disk paged as a stall under version 17, which has one word for both. That word now counts only from version 18. No test covers that.
 The page for a full disk also ended once that had stopped the replica. It now lasts while the replica is down, which the fourth case checks.

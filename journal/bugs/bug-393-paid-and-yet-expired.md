@@ -14,4 +14,4 @@ A second tester (a model) found that a cancel, a void of an unknown hold and a t
 
 **Cost.** While the horizon waits, an unused key that has just become too old gets a 503 and not yet a 410.
 
-**Tests.** `so_is_one_that_was_cancelled`, `nor_does_a_change_of_the_retention`, `a_new_leader_passes_no_accepted_key_for_a_minute` and `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.
+**Tests.** `so_is_one_that_was_cancelled`, `and_one_that_its_ticket_has_reverted`, `nor_does_a_change_of_the_retention`, `a_new_leader_passes_no_accepted_key_for_a_minute` and `a_key_that_is_about_to_expire_is_remembered_while_its_sender_may_be_waiting`.

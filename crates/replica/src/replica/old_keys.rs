@@ -1,7 +1,7 @@
 //! A request that has taken effect gets its answer, however old its key.
 
-use tollgate_ledger::{Amount, Kind, Tier, Transfer};
-use tollgate_wire::Request;
+use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer};
+use tollgate_wire::{Reply, Request, Seal, Ticket};
 
 use super::trio::*;
 
@@ -27,6 +27,21 @@ fn so_is_one_that_was_cancelled() {
     for _ in 0..13 {
         shard.send(Request::Cancel(transfer.clone()));
         shard.answer.take().unwrap().expect("it is remembered");
+    }
+}
+
+#[test]
+fn and_one_that_its_ticket_has_reverted() {
+    let mut shard = Shard::new(0);
+    assert!((0..40).all(|_| shard.issue(0)));
+    let id = shard.id(100 - RETENTION_MS as i64);
+    let transfer = Transfer::new(id.clone(), Kind::Payment("2".parse().unwrap()), Amount(1));
+    let seal = Seal::new(shard.replicas[0].books().secret().unwrap(), 0, &transfer, None);
+    let ticket = Some(Box::new(Ticket { transfer, seal }));
+    for _ in 0..14 {
+        shard.send(Request::Lookup { id: id.clone(), ticket: ticket.clone(), wait: Tier::Safe });
+        let reply = shard.answer.take().unwrap().expect("it is remembered");
+        assert!(matches!(reply, Reply::Answer(it) if matches!(it.status, Status::Reverted { .. })));
     }
 }
 

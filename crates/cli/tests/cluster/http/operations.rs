@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
+use tollgate_ledger::Tier;
 use tollgate_local::Action;
+use tollgate_wire::{Fault, Node, Request};
 
 use super::{Http, has};
-use crate::harness::{Dev, until};
+use crate::harness::{Dev, payment, until};
 
 #[tokio::test]
 async fn status_and_metrics_show_the_dead_and_the_equation() {
@@ -93,4 +95,26 @@ async fn a_gateway_that_is_stopped_answers_what_it_has_taken_and_ends_its_stream
     };
     let (answer, ()) = tokio::join!(payment, meanwhile);
     assert_eq!(answer.ok()["status"], "completed");
+}
+
+/// Bug 370.
+#[tokio::test]
+async fn a_leader_whose_followers_disks_hang_is_stalled_in_the_metrics() {
+    let dev = Dev::start(1, 3).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let scrape = async || http.get("/metrics").await.text;
+    let leader_has = |text: &str, stalled| {
+        let has = |name, seat, value| {
+            text.contains(&format!("tollgate_{name}{{shard=\"0\",seat=\"{seat}\"}} {value}\n"))
+        };
+        (0..3).any(|seat| has("leader", seat, 1) && has("stalled", seat, stalled))
+    };
+    until(scrape, |text| leader_has(text, 0)).await;
+
+    let leader = dev.leader(0).await.unwrap();
+    for follower in (0..3).map(|seat| Node { shard: 0, seat }).filter(|&it| it != leader) {
+        dev.client.ask_node(follower, Request::Fault(Fault::SlowDisk(60_000))).await.unwrap();
+    }
+    let _waiting = dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
+    until(scrape, |text| leader_has(text, 1)).await;
 }
