@@ -9,7 +9,7 @@
 **Fix.** A backup either has the end of a payment in its escrow, or names it as `in_doubt`. It waits for the last payment of each channel to end, and then reads the payees from the running cluster. If one has been opened or closed since its cut, it looks up how each of its payments ended.
 The payee of a completed payment is added to the backup's books. A payment that came back is noted there, and the restored shard sends it back however its payee stands.
 
-Books below version 18 cannot hold that note. There the wallet is left unopened, or closed unless it has been used since the cut. If a payment would still end differently, the backup takes a new checkpoint. It keeps the third, and names that payment.
+Books below version 18 cannot hold that note. There the wallet is left unopened, or closed unless it has been used since the cut. If a payment would still end differently, the backup takes a new checkpoint. It keeps the third, and names that payment. `even_below_version_18` is expected to fail.
 
 **Three earlier fixes** changed only wallets. Independent testers (models) broke each.
 

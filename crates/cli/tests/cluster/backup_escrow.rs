@@ -13,11 +13,12 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options, Outcome};
 use tollgate_ledger::{Amount, Leg, Reason, ShardId, Status, Tier, Transfer, WalletId};
+use tollgate_local::{Folder, Layout, birth, dev_machines, placement};
 use tollgate_wire::{Cluster, Fault, Node, Refusal, Request};
 
 use crate::{
     backup::{replace, run},
-    harness::{Dev, PATIENCE, payment, until},
+    harness::{Dev, PATIENCE, payment, settings, until},
 };
 
 /// Cuts a shard off from that of the payees.
@@ -57,7 +58,8 @@ async fn ends_alike_after_a_restore(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
     end: Status,
 ) {
-    let (dev, paid, kept) = back_up_around(prepare, &[0]).await;
+    let dev = Dev::start(3, 1).await;
+    let (paid, kept) = back_up_around(&dev, prepare, &[0]).await;
     assert_eq!(paid.status, end);
 
     let dev = replace(dev, &kept.path().join("backup")).await;
@@ -69,10 +71,11 @@ async fn ends_alike_after_a_restore(
 /// Takes backups, with such a payment in each checkpoint, until one has escrow for shard 1 from each
 /// of `payers`. Gives the payment of its checkpoint.
 async fn back_up_around(
+    dev: &Dev,
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
     payers: &[usize],
-) -> (Dev, Outcome, TempDir) {
-    let (dev, gate) = (Dev::start(3, 1).await, Arc::new(Mutex::new(())));
+) -> (Outcome, TempDir) {
+    let gate = Arc::new(Mutex::new(()));
     let alice = dev.wallet(0, 1_000).await;
     let mut cluster = Cluster::clone(&dev.client.cluster());
     for shard in [0, 2] {
@@ -100,7 +103,7 @@ async fn back_up_around(
                     && !met.contains(&leaders[1].checkpoint)
                 {
                     met.push(leaders[1].checkpoint);
-                    paid = Some(dev.pay(alice, prepare(&dev, opened).await, 5, Tier::Safe).await.0);
+                    paid = Some(dev.pay(alice, prepare(dev, opened).await, 5, Tier::Safe).await.0);
                     opened = dev.wallet(1, 0).await;
                 }
             }
@@ -114,8 +117,7 @@ async fn back_up_around(
         };
         paid.zip(Some(kept)).filter(|_| payers.iter().all(has_escrow))
     };
-    let (paid, kept) = until(stage, Option::is_some).await.unwrap();
-    (dev, paid, kept)
+    until(stage, Option::is_some).await.unwrap()
 }
 
 #[tokio::test]
@@ -129,15 +131,39 @@ async fn and_one_to_a_wallet_that_is_closed_between_them_stays_refunded() {
     ends_alike_after_a_restore(close, Status::Refunded(Reason::PayeeClosed)).await;
 }
 
+async fn use_and_close(dev: &Dev, wallet: WalletId) -> WalletId {
+    let bank = dev.wallet(1, 1).await;
+    dev.pay(bank, wallet, 1, Tier::Safe).await;
+    dev.pay(wallet, bank, 1, Tier::Safe).await;
+    dev.client.close(wallet).await.map(|()| wallet).unwrap()
+}
+
 #[tokio::test]
 async fn also_if_that_wallet_was_used_between_them() {
-    let use_and_close = async |dev: &Dev, wallet| {
-        let bank = dev.wallet(1, 1).await;
-        dev.pay(bank, wallet, 1, Tier::Safe).await;
-        dev.pay(wallet, bank, 1, Tier::Safe).await;
-        dev.client.close(wallet).await.map(|()| wallet).unwrap()
-    };
     ends_alike_after_a_restore(use_and_close, Status::Refunded(Reason::PayeeClosed)).await;
+}
+
+/// A known issue (bug 433). Such a backup must still be taken, and name that payment.
+#[tokio::test]
+#[should_panic(expected = "it has been paid")]
+async fn even_below_version_18() {
+    let (home, machines) = (TempDir::new().unwrap(), dev_machines(None, 7400));
+    let (folder, shards) = (Folder::new(home.path()), placement::place(&machines, 3, 1, 7401));
+    let cluster = birth::cluster(machines, shards.unwrap(), settings());
+    let cluster = Cluster { dev: true, first_version: Some(17), ..cluster };
+    for server in Layout::of_dev(&cluster).servers(&cluster, &cluster.machines[0].name) {
+        tollgate_storage::found(&folder.server(&cluster, &server), &cluster, &server).unwrap();
+    }
+    folder.save_cluster(&cluster).unwrap();
+    let dev = Dev::start_with(3, 1, |it| it.dir = home.path().into()).await;
+
+    let (paid, kept) = back_up_around(&dev, use_and_close, &[0]).await;
+    let (id, dir) = (paid.transfer.id, kept.path().join("backup"));
+    assert_eq!(Backup::open(&dir).unwrap().manifest().in_doubt, [id.to_string()]);
+    let dev = replace(dev, &dir).await;
+    dev.assert_balanced().await;
+    let outcome = dev.client.lookup(id, None, Tier::Safe).await.unwrap();
+    assert_eq!(outcome.status, paid.status, "it has been paid");
 }
 
 #[tokio::test]
@@ -161,7 +187,8 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
         dev.run(&format!("wallet open {payee}")).await.says(0, "");
         payee
     };
-    let (dev, paid, kept) = back_up_around(pay_and_open, &[0, 2]).await;
+    let dev = Dev::start(3, 1).await;
+    let (paid, kept) = back_up_around(&dev, pay_and_open, &[0, 2]).await;
     let dev = replace(dev, &kept.path().join("backup")).await;
     let outcome = dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await;
     assert_eq!(outcome.unwrap().status, Status::Refunded(Reason::UnknownPayee));
