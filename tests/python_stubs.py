@@ -63,7 +63,7 @@ def stub_gateway(answer, host="127.0.0.1"):
             for part in parts if self.close_connection else [parts]:
                 self.wfile.write(part)
 
-        do_POST = do_DELETE = do_GET
+        do_POST = do_PATCH = do_DELETE = do_GET
 
     class Server(ThreadingHTTPServer):
         request_queue_size = 1024

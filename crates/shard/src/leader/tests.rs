@@ -830,7 +830,7 @@ fn an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it() {
         let unfreeze = tollgate_wire::Freeze { frozen: false, version };
         holds::prepare_freeze(&cx, &mut speculation, wallet, unfreeze)
     });
-    assert_eq!(results, [Err(Refusal::StaleFreeze(1)), Ok(())]);
+    assert_eq!(results, [Err(Refusal::StaleFreeze(1_000_000_000)), Ok(())]);
 }
 
 #[test]

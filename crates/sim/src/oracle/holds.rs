@@ -10,7 +10,7 @@
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Takeover, Transfer,
-    TransferId, VERSION_18, WalletId,
+    TransferId, UPGRADED_FREEZE_VERSION, VERSION_18, WalletId,
 };
 use tollgate_wire::{Answer, Balance, Refusal, Reply, Request};
 
@@ -56,7 +56,7 @@ pub struct Holds {
     freezes: HashMap<WalletId, Timeline<(u64, bool)>>,
     /// Since when each shard has gone by version 18.
     upgraded: HashMap<ShardId, Tick>,
-    /// The same for those that had wallets by then. All of their counts begin at 1.
+    /// The same for those that had wallets by then. All of their counts begin at `UPGRADED_FREEZE_VERSION`.
     upgraded_in_use: HashMap<ShardId, Tick>,
 }
 
@@ -64,7 +64,11 @@ impl Holds {
     fn freezes_of(&mut self, shard: ShardId, wallet: WalletId) -> &mut Timeline<(u64, bool)> {
         self.freezes.entry(wallet).or_insert_with(|| {
             let mut timeline = Timeline::default();
-            timeline.0.extend(self.upgraded_in_use.get(&shard).map(|&tick| (tick, (1, false))));
+            timeline.0.extend(
+                self.upgraded_in_use
+                    .get(&shard)
+                    .map(|&tick| (tick, (UPGRADED_FREEZE_VERSION, false))),
+            );
             timeline
         })
     }
@@ -164,7 +168,7 @@ impl Oracle {
                 holds.upgraded_in_use.insert(shard, tick);
                 for (_, it) in holds.freezes.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
                 {
-                    it.change(tick, |(count, _)| *count = 1);
+                    it.change(tick, |(count, _)| *count = UPGRADED_FREEZE_VERSION);
                 }
             }
         }
