@@ -14,9 +14,13 @@ The leader no longer keeps a waiting freeze. It blocks the wallet's new debits f
 
 **Rejected.** A deadline in the request would trust the client's clock, and would still leave a window. Accepting requests that name no count would keep the bug for everybody who changes nothing.
 
-**Across the upgrade.** A tester showed that a delay can span the moment of finalizing. Such a request names 0, so every wallet of a shard that had wallets then starts at 1. Our first fix did that only for frozen wallets, which let a late freeze through.
+**Across the upgrade.** A tester showed that a delay can span the moment of finalizing. Such a request names 0, so every wallet of a shard that had wallets then starts [above 0](bug-465-freeze-across-finalize.md). Our first fix did that only for frozen wallets, which let a late freeze through.
 No smaller set of the old wallets will do, because an unfreeze that changed nothing has left no trace. Newer wallets are included because a wallet has no spare bit. So an upgraded cluster refuses even a first freeze that names no count, with an error that says what to send.
 
 **Before that moment** there is [no fix](../no-fix.md#until-version-18-is-finalized).
 
 **Tests.** `an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it` and `a_freeze_from_before_the_upgrade_undoes_no_unfreeze` in `crates/shard/src/leader/tests.rs`, `a_delayed_freeze_or_unfreeze_does_not_undo_a_later_request` in `crates/cli/tests/cluster/http/holds.rs`, and `a_freeze_that_was_given_up_is_never_proposed` in `crates/speculation/tests/receipts.rs`.
+
+**A copy stopped a later freeze.** An independent tester of the core (a model) sent a copy of an answered unfreeze while a later freeze waited for a dependent payment. The copy was counted, so the freeze got `conflict`.
+A request for the present state that names an old count is now answered without being counted: whatever raised the count has already stopped all that was sent before its read. One that names 0 may be new and have left the count out, so it is still counted, but it waits while a freeze does.
+The test is `test_a_copy_of_an_old_unfreeze_does_not_stop_a_later_freeze` in `tests/test_freezes.py`.

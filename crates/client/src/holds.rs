@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, Kind, Tier, Transfer, TransferId, UPGRADED_FREEZE_VERSION, WalletId,
+};
 use tollgate_wire::{Balance, Freeze, Refusal, Reply, Request};
 
 use crate::{Client, Effect, Error, ErrorKind, Outcome};
@@ -47,8 +49,17 @@ impl Client {
     ///
     /// It is refused as `StaleFreeze` if it would undo a change that was made during the call.
     pub async fn set_frozen(&self, wallet: WalletId, frozen: bool) -> Result<Balance, Error> {
-        let version = self.freeze_version(wallet).await?;
-        self.send_freeze(wallet, Freeze { frozen, version }).await
+        let read = self.balance(wallet).await?.unwrap_or_default();
+        match self.send_freeze(wallet, Freeze { frozen, version: read.freeze_version }).await {
+            // It was the upgrade that raised the number, and this call has yet to take effect.
+            Err(Error {
+                kind: ErrorKind::Refused(Refusal::StaleFreeze(version @ UPGRADED_FREEZE_VERSION)),
+                effect: Effect::None,
+            }) if read.freeze_version == 0 && read.frozen != frozen => {
+                self.send_freeze(wallet, Freeze { frozen, version }).await
+            }
+            result => result,
+        }
     }
 
     /// The same, for a caller that has read the wallet's [`freeze_version`](Balance::freeze_version).

@@ -125,6 +125,23 @@ impl HoldRequests {
     }
 }
 
+/// The answer to a request for the present state, if the wallet's count has risen since it was read.
+///
+/// That rise has stopped every earlier request. Counting this one too could only stop later ones.
+pub(crate) fn answer_repeated_freeze(
+    cx: &Context,
+    speculation: &Speculation,
+    wallet: WalletId,
+    Freeze { frozen, version }: Freeze,
+) -> Option<Reply> {
+    // One that names 0 may be new, and have left the number out.
+    let is_repeated = (1..cx.books.freeze_version(wallet)).contains(&version)
+        && frozen == cx.books.is_frozen(wallet)
+        && !speculation.is_freezing(wallet);
+    is_repeated
+        .then(|| Reply::Balances(vec![read_balance(cx.books, speculation, wallet, DEPENDS_ON_MAX)]))
+}
+
 /// Fails unless a freeze or an unfreeze of this open wallet can be proposed now.
 pub(crate) fn prepare_freeze(
     cx: &Context,
@@ -140,6 +157,10 @@ pub(crate) fn prepare_freeze(
     let present = cx.books.freeze_version(wallet);
     if version != present && frozen != cx.books.is_frozen(wallet) {
         return Err(Refusal::StaleFreeze(present));
+    }
+    // A freeze that is waiting may well be the later request.
+    if !frozen && version != present && speculation.is_draining(wallet) {
+        return Err(Refusal::Undecided);
     }
     if frozen && speculation.drain_for_freeze(wallet, cx.now + PATIENCE) {
         return Err(Refusal::Undecided);

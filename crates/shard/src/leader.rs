@@ -886,6 +886,11 @@ impl Leader {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);
             }
             Request::Freeze(id, freeze) => {
+                let reply =
+                    holds::answer_repeated_freeze(cx, &self.commons.speculation, id, freeze);
+                if reply.is_some() {
+                    return Ok(reply);
+                }
                 holds::prepare_freeze(cx, &mut self.commons.speculation, id, freeze)?;
                 if books.version() < VERSION_18 {
                     self.admit_change(permit.caller, request)?;

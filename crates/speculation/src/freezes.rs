@@ -27,6 +27,11 @@ impl Speculation {
         matches!(self.freezes.get(&id), Some(Freeze::Decided(_)))
     }
 
+    /// Whether a freeze is waiting for the wallet's dependent debits.
+    pub fn is_draining(&self, id: WalletId) -> bool {
+        matches!(self.freezes.get(&id), Some(Freeze::Draining(_)))
+    }
+
     /// Says whether dependent debits keep a wallet from being frozen. If so, it takes no more `until` then.
     pub fn drain_for_freeze(&mut self, id: WalletId, until: Instant) -> bool {
         let has_dependents = self.overlays.get(id).is_some_and(|overlay| overlay.dependent > 0)

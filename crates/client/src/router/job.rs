@@ -48,6 +48,8 @@ pub(super) struct Job {
     pub flight: Option<Flight>,
     /// Whether an earlier sending may have had an effect.
     pub in_doubt: bool,
+    /// Whether a sending was lost with its leader or its connection, rather than only put off.
+    pub has_lost_answer: bool,
     /// The shard whose silence kept the last sending from being decided.
     pub awaited_shard: Option<ShardId>,
     told: Option<Told>,
@@ -81,6 +83,7 @@ impl Job {
             expires,
             flight: None,
             in_doubt: false,
+            has_lost_answer: false,
             awaited_shard: None,
             told: None,
         }
@@ -189,7 +192,11 @@ impl Job {
             | Refusal::Capped(_) => self.in_doubt || self.order.route == Route::LeaderPatiently,
             _ => false,
         };
-        let effect = if self.in_doubt { Effect::Unknown } else { Effect::None };
+        self.has_lost_answer |= matches!(refusal, Refusal::Deposed(_));
+        // A leader keeps nothing of a freeze that it puts off.
+        let is_freeze = matches!(refusal, Refusal::StaleFreeze(_));
+        let in_doubt = if is_freeze { self.has_lost_answer } else { self.in_doubt };
+        let effect = if in_doubt { Effect::Unknown } else { Effect::None };
         (!again || !self.is_for_leader())
             .then_some(Error { kind: ErrorKind::Refused(refusal), effect })
     }

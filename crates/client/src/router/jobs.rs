@@ -167,6 +167,7 @@ impl Jobs {
         }
         for slot in self.slots(|job| job.is_for_leader() && job.flight.is_some()) {
             self.all[slot].in_doubt = true;
+            self.all[slot].has_lost_answer = true;
             self.requeue(slot);
         }
     }

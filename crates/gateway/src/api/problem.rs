@@ -189,6 +189,16 @@ impl Problem {
         Self { effect: Some(Effect::None), ..self }
     }
 
+    /// Why a freeze failed. A conflict says so if this request is sure to have changed nothing.
+    pub(crate) fn of_freeze(error: client::Error) -> Self {
+        match (error.refusal(), error.effect) {
+            (Some(Refusal::StaleFreeze(_)), client::Effect::None) => {
+                Self::from(error).without_effect()
+            }
+            _ => error.into(),
+        }
+    }
+
     /// Why the transfer `id` got no acknowledgment.
     pub(crate) fn of_transfer(id: TransferId, error: client::Error) -> Self {
         let effect = match error.effect {

@@ -184,7 +184,10 @@ pub async fn change(
     Path(id): Path<Positive>,
     Body(WalletChange { frozen, freeze_version }): Body<WalletChange>,
 ) -> Result<Json<Wallet>, Problem> {
-    let balance = client.set_frozen_after(id.into(), frozen, freeze_version).await?;
+    let balance = client
+        .set_frozen_after(id.into(), frozen, freeze_version)
+        .await
+        .map_err(Problem::of_freeze)?;
     if balance.closed {
         return Err(Problem::new(Code::WalletClosed, format_args!("wallet {} is closed", id.0)));
     }

@@ -79,8 +79,10 @@ impl Books {
     /// A request names this number, so that a late one cannot undo those that came after it.
     #[inline]
     pub fn freeze_version(&self, id: WalletId) -> u64 {
-        // All those from before version 18 count as one, since the requests of that time name 0.
-        self.restraints.count(Counted::Freezes, id).max(self.front.has_uncounted_freezes.into())
+        // The requests from before version 18 all name 0.
+        let first =
+            if self.front.has_uncounted_freezes { crate::UPGRADED_FREEZE_VERSION } else { 0 };
+        self.restraints.count(Counted::Freezes, id).max(first)
     }
 
     /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.
