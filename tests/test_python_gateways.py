@@ -209,3 +209,11 @@ def test_a_call_outlasts_two_silent_gateways(connect):
             connect([url, f"{url}/too", last.url], deadline_s=30).transfer(**ORDER).status
             == "completed"
         )
+
+
+@both_clients
+def test_a_silent_gateway_leaves_the_next_half_of_the_deadline(connect):
+    with socket.create_server(("127.0.0.1", 0)) as silent, stub_gateway(healthy) as second:
+        urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", second.url]
+        assert connect(urls, deadline_s=4).transfer(**ORDER).status == "completed"
+        assert connect(urls, deadline_s=4).batch([Payment(**ORDER)])[0].status == "completed"

@@ -109,7 +109,8 @@ async function* read(
   };
   if (deadline.signal?.aborted) abort();
   deadline.signal?.addEventListener("abort", abort);
-  const timer = deadline.leftMs < Infinity ? setTimeout(abort, deadline.leftMs) : undefined;
+  const patienceMs = Math.min(deadline.leftMs, router.shareMs(deadline));
+  const timer = patienceMs < Infinity ? setTimeout(abort, patienceMs) : undefined;
   let cursor = query.cursor ?? "";
   const stalled = new Set<number>();
   let searchAt = Infinity;

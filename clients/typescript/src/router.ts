@@ -76,12 +76,17 @@ export class Router {
     }
   }
 
-  /** Makes one try. If there is another gateway, a silent one leaves it half of the deadline. */
+  /** If there is another gateway, a silent one leaves it half of the deadline. */
+  shareMs(deadline: Deadline): number {
+    return this.hasChoice ? deadline.totalMs / 2 : Infinity;
+  }
+
+  /** Makes one try. */
   async send<T>(gateway: Gateway, request: Request<T>, deadline: Deadline): Promise<T> {
     const { hasChoice } = this;
     const patienceMs = Math.min(
       gateway === this.#usual ? SILENCE_MAX_MS : HINTED_PATIENCE_MS,
-      hasChoice ? deadline.totalMs / 2 : Infinity,
+      this.shareMs(deadline),
     );
     const { answer, hint } = await gateway.send(request, deadline, patienceMs);
     if (hasChoice) this.#learn(hint);

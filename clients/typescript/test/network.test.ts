@@ -214,3 +214,13 @@ test("a freeze outlives the upgrade, unless it could undo an unfreeze", async ()
     else await assert.rejects(call, { code: expected });
   }
 });
+
+test("a new stream leaves a silent gateway after half of its deadline", async () => {
+  const silent = await serve(() => undefined);
+  const good = await serve((_, response) =>
+    response.writeHead(200, STREAM).end(message("credited", "k", "c")),
+  );
+  const events = connect({ url: [silent, good], deadlineMs: 4000 }).events();
+  assert.equal((await events.next()).value?.type, "credited");
+  await events.return();
+});

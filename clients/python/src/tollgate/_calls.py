@@ -234,7 +234,7 @@ class Calls:
         """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
         deadline, adopts_ticket = Deadline(self._sender.deadline_s), not ticket
         while True:
-            path = partial(_lookup_path, id, ticket, wait, deadline)
+            path = partial(_lookup_path, id, ticket, wait, deadline, self._sender.patience_s)
             try:
                 with _about_an_earlier_call():
                     request = Request("GET", path, matching.is_for_lookup, id)
@@ -401,9 +401,12 @@ def _content(it: Outcome) -> tuple[object, ...]:
     return it.payer, it.payee, it.amount, legs, it.reference, it.hold, it.keep, it.refund_of
 
 
-def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) -> str:
+def _lookup_path(
+    id: str, ticket: str | None, wait: Tier, deadline: Deadline, patience_s: float
+) -> str:
     left_s = deadline.end - monotonic()
-    wait_s = max(left_s / 2, left_s - _ANSWER_S)
+    # A gateway that waits as it was told must not be taken for a silent one.
+    wait_s = min(max(left_s / 2, left_s - _ANSWER_S), patience_s * 2 / 3)
     timeout_ms = max(1, int(1000 * wait_s)) if wait_s < _LOOKUP_WAIT_S else None
     path = f"transfers/{quote(id, safe='')}"
     return with_query(path, wait=wait, ticket=ticket or None, timeout_ms=timeout_ms)

@@ -67,6 +67,9 @@ class Sender:
         self._settings = settings
         self._waiter_type = waiter_type
         self._gateways = Gateways(settings.urls)
+        share_s = self.deadline_s / 2 if self.deadline_s and self._gateways.count > 1 else inf
+        self.patience_s = min(PATIENCE_S, share_s)
+        """If there is another gateway, a silent one leaves it half of the deadline."""
         self._owners: WeakValueDictionary[int, Belongings] = WeakValueDictionary()
         self._is_closed = False
         separate_pools(settings.transport)
@@ -130,7 +133,9 @@ class Sender:
             gateway = first = gateways.usual
             while True:
                 try:
-                    return await self._ask(routes, gateway, request, body, PATIENCE_S, deadline)
+                    return await self._ask(
+                        routes, gateway, request, body, self.patience_s, deadline
+                    )
                 except TollgateError as error:
                     gateway = self._next_or_raise(gateway, first, error)
         finally:
