@@ -11,3 +11,6 @@
 A client still cannot find the cluster if both its URL and every replica that it knows go away between two of its requests.
 
 **Tests.** `the_gateway_is_asked_again_once_every_replica_has_moved` in `crates/client/tests/sockets.rs`. The last test in `tests/test_webhook.py` replaces three real machines, one of which has the URL.
+
+**With a cluster file.** The same kind of tester paused a webhook that had `--cluster` while every seat moved, and it waited for ever. So did a gateway with its own copy of the file. While a shard cannot be found, both now ask one of their machines' gateways each second, and a command also reads its file again.
+The tests are `a_lost_client_asks_the_gateways_in_its_file` and `a_lost_client_reads_its_file_again`.

@@ -143,12 +143,12 @@ async fn a_leader_that_has_moved_is_found() {
     assert_eq!(client.cluster().shards[0].seats[0].generation, 1);
 }
 
-#[tokio::test]
-async fn the_gateway_is_asked_again_once_every_replica_has_moved() {
+/// Starts a gateway that knows of a move from its second answer on, and gives its port.
+async fn gateway_that_learns() -> u16 {
     let mut file = cluster(&[&[DEAD, 2, 3]]);
     let moved = with_leader_moved_to(replica(Ok(2), 0, completes).await);
     let gateway = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", gateway.local_addr().unwrap());
+    let port = gateway.local_addr().unwrap().port();
     tokio::spawn(async move {
         while let Ok((mut socket, _)) = gateway.accept().await {
             let mut request = Vec::new();
@@ -161,6 +161,29 @@ async fn the_gateway_is_asked_again_once_every_replica_has_moved() {
             file = moved.clone();
         }
     });
+    port
+}
+
+#[tokio::test]
+async fn a_lost_client_asks_the_gateways_in_its_file() {
+    let mut old = cluster(&[&[DEAD, 2, 3]]);
+    old.machines[0].gateway_port = gateway_that_learns().await;
+    let client = Client::new(old, Options::default()).unwrap().searching(None);
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_client_reads_its_file_again() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let client = client(&[&[DEAD, 2, 3]]).searching(Some(file.path().into()));
+    let moved = with_leader_moved_to(replica(Ok(2), 0, completes).await);
+    std::fs::write(&file, moved.to_string()).unwrap();
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+}
+
+#[tokio::test]
+async fn the_gateway_is_asked_again_once_every_replica_has_moved() {
+    let url = format!("http://127.0.0.1:{}", gateway_that_learns().await);
     let client = Client::connect(&url, Options::default()).await.unwrap();
     client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
 }

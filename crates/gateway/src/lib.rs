@@ -172,7 +172,7 @@ impl Shared {
         Ok(Self {
             is_open: cluster.root_token_hash.is_none(),
             is_dev: cluster.dev,
-            client: Client::new(cluster, client_options)?,
+            client: Client::new(cluster, client_options)?.searching(None),
             certificates,
             everywhere: Surveyor::new(for_surveys.clone(), None),
             nearby: Surveyor::new(for_surveys, machine),

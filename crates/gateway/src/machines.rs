@@ -13,7 +13,7 @@ use tollgate_client::{CaFile, Options};
 use tollgate_wire::{Cluster, Machine, clock};
 
 use self::certificates::Certificates;
-pub use self::gateways::{NoGateways, gateway_url, survey as survey_gateways};
+pub use self::gateways::{NoGateways, survey as survey_gateways};
 use crate::{
     api::{Advice, GatewayStatus, Machines},
     survey::REPLICA_WAIT,

@@ -41,7 +41,7 @@ impl Remote {
     /// The same, with [`options`](Self::options) that the caller has changed.
     pub async fn connect_with(&self, options: Options) -> Result<Client> {
         if let Some(file) = &self.cluster {
-            return Ok(Client::new(read_cluster(file)?, options)?);
+            return Ok(Client::new(read_cluster(file)?, options)?.searching(Some(file.clone())));
         }
         Client::connect(&self.url, options).await.map_err(advise)
     }

@@ -182,6 +182,12 @@ impl BadCluster {
 }
 
 impl Cluster {
+    /// The URL of a machine's gateway.
+    pub fn gateway_url(&self, machine: &Machine) -> String {
+        let scheme = if self.root_token_hash.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", machine.gateway())
+    }
+
     /// The most shards that a cluster can have.
     pub const SHARDS_MAX: usize = 1024;
 

@@ -28,7 +28,7 @@ pub struct Args {
 pub async fn run(Args { machine: name, dir, ca }: Args) -> Result<Exit> {
     let cluster = read_cluster(&Folder::new(dir).cluster_file())?;
     let machine = cluster.machine(&name).with_context(|| format!("there is no machine {name}"))?;
-    let url = tollgate_gateway::machines::gateway_url(&cluster, machine);
+    let url = cluster.gateway_url(machine);
     let remote = Remote { url: url.clone(), cluster: None, token: None, ca };
     let options = Options { deadline: ANSWER_WAIT, ..remote.options()? };
     let client = Client::new(cluster.clone(), options.clone())?;

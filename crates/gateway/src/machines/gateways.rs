@@ -34,7 +34,7 @@ pub async fn survey(
 ) -> Vec<GatewayStatus> {
     let options = Options { token: None, deadline: options.deadline.min(ANSWER_WAIT), ..options };
     let ask = async |machine: &Machine| {
-        let url = gateway_url(cluster, machine);
+        let url = cluster.gateway_url(machine);
         let checked = check(&url, cluster, &options).await;
         let expires_ms = checked.as_ref().ok().and_then(|it| it.company_certificate_expires_ms);
         // We are shown the cluster's certificate, and users the company's.
@@ -57,11 +57,6 @@ pub async fn survey(
     let members = cluster.machines.iter().filter(|it| cluster.has_member(&it.name));
     let machines = Vec::from_iter(members.filter(|it| is_expected(it)));
     join_all(machines.into_iter().map(ask)).await
-}
-
-pub fn gateway_url(cluster: &Cluster, machine: &Machine) -> String {
-    let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
-    format!("{scheme}://{}", machine.gateway())
 }
 
 async fn check(url: &str, cluster: &Cluster, options: &Options) -> Result<Readiness> {
