@@ -15,3 +15,6 @@
 Seed 265 with `--lost` then failed the history checker. Two different authorisations under one key had both been answered `cancelled` by the same void, which the checker took for two decisions. It now allows that only for holds that were both cancelled, held nothing, and have no event of their own. Asking for the void's event too did not work, since no reader need have seen it.
 
 **A side effect.** An independent tester of the clients (a model) found that `hold void` of an unknown hold then exited 4, as if its outcome were unknown, because the leader answers `Undecided` while it uses up the key. The client now takes the final `NotFound` as the verdict. The test is `the_void_of_an_unknown_hold_is_refused_and_not_in_doubt`.
+
+**Open before version 18.** The same kind of tester found that the manual promised this before finalizing too. A cancel works under version 17 because it names the whole transfer. A void has only the ID, and `288e0d4b` takes a rejected hold of 0 for a breach.
+We considered logging a rejected hold of 1, and did not build it. Histories would show an amount that nobody sent, a resent void would get a 200 from a leader of `288e0d4b`, and such a leader would still stop nothing, so no caller could rely on it. `a_void_stops_the_hold_that_it_overtakes_before_version_18` is expected to fail.

@@ -25,6 +25,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 340](bug-340-late-unfreeze.md) | `a_late_freeze_undoes_no_unfreeze_before_version_18` |
+| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | only before version 18, [bug 412](bug-412-void-overtakes-its-hold.md) | `a_void_stops_the_hold_that_it_overtakes_before_version_18` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 424](bug-424-late-closing.md) | `nor_one_before_version_18` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |

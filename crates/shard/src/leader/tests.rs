@@ -883,3 +883,15 @@ fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
 fn a_late_freeze_undoes_no_unfreeze_before_version_18() {
     refuses_a_late_freeze_at(tollgate_ledger::FIRST_VERSION);
 }
+
+/// A known issue, the rest of bug 412.
+#[test]
+#[should_panic(expected = "the key stays free")]
+fn a_void_stops_the_hold_that_it_overtakes_before_version_18() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let id = "2:h".parse().unwrap();
+        let result = leader.transfers.forestall_hold(cx, &mut leader.commons, caller(0), id);
+        assert!(matches!(result, Ok(()) | Err(Refusal::Undecided)));
+        assert!(leader.transfers.contains(&"2:h".parse().unwrap()), "the key stays free");
+    });
+}
