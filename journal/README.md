@@ -609,3 +609,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [461](bugs/bug-461-reverts-from-a-stale-replica.md) | A cut-off gateway called its list of reverts whole |
 | [462](bugs/bug-462-expired-token-in-an-outage.md) | An expired token read the status during an outage |
 | [464](bugs/bug-464-full-disk-alert-ended.md) | The alert for a full disk ended while it was full |
+| [465](bugs/bug-465-freeze-across-finalize.md) | A freeze that spanned finalizing got a conflict |
+| [466](bugs/bug-466-silent-gateway-took-the-deadline.md) | A silent gateway took the whole of a short deadline |
