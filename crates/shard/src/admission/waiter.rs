@@ -77,6 +77,7 @@ impl Delay {
                 Obstacle::PendingFunds
                 | Obstacle::DelayedFunds
                 | Obstacle::ReservedFunds
+                | Obstacle::HeldFunds
                 | Obstacle::Turn,
             ) => Class::FundedPayment,
             Self::Blocked(Obstacle::Window | Obstacle::Expiry) | Self::Capped(_) => {
@@ -150,9 +151,8 @@ impl Waiter {
             // Nor would wallets that pay each other, if each kept a place for what the others hold up.
             Delay::Blocked(Obstacle::DelayedFunds) => return None,
             // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
-            Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry) | Delay::Payment(_) => {
-                self.placed_at + wait
-            }
+            Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry | Obstacle::HeldFunds)
+            | Delay::Payment(_) => self.placed_at + wait,
             Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
             Delay::Blocked(_) => now + RETRY_AFTER + wait,
         };
@@ -227,7 +227,7 @@ impl Waiter {
                 return Course::Refuse(Refusal::FundsPending(None));
             }
             Delay::Payment(_) | Delay::Blocked(Obstacle::Expiry) => return Course::Wait,
-            Delay::Blocked(Obstacle::ReservedFunds) => Refusal::FundsReserved,
+            Delay::Blocked(Obstacle::ReservedFunds | Obstacle::HeldFunds) => Refusal::FundsReserved,
             Delay::Blocked(Obstacle::Window) => Refusal::WindowFull,
             Delay::Capped(cap) => Refusal::Capped(cap),
         };
