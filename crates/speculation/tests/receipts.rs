@@ -231,7 +231,7 @@ fn a_payment_is_not_short_of_money_whose_hold_has_expired() {
     for op in [open, post("2:a", Kind::Issue), post("2:b", Kind::Hold { expires_in_ms: 900 })] {
         books.apply(&op, 0, archive).unwrap();
     }
-    for (wall_ms, obstacle) in [(899, Obstacle::Shortfall), (900, Obstacle::ReservedFunds)] {
+    for (wall_ms, obstacle) in [(899, Obstacle::Shortfall), (900, Obstacle::HeldFunds)] {
         speculation.set_clock(now, wall_ms);
         let verdict =
             speculation.submit(now, &books, &Linked, &payment("2:c", "1", 5), Mode::default());
