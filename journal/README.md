@@ -608,6 +608,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [460](bugs/bug-460-bench-blamed-the-retention.md) | `bench` reported wrong balances on a sound cluster |
 | [461](bugs/bug-461-reverts-from-a-stale-replica.md) | A cut-off gateway called its list of reverts whole |
 | [462](bugs/bug-462-expired-token-in-an-outage.md) | An expired token read the status during an outage |
+| [463](bugs/bug-463-overdraft-renewed-its-place.md) | While clocks were in doubt, a resent overdraft stopped its wallet |
 | [464](bugs/bug-464-full-disk-alert-ended.md) | The alert for a full disk ended while it was full |
 | [465](bugs/bug-465-freeze-across-finalize.md) | A freeze that spanned finalizing got a conflict |
 | [466](bugs/bug-466-silent-gateway-took-the-deadline.md) | A silent gateway took the whole of a short deadline |
