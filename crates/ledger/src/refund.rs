@@ -7,7 +7,7 @@
 //! The leader works the tally out, and puts it into the op. The books cannot, because one replica's archive
 //! may have dropped the earlier ones while another's has them. They check it where they are sure to have those.
 
-use crate::{Amount, Kind, LEGS_MAX, Mark, PartId, Transfer};
+use crate::{Amount, Kind, LEGS_MAX, Mark, PartId, Transfer, WalletId};
 
 /// Where the refunds of one payment, or of one of its legs, stand after one of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +46,15 @@ impl PartId {
             (Some(own), Some(other)) if own != other => Err("the payment's ID names another leg"),
             (own, other) => Ok(Self { leg: own.or(other), ..self }),
         }
+    }
+
+    /// A checksum of the fact that it has `paid` this to `payee`. The payment's shard makes it, and every
+    /// replica of the payee's checks it, so damage on the way or in a leader's memory shows. Logs keep it.
+    pub fn voucher(&self, payee: WalletId, paid: Amount) -> u64 {
+        crate::with_encoding(
+            &(&self.transfer, self.index(), payee, paid),
+            xxhash_rust::xxh3::xxh3_64,
+        )
     }
 
     /// The mark of the last refund of this payment, given which marks an archive `has`. Their numbers

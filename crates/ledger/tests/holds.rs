@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{
     Acceptance, Amount, Binder, Books, Breach, Capture, Hold, HoldEnd, Kind, Leg, MemoryArchive,
-    Op, PAGES, Transfer, WalletId,
+    Op, PAGES, Stage, Transfer, VERSION_18, WalletId,
 };
 
 const NOW_MS: u64 = 1_000;
@@ -115,4 +115,15 @@ fn a_copy_keeps_its_holds_and_a_wallet_keeps_no_trace_of_them() {
     }
     assert!(books.hold_count() == 0 && books.wallets().all(|(_, wallet)| !wallet.is_restrained()));
     assert!(copy == shard().0);
+}
+
+/// A known issue (bug 351). A sound leader that was paused after it had accepted the capture logs the same.
+#[test]
+#[should_panic(expected = "the books take it")]
+fn a_follower_refuses_a_capture_that_came_after_the_expiry() {
+    let (mut books, mut archive) = shard();
+    books.apply(&Op::Upgrade(Stage::at(VERSION_18)), NOW_MS, &mut archive).unwrap();
+    let late_ms = books.hold(&"1:cart".parse().unwrap()).unwrap().expires_at_ms + 100;
+    let late = capture(pay("1:late", 10), "cart");
+    assert!(books.apply(&late, late_ms, &mut archive).is_err(), "the books take it");
 }

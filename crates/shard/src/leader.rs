@@ -612,7 +612,13 @@ impl Leader {
                 self.commons.read_index.defer(now, Deferred::Refund(peer, query));
             }
             Item::Refund(RefundItem::Reply(query, paid)) => {
-                self.transfers.refunds().take_reply(query, paid)
+                self.transfers.refunds().take_reply(query, paid, None)
+            }
+            Item::Refund(RefundItem::Vouched(query, paid, voucher)) => {
+                // A damaged reply counts as lost, so that it cannot stop this leader.
+                if query.payment.voucher(query.payee, paid) == voucher {
+                    self.transfers.refunds().take_reply(query, Some(Ok(paid)), Some(voucher));
+                }
             }
             Item::Payee(PayeeItem::Query(payee)) => {
                 let reply = PayeeItem::Reply(payee, books.wallet(payee).is_some());

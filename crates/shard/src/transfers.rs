@@ -253,7 +253,7 @@ impl Transfers {
             let decision =
                 self.admission.decide(cx, speculation, &commons.peers, submission, cutoff)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
-                speculation.count_refund(tally);
+                speculation.count_refund(tally, self.refunds.voucher(cx, &submission.transfer));
                 self.refunds.accept(&submission.transfer, tally);
             }
             Ok(decision)

@@ -7,11 +7,16 @@ use crate::Speculation;
 
 impl Speculation {
     /// Gives its tally to the refund that [`submit`](Self::submit) has just accepted.
-    pub fn count_refund(&mut self, tally: Tally) {
+    pub fn count_refund(&mut self, tally: Tally, voucher: Option<u64>) {
         let Some(Op::Post(_, acceptance)) = self.effects.ops.last_mut() else {
             unreachable!("a refund is proposed at once");
         };
         let (attempt, downgraded) = (acceptance.attempt(), acceptance.downgraded());
-        *acceptance = Acceptance::Refund { tally, attempt, downgraded };
+        *acceptance = match (tally, voucher) {
+            (Tally { number: 1, refundable }, Some(voucher)) => {
+                Acceptance::FirstRefund { refundable, voucher, attempt, downgraded }
+            }
+            _ => Acceptance::Refund { tally, attempt, downgraded },
+        };
     }
 }

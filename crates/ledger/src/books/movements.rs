@@ -35,7 +35,8 @@ impl Books {
             return self.authorize(transfer, expires_in_ms, archive);
         }
         let hold = self.check_restraints(transfer)?;
-        if let Acceptance::Refund { tally, .. } = acceptance {
+        if let Some(tally) = acceptance.tally() {
+            super::refunds::check_voucher(transfer, acceptance)?;
             self.check_tally(transfer, tally, archive)?;
         }
         for payee in transfer.payees() {
@@ -70,7 +71,7 @@ impl Books {
         if let Some(hold) = &hold {
             self.capture(hold, transfer, archive);
         }
-        if let Acceptance::Refund { tally, .. } = acceptance {
+        if let Some(tally) = acceptance.tally() {
             self.count(transfer, tally, archive);
         }
         Ok(())

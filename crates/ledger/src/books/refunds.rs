@@ -1,7 +1,16 @@
 //! The count of each payment's [refunds](crate::refund).
 
 use super::{Books, Breach, require};
-use crate::{Archive, Fact, PartId, Step, Tally, Transfer, VERSION_18};
+use crate::{Acceptance, Archive, Fact, PartId, Step, Tally, Transfer, VERSION_18};
+
+/// Fails if a first refund and what it leaves are not the amount that the payment's shard has vouched for.
+#[cold]
+pub(super) fn check_voucher(refund: &Transfer, acceptance: Acceptance) -> Result<(), Breach> {
+    let Acceptance::FirstRefund { refundable, voucher, .. } = acceptance else { return Ok(()) };
+    let claim = refund.refund_of().zip(refundable.checked_add(refund.amount));
+    let due = claim.map(|(payment, paid)| payment.voucher(refund.id.wallet, paid));
+    require(due == Some(voucher), "a refund of more than was vouched for")
+}
 
 impl Books {
     /// The tally after this shard's last refund of `payment`. If its refunds are barred, there may

@@ -4,8 +4,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, Asset, Attempt, Batch, Cap, FileSettings, Grant, HoldEnd, Op, Reason, Receipt,
-    Report, Scope, Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Asset, Attempt, Batch, Cap, FileSettings, Grant, HoldEnd, Op, Reason,
+    Receipt, Report, Scope, Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId,
+    WalletId,
 };
 
 stored_as! {
@@ -79,6 +80,12 @@ enum StoredAcceptance {
     Downgraded(Cap),
     Refund {
         tally: Tally,
+        attempt: Option<Attempt>,
+        downgraded: Option<Cap>,
+    },
+    FirstRefund {
+        refundable: Amount,
+        voucher: u64,
         attempt: Option<Attempt>,
         downgraded: Option<Cap>,
     },

@@ -109,6 +109,19 @@ fn assets() -> Vec<Op> {
     ]
 }
 
+fn first_refund(attempt: Attempt) -> Op {
+    let payment: tollgate_ledger::PartId = "1:vouched~2".parse().unwrap();
+    let refund = pay(&dated(START_MS + 3 * DAY_MS + 99), 1, 6);
+    let voucher = payment.voucher(refund.id.wallet, Amount(10));
+    let acceptance = Acceptance::FirstRefund {
+        refundable: Amount(4),
+        voucher,
+        attempt: Some(attempt),
+        downgraded: None,
+    };
+    Op::Post(refund.with_refund_of(Some(payment)), acceptance)
+}
+
 /// Refunds of a payment and of a leg, one of a payment that the horizon bars, and their rejections.
 fn refunds(attempt: Attempt) -> Vec<Op> {
     use Reason::*;
@@ -214,6 +227,7 @@ pub fn log() -> Vec<Batch> {
         vec![Op::Setbacks(vec![(3, START_MS + DAY_MS)])],
         vec![Op::Pace(START_MS + DAY_MS)],
         vec![Op::RecordedBy(1, 1)],
+        vec![first_refund(attempt)],
     ];
     (0..).zip(entries).map(|(step, ops)| Batch { at_ms: START_MS + step * 1_000, ops }).collect()
 }

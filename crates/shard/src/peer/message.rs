@@ -162,6 +162,8 @@ pub(crate) enum RefundItem {
     Query(PaymentQuery),
     /// It says nothing of a payment that is still under way.
     Reply(PaymentQuery, Option<Paid>),
+    /// From version 18, a reply with an amount has its [voucher](PartId::voucher).
+    Vouched(PaymentQuery, tollgate_ledger::Amount, u64),
 }
 
 /// Whether a [payee](crate::payees) has ever been opened. These are from version 18.

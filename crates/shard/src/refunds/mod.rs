@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, Kind, PartId, Query, Reason, ShardId, Status, Tally, Term, Transfer, TransferId,
-    WalletId,
+    VERSION_18, WalletId,
 };
 
 use self::lookups::Lookups;
@@ -50,14 +50,15 @@ struct Question {
     answered: Option<Instant>,
     /// That reply, unless the payment was still under way.
     paid: Option<Paid>,
+    voucher: Option<u64>,
 }
 
 /// Work that may have to wait for the archive's disk.
 enum Job {
     /// Tells this shard of one of our payments.
     Answer(ShardId, PaymentQuery),
-    /// Takes a reply, after which the payment's tally will be read.
-    Take(PaymentQuery, Option<Paid>),
+    /// Takes a reply and its voucher, after which the payment's tally will be read.
+    Take(PaymentQuery, Option<Paid>, Option<u64>),
 }
 
 impl Refunds {
@@ -88,6 +89,12 @@ impl Refunds {
         }))
     }
 
+    /// The voucher of the amount by which a refund has just been [judged](Self::check), if the log may have one.
+    pub fn voucher(&self, cx: &Context, refund: &Transfer) -> Option<u64> {
+        let question = self.questions.get(&(refund.refund_of()?.clone(), refund.id.wallet))?;
+        question.voucher.filter(|_| cx.books.version() >= VERSION_18)
+    }
+
     /// The debit of a refund has been proposed, with this tally.
     pub fn accept(&mut self, refund: &Transfer, tally: Tally) {
         let payment = refund.refund_of().expect("it is a refund");
@@ -115,7 +122,8 @@ impl Refunds {
             }
             question.asked = cx.now;
         } else {
-            self.questions.insert(key, Question { asked: cx.now, answered: None, paid: None });
+            self.questions
+                .insert(key, Question { asked: cx.now, answered: None, paid: None, voucher: None });
         }
         let asked = (self.term, (cx.now - self.began).as_nanos() as u64);
         let query = PaymentQuery { payment: payment.clone(), payee, asked };
@@ -135,9 +143,10 @@ impl Refunds {
         self.lookups.add(Query::Transfer(query.payment.transfer.clone()), Job::Answer(from, query));
     }
 
-    pub fn take_reply(&mut self, query: PaymentQuery, paid: Option<Paid>) {
+    pub fn take_reply(&mut self, query: PaymentQuery, paid: Option<Paid>, voucher: Option<u64>) {
         if query.asked.0 == self.term {
-            self.lookups.add(Query::Refunds(query.payment.clone()), Job::Take(query, paid));
+            self.lookups
+                .add(Query::Refunds(query.payment.clone()), Job::Take(query, paid, voucher));
         }
     }
 
@@ -166,19 +175,26 @@ impl Refunds {
                 Job::Answer(shard, query) => {
                     let paid = look_up(cx, inflight, peers, &query);
                     if shard == cx.books.shard() {
-                        self.take_reply(query, paid);
+                        self.take_reply(query, paid, None);
                     } else {
-                        let reply = RefundItem::Reply(query, paid);
+                        let reply = match paid {
+                            Some(Ok(paid)) if cx.books.version() >= VERSION_18 => {
+                                let voucher = query.payment.voucher(query.payee, paid);
+                                RefundItem::Vouched(query, paid, voucher)
+                            }
+                            _ => RefundItem::Reply(query, paid),
+                        };
                         peers.get_mut(shard).link.send(cx.now, Priority::Awaited, reply);
                     }
                 }
-                Job::Take(PaymentQuery { payment, payee, asked: (_, asked_ns) }, paid) => {
+                Job::Take(PaymentQuery { payment, payee, asked: (_, asked_ns) }, paid, voucher) => {
                     let asked =
                         self.began + Duration::from_nanos(asked_ns).min(cx.now - self.began);
                     if let Some(question) = self.questions.get_mut(&(payment, payee))
                         && question.answered <= Some(asked)
                     {
                         (question.answered, question.paid) = (Some(asked), paid);
+                        question.voucher = voucher;
                         told.extend(paid.map(|_| payee));
                     }
                 }

@@ -140,9 +140,15 @@ impl Oracle {
         let refunds = self.truth.refunds.debited.entry(key(payment)).or_default();
         refunds.push(refund.amount);
         let due = Tally { number: refunds.len() as u64, refundable: paid - total };
-        let is_counted = matches!(acceptance, Acceptance::Refund { tally, .. } if *tally == due);
+        let is_counted = acceptance.tally() == Some(due);
         ensure!(is_counted, "refund", "{refund:?} was {acceptance:?}, and not {due:?}");
         let books = self.truth.books(shard);
+        let needs_voucher = self.first_stage.active >= VERSION_18
+            && due.number == 1
+            && books.remote(payment.transfer.wallet).is_some();
+        let has_voucher = matches!(acceptance, Acceptance::FirstRefund { .. });
+        ensure!(has_voucher || !needs_voucher, "refund", "nobody has vouched for {refund:?}");
+        ensure!(!has_voucher || books.version() >= VERSION_18, "refund", "a voucher in version 17");
         let kept = books.tally(payment, self.truth.archive(shard));
         let is_kept = kept == Some(due) || books.bars_refunds(&payment.transfer);
         ensure!(is_kept, "refund", "the books have {kept:?} after {refund:?}");
