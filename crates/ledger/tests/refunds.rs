@@ -1,8 +1,8 @@
 //! What the books themselves check of a refund.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Binder, Books, Breach, Kind, MemoryArchive, Op, PAGES, Stage, Tally,
-    Transfer, VERSION_18,
+    Acceptance, Amount, Binder, Books, Breach, Kind, MemoryArchive, Op, PAGES, PartId, Stage,
+    Tally, Transfer, VERSION_18,
 };
 
 fn transfer(id: &str, kind: Kind, amount: u64) -> Transfer {
@@ -89,21 +89,26 @@ fn a_refund_that_was_not_counted_is_not_allowed_again_by_the_upgrade() {
     assert!(binder.finish().unwrap().bars_refunds(&"1:paid".parse().unwrap()));
 }
 
-/// A known issue (bug 351).
+/// Bug 351. The other shard has vouched for 7.
 #[test]
-#[should_panic(expected = "the books take it")]
 fn a_follower_refuses_a_first_refund_above_its_payment() {
-    let (mut payers, mut archive) = (Books::new(1, 2), MemoryArchive::default());
-    let posts = [
-        transfer("1:funds", Kind::Issue, 1),
-        transfer("1:paid", Kind::Payment("2".parse().unwrap()), 1),
-    ];
-    payers.apply(&Op::Open(vec!["1".parse().unwrap()]), 0, &mut archive).unwrap();
-    for post in posts {
-        payers.apply(&Op::Post(post, Acceptance::Durable), 0, &mut archive).unwrap();
+    let voucher = "1:paid".parse::<PartId>().unwrap().voucher("2".parse().unwrap(), Amount(7));
+    let is_taken = |of: &str, amount, left| {
+        let (mut books, mut archive) = funded();
+        let refund = Transfer { amount: Amount(amount), ..payment("2:back") }
+            .with_refund_of(of.parse().ok());
+        let acceptance = Acceptance::FirstRefund {
+            refundable: Amount(left),
+            voucher,
+            attempt: None,
+            downgraded: None,
+        };
+        books.apply(&Op::Post(refund, acceptance), 0, &mut archive).is_ok()
+    };
+    assert!(is_taken("1:paid", 5, 2) && is_taken("1:paid~0", 7, 0));
+    assert!(!is_taken("1:paid", 8, 0), "the books take it");
+    assert!(!is_taken("1:other", 5, 2) && !is_taken("1:paid~1", 5, 2));
+    for bit in (0..64).map(|it| 1 << it) {
+        assert!(!is_taken("1:paid", 5 ^ bit, 2) && !is_taken("1:paid", 5, 2 ^ bit));
     }
-    let receipt = payers.channel(0).outbox[0].receipt.clone();
-    let (mut books, mut archive) = funded();
-    books.apply(&Op::Credit { source: 1, term: 1, receipt }, 0, &mut archive).unwrap();
-    assert!(refund(&mut books, &mut archive, "2:five", (1, 0)).is_err(), "the books take it");
 }
