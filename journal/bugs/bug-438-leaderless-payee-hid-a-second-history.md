@@ -13,6 +13,7 @@ That only adds doubts and a condition, so every answer that counts now would hav
 
 **A first form** marked the lists that were incomplete. An independent tester of the core (a model) showed that the empty lists of `288e0d4b` then passed for complete, and redeemed the money twice during an upgrade. The test for that is `an_empty_list_of_sources_is_believed_only_from_a_leader_or_with_its_end`.
 A replica of the asking shard that itself runs `288e0d4b` still believes those lists, and its leader takes its word.
+That case has no expected failure. The simulator's version 17 is the present program, which has the fix, so only processes of `288e0d4b` can show it. They would need four shards, two swaps of volumes across reboots and changing cuts between shards, with elections in a certain order. The tests of released programs cannot cut shards apart or order elections, and we have not tried to build that.
 
 **Test.** `even_if_the_fourth_has_no_leader`, which was expected to fail. The tester's script pays twice without the fix, and not with it.
 
