@@ -496,7 +496,7 @@ async fn three_edits_with_one_revision_end_as_the_longest_and_their_machines_sta
         site.stop(name, Signal::TERM).await;
     }
     for (names, hours) in [(&["a", "b"][..], 48.0), (&["c"], 720.0)] {
-        names.iter().for_each(|name| _ = site.up(name, &format!("--cluster {name}.toml")));
+        names.iter().for_each(|name| site.up(name, &format!("--cluster {name}.toml")));
         for name in ["a", "b"] {
             let saved = async || read_cluster(&dir.join(name).join("cluster.toml")).unwrap();
             until(saved, |it| it.settings.retention_hours == Some(hours)).await;
