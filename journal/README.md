@@ -612,3 +612,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [464](bugs/bug-464-full-disk-alert-ended.md) | The alert for a full disk ended while it was full |
 | [465](bugs/bug-465-freeze-across-finalize.md) | A freeze that spanned finalizing got a conflict |
 | [466](bugs/bug-466-silent-gateway-took-the-deadline.md) | A silent gateway took the whole of a short deadline |
+| [469](bugs/bug-469-ignored-edit-was-kept.md) | An ignored edit was kept |

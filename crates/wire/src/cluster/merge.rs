@@ -217,7 +217,7 @@ impl Cluster {
         }
         self.check_removals(given)?;
         if (given.revision, given.moves()) < (self.revision, self.moves()) {
-            return Ok(self.merged(given));
+            return Ok(self.merged(&given.without_edit_ignored_by(self)));
         }
         let mut next = given.without_edit_ignored_by(self).merged(self);
         let mut is_readdressed = next.machine(machine) != self.machine(machine);
