@@ -46,11 +46,15 @@ impl Payroll {
             }
             Ok(())
         };
-        let mut payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, *sums.get(id)?)));
+        let payers = self.payers.iter_mut().filter_map(|(id, it)| Some((it, *sums.get(id)?)));
+        let (idle, mut first): (Vec<_>, Vec<_>) = payers.partition(|(_, sum)| sum.is_zero());
         // The first payer decides between runs that begin together, or each would win some.
-        for_each("holding", payers.next().into_iter(), &secure).await?;
-        if secured.get() == Secured::Held {
-            for_each("holding", payers, &secure).await?;
+        // Those without due rows come last, since version 17 may have to void their holds.
+        let others = first.split_off(first.len().min(1));
+        for payers in [first, others, idle] {
+            if secured.get() == Secured::Held {
+                for_each("holding", payers.into_iter(), &secure).await?;
+            }
         }
         failure.into_inner().map_or(Ok(secured.get()), Err)
     }

@@ -49,7 +49,7 @@ use self::{
     rivals::Watch,
 };
 use crate::{
-    exit::{self, Exit},
+    exit::{self, Declined, Exit},
     output::{Format, warn},
 };
 
@@ -161,7 +161,18 @@ impl Payroll {
             }
             // Another run pays nothing while it surveys, which takes it about as long as it took this one.
             let quiet = QUIET + 2 * began.elapsed();
-            let mut secured = self.secure(client, terms.hold_for, quiet).await?;
+            let mut secured = match self.secure(client, terms.hold_for, quiet).await {
+                // The money that is missing may be held for these very rows, under another least key.
+                Err(error)
+                    if error.is::<Declined>()
+                        && self.name.is_none()
+                        && self.is_forestalled(client).await? =>
+                {
+                    self.release_unused(client).await;
+                    Secured::SurveyAgain
+                }
+                secured => secured?,
+            };
             if secured == Secured::Held {
                 secured = self.record_ring(client).await?;
             }

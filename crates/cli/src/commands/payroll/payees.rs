@@ -17,7 +17,7 @@ use tollgate_wire::Refusal;
 
 use super::{
     Payroll, Row,
-    recent::{LATEST_EVENTS, Recent, history_by},
+    recent::{Recent, history_by},
     survey::without_effect,
     tries::Tries,
 };
@@ -64,15 +64,14 @@ impl Payroll {
         from_ms: u64,
     ) -> Result<Vec<Transfer>> {
         let mut pages = pin!(history_by(client, rows[0].payee(), PAGE));
-        let (mut found, mut events) = (Vec::new(), 0);
-        while events < LATEST_EVENTS {
+        let mut found = Vec::new();
+        loop {
             let page = match pages.try_next().await {
                 Err(error) if matches!(error.refusal(), Some(Refusal::OutOfRange(_))) => None,
                 page => page.map_err(without_effect)?,
             };
             let Some(page) = page else { break };
             let is_last = page.lines.last().is_some_and(|it| it.event.at_ms < from_ms);
-            events += page.lines.len();
             for line in page.lines {
                 if let Fact::Transfer { transfer, step: Step::Completed | Step::Credited, .. } =
                     line.event.fact

@@ -235,7 +235,6 @@ impl Payer {
             self.at_rest = Some(self.active_key());
             return await_other_run(client, id, quiet).await;
         }
-        self.has_inherited |= !label.is_own();
         // Until the takeover, rows of the other file can still be paid under this one's keys.
         let has_same_repeats = label.repeats == self.label.repeats;
         let lifetime = if self.keeps_rest() { lifetime.max(time_left(&old)) } else { lifetime };
@@ -247,10 +246,11 @@ impl Payer {
                     if seen >= sum && has_same_repeats && self.may_share(&label) {
                         return Ok(Secured::Held);
                     }
-                    self.void_and_ask(client, request, &label).await?
+                    self.void_and_ask(client, &id, sum, request, &label).await?
                 }
                 asked => asked?,
             };
+        self.has_inherited |= !label.is_own() && matches!(asked, Asked::Granted);
         let state = look_up(client, id.clone()).await?.and_then(|it| it.hold);
         let has_paid_since = state.is_none_or(|it| it.remaining + it.released != seen);
         match asked {
@@ -270,7 +270,8 @@ impl Payer {
         match label.has_rows_of(&self.label) {
             Some(true) => label.next_payer == self.label.next_payer,
             Some(false) => is_alone && self.claim == Claim::Part,
-            None => true,
+            // A run with several payers must leave a label that leads to the others.
+            None => self.label.next_payer.is_none(),
         }
     }
 
@@ -279,12 +280,22 @@ impl Payer {
     async fn void_and_ask(
         &mut self,
         client: &Client,
+        old: &TransferId,
+        sum: Amount,
         request: Transfer,
         label: &Label,
     ) -> Result<Asked> {
         let balance = patiently(client, async || client.balance(self.wallet).await).await;
         let seen = self.active_hold().map_or(Amount::ZERO, remaining);
+        let ended = Ok(Asked::Rejected(Reason::HoldNotActive));
+        if look_up(client, old.clone()).await?.is_none_or(|it| remaining(&it) != seen) {
+            return ended;
+        }
         match balance.map_err(without_effect)? {
+            // Its rows have moved to payers whose money is held by now.
+            Some(it) if it.frozen && sum.is_zero() && !self.keeps_rest() => {
+                return self.void(client).await.and(ended);
+            }
             Some(it) if it.frozen => return Ok(Asked::Rejected(Reason::PayerFrozen)),
             Some(it) if it.r#final - it.held < request.amount - seen => {
                 return Ok(Asked::Rejected(Reason::InsufficientFunds));
@@ -293,6 +304,9 @@ impl Payer {
         }
         let rest =
             self.hold.as_deref().and_then(|it| Some((it.hold.as_ref()?.released, time_left(it))));
+        if rest.is_none_or(|(rest, _)| rest.is_zero()) {
+            return ended;
+        }
         let asked = self.ask(client, request).await?;
         if let (Asked::Rejected(_), Some((rest, time_left))) = (&asked, rest)
             && !rest.is_zero()

@@ -77,7 +77,7 @@ impl Payroll {
         quiet: Duration,
     ) -> Result<Secured> {
         let (rivals, named) = self.find_rivals(client, terms).await?;
-        let mut secured = Secured::Held;
+        let mut secured = self.check_holds_stand(client).await?;
         for wallet in named.into_iter().filter(|_| self.name.is_none() && !terms.pays_ambiguous) {
             if !self.payers.contains_key(&wallet) && self.neighbours.insert(wallet) {
                 secured = Secured::SurveyAgain;
@@ -131,6 +131,41 @@ impl Payroll {
         Ok(secured.get())
     }
 
+    /// A named run that has overtaken this one at one payer may have looked at the others too early.
+    async fn check_holds_stand(&self, client: &Client) -> Result<Secured> {
+        let secured = Cell::new(Secured::Held);
+        if self.name.is_some() && self.payers.len() > 1 && self.rows.iter().any(Row::is_due) {
+            for_each(
+                "holding",
+                self.payers.values().filter_map(Payer::active_hold),
+                async |hold| {
+                    let hold = look_up(client, hold.transfer.id.clone()).await?;
+                    if hold.is_none_or(|it| remaining(&it).is_zero()) {
+                        secured.set(Secured::SurveyAgain);
+                    }
+                    Ok(())
+                },
+            )
+            .await?;
+        }
+        Ok(secured.get())
+    }
+
+    /// Whether another run has been granted a hold on a payer's money since the survey.
+    pub(super) async fn is_forestalled(&self, client: &Client) -> Result<bool> {
+        let found = Cell::new(false);
+        let watches = self.watches.iter().filter(|it| self.payers.contains_key(&it.wallet));
+        for_each("comparing", watches, async |watch| {
+            let (holds, _) = watch.since_survey(client).await?;
+            if holds.iter().any(|it| !it.1.is_own() && !watch.active.contains(it)) {
+                found.set(true);
+            }
+            Ok(())
+        })
+        .await?;
+        Ok(found.get())
+    }
+
     /// Also gives the payers that have been named since the survey.
     async fn find_rivals(
         &self,
@@ -157,11 +192,12 @@ impl Payroll {
                     paying.iter().any(|&it| it != wallet)
                         && payer.is_none_or(|it| it.label.has_rows_of(&label) != Some(true))
                         && label.may_have_any(&prints)
+                } else if self.name.is_some() && label.is_named() {
+                    // Runs of one name take over each other's holds, except at a payer that has left.
+                    payer.is_none() && self.payers.values().any(|it| it.runs.contains(label.run()))
                 } else {
                     // A row may have another kind of key in this wallet, where the earlier hold goes first.
-                    !(self.name.is_some() && label.is_named() || terms.pays_ambiguous)
-                        && paying.contains(&wallet)
-                        && Some(place) > own
+                    !terms.pays_ambiguous && paying.contains(&wallet) && Some(place) > own
                 };
                 let id = TransferId { wallet, key };
                 let is_ours =
