@@ -4,6 +4,8 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
 };
+use tollgate_client::authorization;
+use tollgate_ledger::Amount;
 use tollgate_wire::{frame::Welcome, upgrade::GREETING_ADVICE};
 
 use super::*;
@@ -230,4 +232,103 @@ async fn until_finalizing_a_refused_extract_leaves_the_money_held() {
     pay_rows(&site, "e,1,4,1\nc,2,3,5\nd,3,4,16\n").await.says(3, "insufficient_funds");
     let balance = site.client().balance("2".parse().unwrap()).await.unwrap();
     assert_eq!(balance.unwrap().held.0, 15);
+}
+
+/// What a killed run would have left.
+async fn leave_hold(site: &Site, id: &str, label: &str) {
+    let lifetime = std::time::Duration::from_secs(600);
+    let hold = authorization(id.parse().unwrap(), Amount(10), lifetime);
+    let hold = site.client().authorize(hold.with_reference(label.parse().ok())).await;
+    assert!(hold.unwrap().hold.is_some());
+}
+
+async fn held(site: &Site, wallet: &str) -> u64 {
+    site.client().balance(wallet.parse().unwrap()).await.unwrap().unwrap().held.0
+}
+
+fn named_line(site: &Site, rows: &str) -> &'static str {
+    fs::write(site.scratch.path().join("p.csv"), format!("from,to,amount\n{rows}")).unwrap();
+    "transfer --csv p.csv --key jan"
+}
+
+const OTHER_FILE: &str = "payroll run nonce00000000100000100000000";
+
+#[tokio::test]
+async fn until_finalizing_several_payers_share_no_hold_that_names_none() {
+    let site = with_a_killed_payroll().await;
+    leave_hold(&site, "3:x.hold1", "payroll").await;
+    pay_rows(&site, "a,1,4,5\nx,3,4,10\n").await.says(0, "paid now: 1 row");
+    let old = site.client().hold("3:x.hold1".parse().unwrap()).await.unwrap();
+    assert_eq!(old.hold.unwrap().released.0, 10, "a paused run could have paid from it too");
+}
+
+#[tokio::test]
+async fn until_finalizing_rows_can_leave_a_frozen_payer() {
+    let site = with_a_killed_payroll().await;
+    site.run(named_line(&site, "3,4,1\n")).await.says(0, "");
+    leave_hold(&site, "3:jan.hold2", OTHER_FILE).await;
+    site.run("wallet freeze 3").await.says(0, "");
+    let line = named_line(&site, "3,4,1\n4,1,17\n");
+    site.run(line).await.says(3, "insufficient_funds");
+    assert_eq!(held(&site, "3").await, 10);
+    site.run("issue --to 4 --amount 1 --key more").await.says(0, "");
+    site.run(line).await.says(0, "paid now: 1 row");
+    assert_eq!(held(&site, "3").await, 0);
+}
+
+#[tokio::test]
+async fn until_finalizing_a_hold_that_has_ended_is_not_held_anew() {
+    let site = with_a_killed_payroll().await;
+    let client = site.client();
+    let has = async |id: String| client.hold(id.parse().unwrap()).await.ok().and_then(|it| it.hold);
+    for (a, b) in (10..90).step_by(2).map(|it| (it, it + 1)) {
+        open_funded(&site, a).await;
+        open_funded(&site, b).await;
+        leave_hold(&site, &format!("{b}:jan.hold1"), OTHER_FILE).await;
+        let run = Daemon::start(site.command(named_line(&site, &format!("{a},1,1\n{b},2,1\n"))));
+        run.step_until(STEP, async || has(format!("{a}:jan.hold1")).await.is_some()).await;
+        let other_run = format!("--amount 10 --key jan.to3 --hold {b}:jan.hold1");
+        if site.run(&format!("transfer --from {b} --to 3 {other_run}")).await.code == Some(0) {
+            assert_eq!(run.stop(Signal::CONT).await, Some(3));
+            return assert_eq!(held(&site, &b.to_string()).await, 0);
+        }
+        run.stop(Signal::KILL).await;
+    }
+    panic!("no run was paused between its payers");
+}
+
+const STEP: std::time::Duration = std::time::Duration::from_millis(10);
+
+async fn open_funded(site: &Site, wallet: u64) {
+    site.run(&format!("wallet open {wallet}")).await.says(0, "");
+    site.run(&format!("issue --to {wallet} --amount 10 --key funds")).await.says(0, "");
+}
+
+/// A known issue (bug 450).
+#[tokio::test]
+#[should_panic(expected = "its money is free")]
+async fn until_finalizing_a_killed_correction_leaves_the_money_held() {
+    let site = with_a_killed_payroll().await;
+    let client = site.client();
+    for payer in 10..50 {
+        open_funded(&site, payer).await;
+        let id = format!("{payer}:jan.hold1");
+        leave_hold(&site, &id, OTHER_FILE).await;
+        let run = Daemon::start(site.command(named_line(&site, &format!("{payer},4,10\n"))));
+        let hold = async || client.hold(id.parse().unwrap()).await.unwrap();
+        run.step_until(STEP, async || hold().await.hold.unwrap().end.is_some()).await;
+        run.stop(Signal::KILL).await;
+        let other = site.run(&format!("transfer --from {payer} --to 1 --amount 10 --key k")).await;
+        assert_ne!(other.code, Some(0), "its money is free");
+    }
+}
+
+/// A known issue (bug 450).
+#[tokio::test]
+#[should_panic(expected = "the rest stays held")]
+async fn a_lowered_amount_is_released_from_a_hold_that_records_no_rows() {
+    let site = with_a_killed_payroll().await;
+    leave_hold(&site, "3:x.hold1", "payroll").await;
+    pay_rows(&site, "x,3,4,1\n").await.says(0, "paid now: 1 row");
+    assert_eq!(held(&site, "3").await, 0, "the rest stays held");
 }
