@@ -184,7 +184,7 @@ async fn assert_makes_way_for(nonce: &str) {
 #[tokio::test]
 async fn a_later_payer_is_found_after_a_recovery_although_the_others_had_no_money() {
     for (header, flags) in [("note", "--key jan"), ("key", "")] {
-        assert_later_payer_is_found(header, flags, "1-900003").await;
+        assert_later_payer_is_found(header, flags, Payee::Same).await;
     }
 }
 
@@ -192,12 +192,33 @@ async fn a_later_payer_is_found_after_a_recovery_although_the_others_had_no_mone
 #[tokio::test]
 #[should_panic(expected = "both have paid")]
 async fn even_by_a_token_that_cannot_read_the_payee() {
-    assert_later_payer_is_found("note", "--key jan", "10-15").await;
+    assert_later_payer_is_found("note", "--key jan", Payee::Unreadable).await;
 }
 
-async fn assert_later_payer_is_found(header: &str, flags: &str, readable: &str) {
+/// A known issue (bug 448).
+#[tokio::test]
+#[should_panic(expected = "both have paid")]
+async fn even_if_the_payee_is_corrected_too() {
+    assert_later_payer_is_found("note", "--key jan", Payee::Corrected).await;
+}
+
+#[tokio::test]
+async fn even_if_the_payee_has_done_much_since() {
+    assert_later_payer_is_found("note", "--key jan", Payee::Busy).await;
+}
+
+#[derive(PartialEq)]
+enum Payee {
+    Same,
+    Unreadable,
+    Corrected,
+    Busy,
+}
+
+async fn assert_later_payer_is_found(header: &str, flags: &str, payee: Payee) {
+    let readable = if payee == Payee::Unreadable { "10-15" } else { "1-900003" };
     let lost = Payers::new(&[9, 2, 2]).await;
-    let pay = async |payers: &Payers, rows| {
+    let pay = async |payers: &Payers, rows: &str| {
         let create = format!(
             "token create t{} --scopes read,transfer --wallets {readable} --json",
             new_key()
@@ -228,16 +249,82 @@ async fn assert_later_payer_is_found(header: &str, flags: &str, readable: &str) 
     }
     // A test that waited for a second cluster while it had one could block all the others.
     lost.0.stop().await;
-    let recovered = Payers::new(&[9, 2, 2, 2]).await;
+    let recovered = Payers::new(&[9, 2, 2, 2, 300_000]).await;
     for transfer in kept {
         let client = &recovered.0.client;
         client.submit_for_acknowledgment(transfer, Tier::Safe, false, Vec::new()).await.unwrap();
     }
-    let corrected = pay(&recovered, "a,10,900001,9\nb,12,900002,2\n").await;
-    assert_eq!(finals(&recovered.0, 2).await, [9, 2], "both have paid");
+    assert_eq!(finals(&recovered.0, 2).await, [9, 2]);
+    if payee == Payee::Busy {
+        bury_history(&recovered.0, 14, 900_002).await;
+    }
+    let to = if payee == Payee::Corrected { 15 } else { 900_002 };
+    let corrected = pay(&recovered, &format!("a,10,900001,9\nb,12,{to},2\n")).await;
+    assert_eq!(recovered.balance(12).await.r#final.0, 2, "both have paid");
+    assert!(payee == Payee::Busy || finals(&recovered.0, 2).await == [9, 2]);
     corrected.says(3, " 11:");
 
     // A wallet that has only used the same keys stops nothing.
     pay(&recovered, "c,13,900003,2\n").await.says(0, "");
     pay(&recovered, "a,10,900001,9\nb,11,900002,2\nc,12,900003,2\n").await.says(0, "paid now: 1");
+}
+
+#[tokio::test]
+async fn a_named_run_that_is_paused_between_its_holds_pays_no_moved_row() {
+    let dev = Dev::start_with(1, 3, |config| config.settings.simulated_rtt_us = 40_000).await;
+    // A busy machine may let a run slip past that point.
+    for first in (10..100).step_by(10) {
+        let [a, b, ann, bo] = [0, 1, 2, 3].map(|it| WalletId::new(first + it).unwrap());
+        dev.client.open([a, b, ann, bo]).await.unwrap();
+        for payer in [a, b] {
+            dev.run(&format!("issue --to {payer} --amount 9 --key funds")).await.says(0, "");
+        }
+        let file = File::new();
+        let line = |payer| {
+            file.pay(&format!("from,to,amount\n{a},{ann},1\n{payer},{bo},2\n"), "--key jan")
+        };
+        let held = async |payer| dev.balance(payer).await.held.0;
+        let paused = Daemon::start(dev.command(&line(b)));
+        paused
+            .step_until(Duration::from_millis(80), async || {
+                dev.client.hold(format!("{a}:jan.hold1").parse().unwrap()).await.is_ok()
+            })
+            .await;
+        let corrected = dev.run(&line(a)).await;
+        if dev.client.hold(format!("{b}:jan.hold1").parse().unwrap()).await.is_ok() {
+            paused.stop(Signal::KILL).await;
+            continue;
+        }
+        corrected.says(0, "paid now: 2 rows");
+        let code = paused.stop(Signal::CONT).await;
+        assert_eq!((dev.finals([bo]).await, held(b).await, code), ([2], 0, Some(3)));
+        return;
+    }
+    panic!("no run was paused there");
+}
+
+#[tokio::test]
+async fn runs_that_begin_together_need_their_money_once_although_their_least_keys_differ() {
+    let dev = Dev::start_with(1, 3, |config| config.settings.simulated_rtt_us = 40_000).await;
+    for _ in 0..3 {
+        let (from, to) = (dev.wallet(0, 4).await, dev.wallet(0, 1).await);
+        let pay = async |keys: &str| {
+            let rows = String::from_iter(keys.chars().map(|key| format!("{key},{from},{to},1\n")));
+            dev.run(&File::new().pay(&format!("key,from,to,amount\n{rows}"), "")).await.says(0, "");
+        };
+        tokio::join!(pay("bcd"), pay("bcda"));
+        assert_eq!(dev.finals([from, to]).await, [0, 5]);
+    }
+}
+
+/// A known issue (bug 467).
+#[tokio::test]
+#[should_panic(expected = "both have paid")]
+async fn a_row_whose_payer_and_kind_of_key_both_change_pays_once() {
+    let payers = Payers::new(&[9, 9]).await;
+    let named = payers.1.pay("from,to,amount\n10,900001,1\n11,900002,2\n", "--key jan");
+    payers.0.run(&named).await.says(0, "");
+    payers.pay("a,10,900001,1\nb,10,900002,2\n").await.says(3, "ambiguous");
+    payers.pay("b,10,900002,2\n").await;
+    assert_eq!(finals(&payers.0, 2).await, [1, 2], "both have paid");
 }
