@@ -613,3 +613,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [465](bugs/bug-465-freeze-across-finalize.md) | A freeze that spanned finalizing got a conflict |
 | [466](bugs/bug-466-silent-gateway-took-the-deadline.md) | A silent gateway took the whole of a short deadline |
 | [469](bugs/bug-469-ignored-edit-was-kept.md) | An ignored edit was kept |
+| [467](bugs/bug-467-new-payer-and-kind-of-key.md) | A row with a new payer and a new kind of key is paid again |
+| [468](bugs/bug-468-payroll-paused-between-holds.md) | A paused payroll paid a moved row twice |

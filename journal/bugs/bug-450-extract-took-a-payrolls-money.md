@@ -33,3 +33,9 @@ An independent tester of `5b99faff` (a model) found these. That commit caused th
 **Cost.** The money of an unpaid row that is removed from a file with a `key` column stays held until it expires. A correction that both moves most of a payer's rows and changes the file's keys or payees needs free money for the rows that stay, or a void of the old hold.
 
 **Tests.** `a_refused_correction_frees_no_money`, `an_extract_frees_no_money_although_payers_number_their_rows_alike`, `nothing_stays_held_once_a_run_that_was_paused_beside_an_extract_has_ended` and `until_finalizing_a_refused_extract_leaves_the_money_held`.
+
+## What version 17 leaves open
+
+**A kill between the void and the next hold leaves the money free.** Version 17 has no op that ends one hold and grants another, and its rules are released. A paused run can pay for as long as its hold stands, so sharing that hold [pays moved rows twice](bug-468-payroll-paused-between-holds.md). Holding before the void needs the money twice, which a payer with just enough does not have. The only other way is to refuse every such correction, which `288e0d4b` pays. `until_finalizing_a_killed_correction_leaves_the_money_held` is expected to fail.
+
+**What a file with a `key` column leaves of a hold of `288e0d4b` stays held.** An independent tester of the clients (a model) found this by lowering an unpaid amount. That hold records only its sum. So a lowered amount and an extract give the same file and the same ledger, and the second must release nothing. `4d6c4269` released it. We keep it, since the command names the hold and a void frees it. `a_lowered_amount_is_released_from_a_hold_that_records_no_rows` is expected to fail.

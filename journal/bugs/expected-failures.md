@@ -36,5 +36,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
 | [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup`, `even_below_version_18` |
-| [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_by_a_token_that_cannot_read_the_payee` |
+| [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_by_a_token_that_cannot_read_the_payee`, `even_if_the_payee_is_corrected_too` |
+| [A payroll's money under version 17](../../docs/known-issues.md#open-bugs-that-break-promises) | no fix, [bug 450](bug-450-extract-took-a-payrolls-money.md) | `until_finalizing_a_killed_correction_leaves_the_money_held`, `a_lowered_amount_is_released_from_a_hold_that_records_no_rows` |
+| [A row changes its payer and its kind of key](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 467](bug-467-new-payer-and-kind-of-key.md) | `a_row_whose_payer_and_kind_of_key_both_change_pays_once` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
