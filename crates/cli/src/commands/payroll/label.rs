@@ -235,9 +235,9 @@ fn fingerprint(key: &Key) -> String {
 #[cfg(test)]
 mod tests {
     use tollgate_client::authorization;
-    use tollgate_ledger::Amount;
+    use tollgate_ledger::{Amount, Kind, TransferId};
 
-    use super::*;
+    use super::{super::State, *};
 
     #[test]
     fn the_longest_label_fits_a_reference_and_is_read_back() {
@@ -253,6 +253,32 @@ mod tests {
             };
             let hold = authorization("1:a".parse().unwrap(), Amount(1), Default::default());
             assert_eq!(Label::of(&hold.with_reference(Some(label.reference()))).unwrap(), label);
+        }
+    }
+
+    #[test]
+    fn the_sample_has_the_last_key_and_all_of_a_short_file() {
+        let wallet = WalletId::new(1).unwrap();
+        let rows = Vec::from_iter((1..=40).map(|number| Row {
+            number,
+            payment: Transfer::new(
+                TransferId { wallet, key: new_key() },
+                Kind::Payment(wallet),
+                Amount(1),
+            ),
+            is_repeat: false,
+            failed: 0,
+            was_cancelled: false,
+            is_payee_checked: false,
+            paid_from: None,
+            state: State::Due,
+        }));
+        for rows in (1..=rows.len()).map(|count| &rows[..count]) {
+            let label = Label::keyed(&Vec::from_iter(rows), 1);
+            let found = label.count_among(&fingerprints(rows.iter()));
+            assert!(found == label.sample.len() && found <= SAMPLE_MAX);
+            assert!(found == rows.len() || rows.len() > SAMPLE_MAX);
+            assert_eq!(label.count_among(&fingerprints(rows.last().into_iter())), 1);
         }
     }
 }
