@@ -284,6 +284,7 @@ async fn until_finalizing_a_hold_that_has_ended_is_not_held_anew() {
     for (a, b) in (10..90).step_by(2).map(|it| (it, it + 1)) {
         open_funded(&site, a).await;
         open_funded(&site, b).await;
+        site.run(&format!("issue --to {b} --amount 10 --key spare")).await.says(0, "");
         leave_hold(&site, &format!("{b}:jan.hold1"), OTHER_FILE).await;
         let run = Daemon::start(site.command(named_line(&site, &format!("{a},1,1\n{b},2,1\n"))));
         run.step_until(STEP, async || has(format!("{a}:jan.hold1")).await.is_some()).await;
