@@ -6,14 +6,20 @@ import time
 import pytest
 from conftest import BINARY
 from released.cluster import Cluster, build, wait_until
+from released.payrolls import FUNDS
 from released.record import Record, assert_same, check
-from released.save import BACKUPS, FOLDERS, RECORD, unpack
+from released.save import BACKUPS, FOLDERS, PAYROLLS, RECORD, unpack
 from released.write import INIT, rows
 
 ADDED_COLUMNS = {
     "balances.csv": ["asset"],
     "history.csv": ["hold", "refund_of", "by_id", "asset", "reference"],
     "escrow.csv": ["asset", "reference"],
+}
+REFUSALS = {
+    "d3b4137": "reads format 13",
+    "288e0d4b": "reads formats 13 to 14",
+    "f6c168bc": "reads formats 13 to 15",
 }
 
 
@@ -98,12 +104,25 @@ def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
         # Since d3b4137, `up` refuses before it starts a server.
         has_servers = commit == "d3b4137" or cluster.file["dev"]
         logs = list(tmp_path.glob("**/logs/*.log" if has_servers else "m?.log"))
-        refusal = {"d3b4137": "reads format 13", "288e0d4b": "reads formats 13 to 14"}[commit]
+        refusal = REFUSALS[commit]
         wait_until(
             "it has refused",
             lambda: sum(refusal in log.read_text() for log in logs) >= len(cluster.machines),
         )
         assert stored_bytes(tmp_path) == before
+
+
+@pytest.mark.parametrize("name", PAYROLLS)
+def test_a_saved_payroll_is_finished_and_pays_no_row_twice(name, tmp_path):
+    record = unpack(name, tmp_path)
+    with Cluster(BINARY, tmp_path) as cluster:
+        start(cluster, is_copy=True)
+        cluster.run("upgrade", "finalize")
+        with cluster.connect() as gateway:
+            for payroll in record.payrolls * 2:
+                cluster.run(*payroll["arguments"])
+                payer = gateway.get(f"/v1/wallets/{payroll['payer']}").json()
+                assert (FUNDS - payer["final"], payer["held"]) == (payroll["total"], 0), payroll
 
 
 def without_old_root(event):

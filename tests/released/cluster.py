@@ -58,6 +58,15 @@ class Cluster:
         assert done.returncode == 0, f"{arguments}: {done.stdout}{done.stderr}"
         return done.stdout
 
+    def kill_command(self, arguments: list[str], once: Callable[[], object]) -> None:
+        """Starts a command against this cluster, and kills it as soon as `once` holds."""
+        command, quiet = [str(self.binary), *arguments], subprocess.DEVNULL
+        with subprocess.Popen(command, cwd=self.folder, env=self._env(), stdout=quiet) as running:
+            try:
+                wait_until(f"{arguments} has begun", once)
+            finally:
+                running.kill()
+
     def connect(self, token: str | None = None) -> httpx.Client:
         """A client of the gateway on the machine of replica 0.0."""
         machine = self._machine(self.file["shards"][0]["seats"][0]["machine"])
@@ -148,12 +157,15 @@ class Cluster:
     def _is_healthy(self) -> bool:
         return self._try("status", "--check").returncode == 0
 
-    def _try(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    def _env(self) -> dict[str, str]:
         environment = dict(os.environ)
         if (self.folder / "secrets").exists():
             environment |= {"TOLLGATE_CLUSTER": "cluster.toml", "TOLLGATE_CA": "secrets/ca.pem"}
             environment["TOLLGATE_TOKEN"] = self._root_token()
+        return environment
+
+    def _try(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         command = [self.binary, *arguments]
         return subprocess.run(
-            command, cwd=self.folder, env=environment, capture_output=True, text=True, check=False
+            command, cwd=self.folder, env=self._env(), capture_output=True, text=True, check=False
         )

@@ -22,8 +22,15 @@ class MarketWriter(Writer):
             self.post("issues", to=buyer, amount=10_000, asset="EUR")
             self.trade(buyer, near=buyer + SHARDS, far=wallets[SHARDS + (shard + 1) % SHARDS])
         for wallet, frozen in [(wallets[0], True), (wallets[1], True), (wallets[1], False)]:
-            self.call("PATCH", f"/v1/wallets/{wallet}", {"frozen": frozen})
+            self.freeze(wallet, frozen)
             self.pay(wallet, wallets[-1], 1)
+
+    def freeze(self, wallet: int, frozen: bool) -> None:
+        path = f"/v1/wallets/{wallet}"
+        version = self.call("GET", path).get("freeze_version")
+        self.call(
+            "PATCH", path, {"frozen": frozen} | ({"freeze_version": version} if version else {})
+        )
 
     def post(self, what: str, payer: int | None = None, **fields: object) -> Json:
         return self.send(

@@ -38,6 +38,8 @@ class Record:
     assets: Json = field(default_factory=dict)
     # Holds that must be active until they expire.
     holds: list[Json] = field(default_factory=list)
+    # Each has its command's `arguments`, its `payer`, its `total`, and how much of that is `paid`.
+    payrolls: list[Json] = field(default_factory=list)
 
 
 def ask(gateway: httpx.Client, method: str, path: str, body: object = None) -> httpx.Response:

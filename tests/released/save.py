@@ -9,7 +9,9 @@ from pathlib import Path
 
 from .cluster import Cluster, build
 from .market import MarketWriter
+from .payrolls import write_payrolls
 from .record import Record
+from .version_18 import UpgradeWriter, Writer18
 from .write import Writer, write_backup, write_folders, write_forgetful_folder
 
 SAMPLES = Path(__file__).with_name("samples")
@@ -28,12 +30,19 @@ FOLDERS: Recipes = {
         lambda it: write_folders(MarketWriter(it), ALONE),
     ),
     "folder-14-forgetful": ("288e0d4b", lambda it: write_forgetful_folder(MarketWriter(it))),
+    "folder-14-unfinalized": ("f6c168bc", lambda it: write_folders(UpgradeWriter(it, False))),
+    "folder-15-finalized": ("f6c168bc", lambda it: write_folders(UpgradeWriter(it, True))),
+    "folder-15-shared": ("f6c168bc", lambda it: write_folders(Writer18(it))),
+    "folder-15-process-per-replica": ("f6c168bc", lambda it: write_folders(Writer18(it), ALONE)),
+    "folder-15-forgetful": ("f6c168bc", lambda it: write_forgetful_folder(Writer18(it))),
 }
+PAYROLLS: Recipes = {"payrolls-15": ("f6c168bc", lambda it: write_payrolls(Writer(it)))}
 BACKUPS: Recipes = {
     "backup-6": ("22038bf", lambda it: write_backup(Writer(it))),
     "backup-7": ("6306e1d", lambda it: write_backup(Writer(it))),
     "backup-8": ("d3b4137", lambda it: write_backup(Writer(it))),
     "backup-9": ("288e0d4b", lambda it: write_backup(MarketWriter(it), is_incremental=True)),
+    "backup-10": ("f6c168bc", lambda it: write_backup(Writer18(it), is_incremental=True)),
 }
 
 
@@ -49,7 +58,7 @@ def without_logs(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 
 def main() -> None:
     SAMPLES.mkdir(exist_ok=True)
-    for name, (commit, write) in (FOLDERS | BACKUPS).items():
+    for name, (commit, write) in (FOLDERS | PAYROLLS | BACKUPS).items():
         if (path := SAMPLES / f"{name}.tar.xz").exists():
             continue
         with (
@@ -58,7 +67,7 @@ def main() -> None:
         ):
             (cluster.folder / RECORD).write_text(json.dumps(asdict(write(cluster)), indent=1))
             with tarfile.open(path, "x:xz") as sample:
-                for part in ["."] if name in FOLDERS else ["base", "backup", "export", RECORD]:
+                for part in ["base", "backup", "export", RECORD] if name in BACKUPS else ["."]:
                     if (cluster.folder / part).exists():
                         sample.add(cluster.folder / part, part, filter=without_logs)
         print(f"Saved {path.name}.")
