@@ -17,7 +17,9 @@ pub type Version = u32;
 pub const FIRST_VERSION: Version = 17;
 /// The first that `288e0d4b` does not speak. `docs/formats.md` lists what it changes.
 pub const VERSION_18: Version = 18;
-const NEWEST: Version = VERSION_18;
+/// The first that `f6c168bc` does not speak. `docs/formats.md` lists what it changes.
+pub const VERSION_19: Version = 19;
+const NEWEST: Version = VERSION_19;
 /// The [`Books::freeze_version`] that the upgrade to version 18 gives. It is far from 0, so that a client
 /// can tell the upgrade from another caller's request. The Python and TypeScript clients know it too.
 pub const UPGRADED_FREEZE_VERSION: u64 = 1_000_000_000;
