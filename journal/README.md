@@ -615,3 +615,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [469](bugs/bug-469-ignored-edit-was-kept.md) | An ignored edit was kept |
 | [467](bugs/bug-467-new-payer-and-kind-of-key.md) | A row with a new payer and a new kind of key is paid again |
 | [468](bugs/bug-468-payroll-paused-between-holds.md) | A paused payroll paid a moved row twice |
+| [471](bugs/bug-471-malformed-payroll-paid.md) | A malformed payroll was paid |

@@ -8,6 +8,7 @@
 //! These files move money, so nothing is guessed. Whatever could be read in two ways, such as
 //! `1,200` or a quote that is never closed, is an error that names the line.
 
+mod quotes;
 #[cfg(test)]
 mod tests;
 
@@ -129,9 +130,9 @@ impl Table {
     pub fn for_each(&self, mut take: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
         for (number, cells) in records(&self.text, self.separator).skip(self.title_rows).enumerate()
         {
-            let taken = self.check(&cells).and_then(|()| match number {
+            let taken = self.check(&cells).and_then(|source| match number {
                 0 => Ok(()),
-                _ => take(Row { cells: &cells, places: &self.places }),
+                _ => take(Row { cells: &cells, source, places: &self.places }),
             });
             taken.with_context(|| {
                 let row = if number == 0 { "the header".into() } else { format!("row {number}") };
@@ -141,12 +142,10 @@ impl Table {
         Ok(())
     }
 
-    fn check(&self, cells: &StringRecord) -> Result<()> {
-        // The parser takes all that follows an unclosed quote for one cell, later rows included.
-        let (_, source) = self.split_before(cells);
+    /// Gives the row as the file has it, unless its cells may not be the ones that were meant.
+    fn check(&self, cells: &StringRecord) -> Result<&str> {
+        let source = quotes::check(self.split_before(cells).1, cells, self.separator.into())?;
         for cell in cells.iter().filter(|cell| cell.contains(['\r', '\n'])) {
-            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
-            ensure!(source.contains(&quoted), "a quote is opened there and not closed");
             ensure!(
                 !self.swallows_a_row(cells, cell),
                 "a quote there joins the next lines into one cell, though they look like rows; \
@@ -155,7 +154,15 @@ impl Table {
         }
         let (found, named) = (cells.len(), self.names.len());
         ensure!(found == named, "the header has {named} cells, and this row has {found}");
-        Ok(())
+        // A spreadsheet pads the header to its longest row, which would hide a cell too many.
+        let unnamed = self.names.iter().rev().take_while(|name| name.is_empty()).count();
+        if let Some(cell) = cells.iter().skip(named - unnamed).find(|it| !it.trim().is_empty()) {
+            bail!(
+                "{cell:?} is beyond the header's last name, so its cells may have shifted; \
+                 put them back, or name that column"
+            );
+        }
+        Ok(source)
     }
 
     /// Whether the quotes around a `cell` of several lines may as well be marks in separate rows.
@@ -206,6 +213,7 @@ fn is_number(cell: &str) -> bool {
 #[derive(Clone, Copy)]
 pub struct Row<'a> {
     cells: &'a StringRecord,
+    source: &'a str,
     places: &'a [(&'static str, Option<usize>)],
 }
 
@@ -213,6 +221,11 @@ impl<'a> Row<'a> {
     /// All its cells, in the file's order.
     pub fn cells(self) -> impl Iterator<Item = &'a str> {
         self.cells.iter().map(str::trim)
+    }
+
+    /// The row as the file has it, with its quotes and separators.
+    pub fn source(self) -> &'a str {
+        self.source
     }
 
     /// A cell as it was written, without the spaces around it.

@@ -84,3 +84,32 @@ fn no_row_is_lost_in_a_title_or_between_quotes() {
     ]);
     assert_eq!(read("at_us,address\n1,\"5 High St\nLeeds, UK\"\n").unwrap().len(), 1);
 }
+
+#[test]
+fn a_file_that_is_cut_inside_any_quote_is_refused() {
+    let (head, tail) = ("\"tier\",\"at_us\"\r\n\"a\",", "\"310000\"");
+    for end in 1..tail.len() {
+        assert_refused(&[(&format!("{head}{}", &tail[..end]), "row 1 of")]);
+    }
+    assert_refused(&[("at_us,tier\n1,\"a\"\"", "may be cut short")]);
+    assert_eq!(read(format!("{head}{tail}")), Ok(vec![(310_000, "a".into())]));
+}
+
+#[test]
+fn no_quote_or_backslash_changes_a_cell() {
+    assert_refused(&[
+        ("at_us,tier\n\"31\"0,a\n", "not closed at the end of its cell"),
+        ("at_us,tier\n1,\"say \\\"hi\\\"\"\n", "without a backslash"),
+        ("at_us,tier\n1,\"5\\\" disk\"\n", "without a backslash"),
+        ("at_us,tier\n1,5\\\" disk\n", "a backslash before a quote"),
+        ("at_us,tier,note\n1, \"a,b\"\n", "a space before a quote"),
+    ]);
+    let text = "at_us,tier\n1,\"C:\\dir\\\"\n2,a\\b\n\"3 \" ,\" \"\"c\"\" \" \n";
+    let tiers = Vec::from_iter(read(text).unwrap().into_iter().map(|(_, tier)| tier));
+    assert_eq!(tiers, ["C:\\dir\\", "a\\b", "\"c\""]);
+}
+
+#[test]
+fn a_padded_header_hides_no_cell_too_many() {
+    assert_refused(&[("tier,at_us,\na,900,\nb,1,200\n", "\"200\" is beyond the header")]);
+}

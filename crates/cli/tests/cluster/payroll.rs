@@ -2,6 +2,7 @@
 
 mod corrections;
 mod holds;
+mod malformed;
 mod moves;
 mod reruns;
 

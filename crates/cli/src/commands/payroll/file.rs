@@ -9,6 +9,7 @@ use tollgate_table::{self as table, Column, Table};
 use super::{
     Payer, Payroll, Row, State, keys,
     label::{Label, digest},
+    shifts::Shifts,
     totals::Totals,
 };
 use crate::exit::Declined;
@@ -48,9 +49,11 @@ impl Payroll {
         }
 
         let (mut rows, mut totals, mut assets) = (Vec::new(), Totals::default(), BTreeMap::new());
+        let mut shifts = Shifts::new(table.names());
         table.for_each(|cells| {
             let (number, payment) = (rows.len() + 1, payment(cells, from, name.as_ref())?);
             totals.add(cells, &payment)?;
+            shifts.add(cells);
             note_asset(&mut assets, cells, payment.id.wallet, number)?;
             rows.push(Row {
                 number,
@@ -65,7 +68,8 @@ impl Payroll {
             Ok(())
         })?;
         ensure!(!rows.is_empty(), "{shown} has no rows");
-        totals.check_first()?;
+        totals.check_ends()?;
+        shifts.check()?;
         let mut payers = match &name {
             Some(name) => name_rows(&mut rows, name),
             None => check_own_keys(&rows)?,

@@ -28,6 +28,7 @@ mod recent;
 mod report;
 mod ring;
 mod rivals;
+mod shifts;
 mod survey;
 mod totals;
 mod tries;

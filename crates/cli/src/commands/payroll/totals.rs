@@ -1,29 +1,43 @@
-//! Finds a row that only adds up others. It would pass for a payment if its `to` is a number too.
+//! Finds a row that only counts or adds up others. It would pass for a payment if its `to` is a number.
 
 use anyhow::{Result, ensure};
 use tollgate_ledger::{Transfer, WalletId};
 use tollgate_table::Row;
 
-const LABELS: [&str; 4] = ["total", "totals", "subtotal", "grand total"];
+const LABELS: [&str; 6] =
+    ["total", "totals", "subtotal", "grand total", "trailer", "control total"];
 /// These may be part of a name or a reference, so they count only beside an amount that adds up.
 const WORDS: &str = "total totals subtotal sum summe gesamt gesamtsumme totaal totale totalt suma summa somme razem";
 
 #[derive(Default)]
 pub struct Totals {
-    rows: usize,
-    /// Of the payees' numbers, and of the amounts.
-    sums: [u128; 2],
+    all: Sums,
     first: Option<Signs>,
-    /// The most empty cells in any later row.
-    blanks_max: usize,
+    /// The latest row, and those above it.
+    last: Option<(Signs, Sums)>,
+    /// All the rows but the first.
+    later: Sums,
 }
 
 /// What a row shows of being a total.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Signs {
-    numbers: [u128; 2],
+    payee: u128,
+    amount: u128,
+    /// Those in all its cells.
+    numbers: Vec<u128>,
     has_word: bool,
     blanks: usize,
+}
+
+/// What a row of totals would say of some rows.
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    rows: u128,
+    payees: u128,
+    amounts: u128,
+    /// The most empty cells in any of them.
+    blanks_max: usize,
 }
 
 impl Totals {
@@ -31,48 +45,73 @@ impl Totals {
         let is_word = |word: &str| WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
         let words = row.cells().flat_map(|cell| cell.split(|it: char| !it.is_alphabetic()));
         let signs = Signs {
-            numbers: [payment.payee().map_or(0, WalletId::get), payment.amount.0].map(u128::from),
+            payee: payment.payee().map_or(0, WalletId::get).into(),
+            amount: payment.amount.0.into(),
+            numbers: row.cells().filter_map(|cell| cell.parse().ok()).collect(),
             has_word: words.filter(|word| !word.is_empty()).any(is_word),
             blanks: row.cells().filter(|cell| cell.is_empty()).count(),
         };
         let label = row.cells().next().unwrap_or("").trim_end_matches(':');
-        let blanks_above = self.blanks_max.max(self.first.map_or(0, |it| it.blanks));
         ensure!(
-            !LABELS.iter().any(|it| it.eq_ignore_ascii_case(label))
-                && !signs.is_total_of(self.rows, self.sums, blanks_above),
-            "it looks like the total of the rows above it; take it out, or move it if it is a payment"
+            !LABELS.iter().any(|it| it.eq_ignore_ascii_case(label)) && !signs.is_total_of(self.all),
+            "it looks like the total of the rows above it; {ADVICE}"
         );
-        self.rows += 1;
-        self.sums = [0, 1].map(|column| self.sums[column] + signs.numbers[column]);
+        let above = self.all;
+        self.all.add(&signs);
         match self.first {
-            None => self.first = Some(signs),
-            Some(_) => self.blanks_max = self.blanks_max.max(signs.blanks),
+            None => self.first = Some(signs.clone()),
+            Some(_) => self.later.add(&signs),
         }
+        self.last = Some((signs, above));
         Ok(())
     }
 
-    /// Once all rows are added.
-    pub fn check_first(&self) -> Result<()> {
-        let Some(first) = self.first else { return Ok(()) };
-        let below = [0, 1].map(|column| self.sums[column] - first.numbers[column]);
+    /// Checks the first and the last row, once all rows are added.
+    pub fn check_ends(&self) -> Result<()> {
+        let (Some(first), Some((last, above))) = (&self.first, &self.last) else { return Ok(()) };
         ensure!(
-            !first.is_total_of(self.rows - 1, below, self.blanks_max),
-            "row 1 looks like the total of the rows below it; take it out, or move it if it is a payment"
+            !first.is_total_of(self.later) && !first.is_control_of(self.later),
+            "row 1 looks like the total of the rows below it; {ADVICE}"
+        );
+        ensure!(
+            !last.is_control_of(*above),
+            "row {} looks like the total of the rows above it; {ADVICE}",
+            self.all.rows
         );
         Ok(())
     }
 }
 
+const ADVICE: &str = "take it out, or move it if it is a payment";
+
+impl Sums {
+    fn add(&mut self, row: &Signs) {
+        self.rows += 1;
+        self.payees += row.payee;
+        self.amounts += row.amount;
+        self.blanks_max = self.blanks_max.max(row.blanks);
+    }
+}
+
 impl Signs {
     /// A few rows may well add up to another by chance, so the fewer they are, the more signs it takes.
-    fn is_total_of(self, rows: usize, sums: [u128; 2], blanks_max: usize) -> bool {
-        let [payees_add_up, amounts_add_up] = [0, 1].map(|it| self.numbers[it] == sums[it]);
-        let is_sparse = self.blanks > blanks_max;
-        amounts_add_up
-            && match rows {
-                0 | 1 => self.has_word && payees_add_up,
-                2 => self.has_word || payees_add_up && is_sparse,
-                _ => self.has_word || payees_add_up || is_sparse,
+    fn is_total_of(&self, others: Sums) -> bool {
+        let (payees_add_up, counts) = (self.payee == others.payees, self.payee == others.rows);
+        let is_sparse = self.blanks > others.blanks_max;
+        self.amount == others.amounts
+            && match others.rows {
+                0 | 1 => self.has_word && payees_add_up || counts && (self.has_word || is_sparse),
+                2 => self.has_word || counts || payees_add_up && is_sparse,
+                _ => self.has_word || counts || payees_add_up || is_sparse,
             }
+    }
+
+    /// A control row stands at one end of a file, so there it takes fewer signs: the sum in any cell,
+    /// or the count beside a sum that a correction has left behind.
+    fn is_control_of(&self, others: Sums) -> bool {
+        let has_sum = self.numbers.contains(&others.amounts);
+        others.rows >= 3 && self.amount == others.amounts
+            || others.rows >= 2 && has_sum && self.amount == others.rows
+            || others.rows >= 5 && 2 * self.amount > others.amounts && self.payee == others.rows
     }
 }

@@ -1,0 +1,18 @@
+# Bug 471: a malformed payroll was paid
+
+**Found by** independent testers (models).
+
+**How it showed.** A trailer row with the count and the sum was paid as a salary. A file that ended in `"310` paid 310 of 310000. A row's cells could shift, and `\"` garbled a reference.
+
+**Cause.** The `csv` crate refuses no quote, and our own check looked only at cells of several lines. A row of totals was known by its label, by empty cells, or by the sum of the payees' numbers, and never by a count.
+
+**Fix.**
+
+- `table/quotes.rs` holds every cell against the text that it came from, so only the quoting of RFC 4180 passes. A quote in the middle of an unquoted cell, as in `5" disk`, stays text.
+- A value beyond the header's last name is refused, because a spreadsheet pads the header to its longest row.
+- A count in `to` is a sign of a total. At either end of a file, the sum of three other rows is enough alone.
+- A row whose numbers stand one column off those of the other rows is refused, and so is `1,200` where other rows have no number after the amount.
+
+**Not done, and why.** Taking the count of lines, header included, as a sign would refuse the sound file `1,10`, `2,20`, `3,30`. Refusing a file without a last line end would catch a cut outside quotes, but editors save sound files that way. If every row has `1,200` and lacks its last cell, no row looks odd. Only a control total catches these.
+
+**Tests.** `a_file_that_is_cut_inside_any_quote_is_refused`, `no_quote_or_backslash_changes_a_cell`, `a_padded_header_hides_no_cell_too_many`, and `payroll/malformed.rs`.
