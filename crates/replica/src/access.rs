@@ -90,7 +90,7 @@ impl Access {
         let (id, grant) = (token.map(TokenId::of), token.and_then(|it| books.grants().get(it)));
         let was_allowed = grant
             .is_some_and(|it| it.scopes.is_empty() || it.scopes.contains(&Scope::Transfer))
-            && self.limits(books, session).is_none_or(|it| lookup.check_reach(it).is_ok());
+            && self.limits(books, session).is_none_or(|it| lookup.needs().reach.check(it).is_ok());
         move |recipient| match recipient {
             Recipient::Unrecorded => was_allowed,
             Recipient::Token(named) => named.is_some() && id == Some(named),

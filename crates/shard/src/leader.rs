@@ -35,7 +35,7 @@ use crate::{
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
     reads::{Reads, Step, Task},
-    request::{check_read, check_wallets, fit_page, follow_up_bytes, needs_to_confirm},
+    request::{check_read, check_wallets, fit_page, follow_up_bytes, needs_to_wait},
     roll::{self, RollCalls},
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     speculating::{self, limits},
@@ -478,7 +478,7 @@ impl Leader {
         caller: Caller,
         request: Request,
     ) -> Result<(), Refusal> {
-        let (class, bytes) = needs_to_confirm(&request);
+        let (class, bytes) = needs_to_wait(request.needs().gate);
         let permit = self.commons.budgets.admit(caller, class, bytes);
         self.commons.read_index.defer(now, Deferred::unconfirmed(permit, request)?);
         Ok(())

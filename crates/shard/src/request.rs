@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, VERSION_18, WalletId};
-use tollgate_wire::{BATCH_MAX, Refusal, Request, Settings, after_flaw};
+use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, after_flaw};
 
 use crate::{
     budgets::{Budgets, Class},
@@ -19,26 +19,31 @@ pub const NAME_BYTES: usize = 256;
 const SHORT_PAGE_EVENTS: u16 = 256;
 
 pub fn follow_up_bytes(transfer: &Transfer, after: &[TransferId]) -> usize {
-    FOLLOW_UP_BYTES + transfer.details.heap_bytes() + NAME_BYTES * after.len()
+    payment_bytes(transfer.details.heap_bytes(), after.len())
 }
 
-/// The budget in which a request waits for its token to be confirmed, and the bytes that it takes.
-#[expect(clippy::wildcard_enum_match_arm, reason = "any budget will do for the rest")]
-pub fn needs_to_confirm(request: &Request) -> (Class, usize) {
-    match request {
-        Request::Submit { transfer, after, .. } => {
-            (Class::FollowUp, follow_up_bytes(transfer, after))
+fn payment_bytes(details: usize, fundings: usize) -> usize {
+    FOLLOW_UP_BYTES + details + NAME_BYTES * fundings
+}
+
+/// The class in which a request waits for a read index, and the bytes that it takes there.
+#[inline]
+pub fn needs_to_wait(gate: Gate) -> (Class, usize) {
+    match gate.budget().expect("a request that waits for a read index has a budget") {
+        Budget::Small(bytes) => (Class::Balance, bytes),
+        Budget::Balances(1) => (Class::Balance, BalancesRead::bytes(1)),
+        Budget::Balances(wallets) => (Class::Balances, BalancesRead::bytes(wallets)),
+        Budget::History(limit) => (Class::History, HistoryRead::bytes(limit)),
+        Budget::Feed => (Class::Feed, 0),
+        Budget::Lookup => (Class::Lookup, 0),
+        Budget::Ticket(details) => (Class::FollowUp, details),
+        Budget::Payment { details, fundings } => {
+            (Class::FollowUp, payment_bytes(details, fundings))
         }
-        Request::Lookup { ticket: Some(it), .. } => {
-            (Class::FollowUp, it.transfer.details.heap_bytes())
-        }
-        Request::Cancel(transfer) => (Class::Balance, transfer.details.heap_bytes()),
-        Request::Lookup { ticket: None, .. } => (Class::Lookup, 0),
-        Request::Reconfigure(_) => (Class::ClusterFile, 0),
-        Request::HandOver(_) => (Class::Admin, 0),
-        Request::Checkpoint(_) | Request::Pages { .. } => (Class::Audit, 0),
-        Request::Feed { .. } => (Class::Feed, 0),
-        _ => (Class::Balance, 0),
+        Budget::Wallets => (Class::Wallets, 0),
+        Budget::Audit => (Class::Audit, 0),
+        Budget::Admin => (Class::Admin, 0),
+        Budget::ClusterFile => (Class::ClusterFile, 0),
     }
 }
 
@@ -58,28 +63,9 @@ pub fn fit_page(budgets: &mut Budgets, mut request: Request) -> Request {
 }
 
 /// Checks a request that is served after a read index. Gives its budget, and the bytes that it takes.
-#[expect(clippy::wildcard_enum_match_arm, reason = "the rest name no wallet")]
 pub fn check_read(books: &Books, request: &Request) -> Result<(Class, usize), Refusal> {
-    let one = std::slice::from_ref;
-    let (wallets, class, bytes) = match request {
-        Request::Balances(wallets) => {
-            let class = if wallets.len() == 1 { Class::Balance } else { Class::Balances };
-            (&wallets[..], class, BalancesRead::bytes(wallets.len()))
-        }
-        Request::History { wallet, limit, .. } => {
-            (one(wallet), Class::History, HistoryRead::bytes(*limit))
-        }
-        Request::Statement(query) => {
-            (one(&query.wallet), Class::History, HistoryRead::bytes(query.limit))
-        }
-        Request::Feed { wallet, .. } => (wallet.as_slice(), Class::Feed, 0),
-        Request::Close(wallet)
-        | Request::CloseAfter(wallet, _)
-        | Request::Freeze(wallet, _)
-        | Request::Void(TransferId { wallet, .. }) => (one(wallet), Class::Wallets, 0),
-        _ => (&[][..], Class::Audit, 0),
-    };
-    check_wallets(books, wallets).map(|()| (class, bytes))
+    let needs = request.needs();
+    check_wallets(books, needs.reach.named()).map(|()| needs_to_wait(needs.gate))
 }
 
 /// The other shards that a transfer pays.

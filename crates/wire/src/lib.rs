@@ -12,6 +12,7 @@ pub mod durable;
 pub mod frame;
 mod freeze;
 mod hint;
+mod needs;
 mod outage;
 mod reach;
 mod reply;
@@ -36,8 +37,9 @@ pub use cluster::{
 };
 pub use freeze::Freeze;
 pub use hint::Hint;
+pub use needs::{Budget, Gate, Needs};
 pub use outage::{Outage, Presence};
-pub use reach::limits_flaw;
+pub use reach::{Reach, limits_flaw};
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
     RETRY_AFTER, Refusal, Reply, Response,

@@ -1,8 +1,10 @@
 //! Which wallets a request reaches, for tokens that are tied to some.
 
+use std::borrow::Cow;
+
 use tollgate_ledger::{Scope, TokenLimits, WalletId, WalletRange};
 
-use crate::{Refusal, Request};
+use crate::Refusal;
 
 /// Each transfer is compared with all of its token's ranges.
 const RANGES_MAX: usize = 16;
@@ -20,55 +22,51 @@ pub fn limits_flaw(limits: &TokenLimits, scopes: &[Scope]) -> Option<&'static st
     })
 }
 
-impl Request {
-    /// Fails if it would change or read a wallet that `limits` keep it from.
-    pub fn check_reach(&self, limits: &TokenLimits) -> Result<(), Refusal> {
+/// The wallets that a request touches.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reach<'a> {
+    /// It tells of no wallet.
+    Nothing,
+    /// It reads these.
+    Read(Cow<'a, [WalletId]>),
+    /// It changes these. A payee is not among them, since anybody may pay any wallet.
+    Change(Cow<'a, [WalletId]>),
+    /// It can tell of any wallet.
+    ReadAll,
+    /// It is for a token that is tied to no wallets in either way.
+    Everything,
+}
+
+impl<'a> Reach<'a> {
+    /// Reads these wallets.
+    #[inline]
+    pub fn read(wallets: &'a [WalletId]) -> Self {
+        Self::Read(Cow::Borrowed(wallets))
+    }
+
+    /// Changes these wallets.
+    #[inline]
+    pub fn change(wallets: &'a [WalletId]) -> Self {
+        Self::Change(Cow::Borrowed(wallets))
+    }
+
+    /// The wallets that it names one by one.
+    pub fn named(&self) -> &[WalletId] {
+        match self {
+            Self::Read(wallets) | Self::Change(wallets) => wallets,
+            Self::Nothing | Self::ReadAll | Self::Everything => &[],
+        }
+    }
+
+    /// Fails if it has a wallet that `limits` keep a token from.
+    pub fn check(&self, limits: &TokenLimits) -> Result<(), Refusal> {
         let (changed, read) = (limits.wallets.as_deref(), limits.read_wallets.as_deref());
         match self {
-            Self::Submit { transfer, .. } | Self::Cancel(transfer) => {
-                check(changed, &[transfer.id.wallet])
-            }
-            // A ticket can have its transfer reverted.
-            Self::Lookup { id, ticket: Some(_), .. } | Self::Void(id) => {
-                check(changed, &[id.wallet])
-            }
-            Self::Open(wallets) | Self::OpenAs(wallets, _) => check(changed, wallets),
-            Self::Close(wallet) | Self::CloseAfter(wallet, _) | Self::Freeze(wallet, _) => {
-                check(changed, &[*wallet])
-            }
-            Self::Lookup { id, ticket: None, .. } => check(read, &[id.wallet]),
-            Self::Balances(wallets) => check(read, wallets),
-            Self::History { wallet, .. } | Self::Feed { wallet: Some(wallet), .. } => {
-                check(read, &[*wallet])
-            }
-            Self::Statement(query) => check(read, &[query.wallet]),
-            // These tell of no wallet.
-            Self::Ping
-            | Self::Status
-            | Self::Describe
-            | Self::Authorize(_)
-            | Self::Serves(..)
-            | Self::Ready => Ok(()),
-            Self::Feed { wallet: None, .. }
-            | Self::Checkpoint(_)
-            | Self::CutFrom { .. }
-            | Self::Span(_)
-            | Self::Wallets(_)
-            | Self::Lots => check_all(read),
-            Self::Pages { .. }
-            | Self::Keep { .. }
-            | Self::Grant(_)
-            | Self::GrantWithin(_)
-            | Self::Grants
-            | Self::TokenLimits
-            | Self::AdminActs
-            | Self::HandOver(_)
-            | Self::Reconfigure(_)
-            | Self::Fault(_)
-            | Self::Set(_)
-            | Self::Upgrade(_)
-            | Self::Move(_)
-            | Self::CopyAndMove(_) => check_all(changed.or(read)),
+            Self::Nothing => Ok(()),
+            Self::Read(wallets) => check(read, wallets),
+            Self::Change(wallets) => check(changed, wallets),
+            Self::ReadAll => check_all(read),
+            Self::Everything => check_all(changed.or(read)),
         }
     }
 }
