@@ -191,7 +191,7 @@ impl Backup {
     pub(crate) fn ends_as_base(&self, cluster: &Cluster) -> Result<Vec<Cursor>> {
         let (dir, Manifest { cluster: theirs, flaw, .. }) = (self.dir.display(), &self.manifest);
         ensure!(
-            *theirs == cluster.id && self.shard_count() == cluster.shard_count(),
+            *theirs == cluster.id && self.shard_map() == cluster.shard_map(),
             "{dir} is a backup of cluster {theirs}, and this is {}; {WITHOUT_BASE}",
             cluster.id
         );

@@ -16,8 +16,8 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_ledger::{
-    Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, Step, TokenId,
-    Transfer, WalletId,
+    Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, ShardMap, Step,
+    TokenId, Transfer, WalletId,
 };
 use tollgate_wire::durable;
 
@@ -72,7 +72,7 @@ impl Backup {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
-                write_event(&mut history, (shard, books.shards()), number, &event?)?;
+                write_event(&mut history, (shard, books.shard_map()), number, &event?)?;
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
@@ -178,10 +178,10 @@ impl Forward {
     }
 }
 
-/// One row for each wallet that the event concerns, on one of so many shards.
+/// One row for each wallet that the event concerns, on one shard of `map`.
 pub(crate) fn write_event(
     table: &mut Table,
-    (shard, shards): (ShardId, u16),
+    (shard, map): (ShardId, ShardMap),
     number: u64,
     event: &Event,
 ) -> Result<()> {
@@ -200,7 +200,7 @@ pub(crate) fn write_event(
     let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
     for wallet in step.histories(transfer).into_iter().flatten() {
         let change = event.change_of(wallet);
-        if change == 0 && wallet.shard(shards) != shard {
+        if change == 0 && map.shard_of(wallet) != shard {
             continue;
         }
         table.row(format_args!(

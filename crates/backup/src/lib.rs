@@ -39,7 +39,7 @@ pub use folder::ExportFolder;
 pub use manifest::{Manifest, ShardManifest};
 pub use period::{ExportedPeriod, export_period};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{BadPage, Binder, Books, Cut, ShardId, Totals};
+use tollgate_ledger::{BadPage, Binder, Books, Cut, ShardId, ShardMap, Totals};
 use tollgate_wire::Cursor;
 
 use crate::file::{Part, Reader};
@@ -71,6 +71,11 @@ impl Backup {
     /// How many shards it has.
     pub fn shard_count(&self) -> u16 {
         self.manifest.shards.len() as u16
+    }
+
+    /// Where its wallets live.
+    pub fn shard_map(&self) -> ShardMap {
+        ShardMap::first(self.shard_count())
     }
 
     /// Reads all of it, and gives the checkpoint as added up anew from its books. Events that do

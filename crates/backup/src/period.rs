@@ -118,8 +118,7 @@ async fn export_span(
         each_event(client, shard, (span.after, latest), undo).await?;
         balances.write(table, span.after)?;
     }
-    let write =
-        |number, event: &_| write_event(table, (shard, client.shard_count()), number, event);
+    let write = |number, event: &_| write_event(table, (shard, client.shard_map()), number, event);
     each_event(client, shard, (span.after, span.through), write).await
 }
 
@@ -156,7 +155,7 @@ impl Backup {
             for (number, event) in (start + 1..=span.through).zip(self.events(shard)?) {
                 let event = event?;
                 if number > span.after {
-                    write_event(&mut table, (shard, shards), number, &event)?;
+                    write_event(&mut table, (shard, self.shard_map()), number, &event)?;
                 }
             }
         }

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tollgate_ledger::{Asset, Cut, ShardId, Totals};
+use tollgate_ledger::{Asset, Cut, ShardId, ShardMap, Totals};
 use tollgate_wire::{InstantDebit, Lot, PendingCut};
 
 /// The pending value at one checkpoint, and what backs it. Its own sums are those of the default asset.
@@ -41,7 +41,7 @@ impl Backing {
         let escrow = others.chain([(Asset::DEFAULT, totals.escrow)]).filter(|&(_, sum)| sum > 0);
         let assets = escrow.map(|(asset, total)| (asset, AssetBacking { pending: 0, total }));
         let mut backing = Self { assets: assets.collect(), ..Self::default() };
-        let mut debits = HashMap::new();
+        let (map, mut debits) = (ShardMap::first(cuts.len() as ShardId), HashMap::new());
         for (source, cut) in (0..).zip(pending) {
             for debit in &cut.debits {
                 debits.insert((source, debit.attempt), debit);
@@ -56,7 +56,7 @@ impl Backing {
                 backing.lots += 1;
                 backing.assets.entry(lot.transfer.asset()).or_default().pending +=
                     u128::from(lot.unspent.0);
-                let source = lot.transfer.id.wallet.shard(cuts.len() as ShardId);
+                let source = map.shard_of(lot.transfer.id.wallet);
                 let credited = books.channels.get(usize::from(source)).map_or(0, |it| it.received);
                 let debit = debits.remove(&(source, lot.attempt));
                 if debit.is_some_and(|debit| backs(debit, lot, credited)) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use tokio::sync::{oneshot, watch};
-use tollgate_ledger::{ShardId, Tier};
+use tollgate_ledger::{ShardId, ShardMap, Tier};
 use tollgate_wire::Reply;
 
 use crate::{
@@ -92,21 +92,18 @@ pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
     /// By shard.
     standings: Vec<watch::Receiver<Standing>>,
+    pub shard_map: ShardMap,
     pub options: Options,
 }
 
 impl Driver {
     pub fn spawn(pipeline: Pipeline, options: &Options) -> Self {
-        let standings = pipeline.standings();
+        let (standings, shard_map) = (pipeline.standings(), pipeline.shard_map());
         let inbox = Inbox { counts: vec![0; standings.len()], ..Inbox::default() };
         let inbox = Arc::new(Mutex::new(inbox));
         let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
         tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters });
-        Self { inbox, standings, options: options.clone() }
-    }
-
-    pub fn shard_count(&self) -> u16 {
-        self.standings.len() as u16
+        Self { inbox, standings, shard_map, options: options.clone() }
     }
 
     pub fn standing(&self, shard: ShardId) -> Option<&watch::Receiver<Standing>> {

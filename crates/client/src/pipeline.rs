@@ -16,7 +16,7 @@ use std::{
 
 use rand::seq::IteratorRandom;
 use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
-use tollgate_ledger::{ShardId, Transfer, WalletId};
+use tollgate_ledger::{ShardId, ShardMap, Transfer, WalletId};
 use tollgate_wire::{Cluster, Node, Reply, Request};
 
 use crate::{
@@ -189,10 +189,15 @@ impl Pipeline {
         }
     }
 
+    /// Where the cluster's wallets live.
+    pub fn shard_map(&self) -> ShardMap {
+        self.cluster.shard_map()
+    }
+
     /// Keeps the wallets of a transfer from `shard` for [`Self::hurry_funds`].
     fn note_parties(&mut self, shard: ShardId, transfer: &Transfer) {
-        let shards = self.shards.len() as u16;
-        let payees = transfer.payees().filter(|payee| payee.shard(shards) != shard);
+        let map = self.shard_map();
+        let payees = transfer.payees().filter(|&payee| map.shard_of(payee) != shard);
         PAYEES.anticipate(transfer.id.wallet);
         self.parties.push((shard, Party::Payer(transfer.id.wallet)));
         for payee in payees {

@@ -13,7 +13,9 @@ use tokio::{
     sync::watch,
 };
 use tollgate_client::{Audit, Client, ErrorKind, Options};
-use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{
+    Amount, Attempt, ChannelCut, Cut, Kind, ShardMap, Status, Tier, Transfer, WalletId,
+};
 use tollgate_wire::{
     BATCH_MAX, Balance, Cluster, InstantDebit, LeaderStatus, Leadership, Lot, Machine, Node,
     PendingCut, Refusal, Reply, Request, frame::Accepted,
@@ -397,7 +399,8 @@ async fn a_cut_that_comes_in_parts_is_put_together() {
                 };
                 let mut part = cut.part(from);
                 assert_eq!(part.channels.len(), 1);
-                let pending = (keeps_leader || from == 0).then(|| pending.part(&mut part, from, 2));
+                let pending = (keeps_leader || from == 0)
+                    .then(|| pending.part(&mut part, from, ShardMap::first(2)));
                 Ok(Reply::Cut(part.into(), pending.map(Box::new)))
             })
         };
@@ -422,7 +425,7 @@ fn many_lots_are_shared_out_among_the_parts() {
         (tollgate_ledger::Books::new(0, 4).cut(), PendingCut { lots, ..PendingCut::default() });
     let sizes = [0, 2, 3, 4, u16::MAX].map(|from| {
         let mut cut = whole.part(from);
-        (pending.part(&mut cut, from, 4).lots.len(), cut.channels.len())
+        (pending.part(&mut cut, from, ShardMap::first(4)).lots.len(), cut.channels.len())
     });
     assert_eq!(sizes, [(60_000, 2), (120_000, 1), (1, 1), (0, 0), (0, 0)]);
 }

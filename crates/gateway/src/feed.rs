@@ -200,8 +200,8 @@ impl Follower {
         let Some(at_ms) = self.guessed_at_ms.filter(|&at_ms| age(at_ms) < retention / 2) else {
             return Ok(false);
         };
-        let any_wallet = u64::from(self.shard) + u64::from(self.client.shard_count());
-        let wallet = self.wallet.map_or(any_wallet, WalletId::get);
+        let any_wallet = self.client.shard_map().wallet_at(1, self.shard);
+        let wallet = self.wallet.or(any_wallet).expect("row 1 is whole");
         let (high, low) = ((at_ms >> 16) as u32, at_ms as u16);
         let id = format!("{wallet}:{high:08x}-{low:04x}-7000-8000-000000000000");
         match self.client.lookup(id.parse().expect("that is an ID"), None, Tier::Instant).await {

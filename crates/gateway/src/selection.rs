@@ -5,7 +5,7 @@ use std::ops::Range;
 use futures::future::join_all;
 use serde::{Deserialize, de::value::StrDeserializer};
 use tollgate_client::Client;
-use tollgate_ledger::{ShardId, WalletId};
+use tollgate_ledger::{ShardId, ShardMap, WalletId};
 use tollgate_wire::Cursor;
 
 use crate::{
@@ -83,7 +83,7 @@ impl Selection {
         shard: Option<ShardId>,
         cursor: Option<&str>,
     ) -> Result<Self, Problem> {
-        let shards = shards(wallet, shard, client.shard_count())?;
+        let shards = shards(wallet, shard, client.shard_map())?;
         let parse = |text| {
             let detail =
                 "that cursor is not from this stream; pass an `id` as it was given, or `start`";
@@ -118,11 +118,12 @@ impl Selection {
 fn shards(
     wallet: Option<WalletId>,
     shard: Option<ShardId>,
-    count: u16,
+    map: ShardMap,
 ) -> Result<Range<ShardId>, Problem> {
+    let count = map.shard_count();
     let shard = match (wallet, shard) {
         (None, None) => return Ok(0..count),
-        (Some(wallet), None) => wallet.shard(count),
+        (Some(wallet), None) => map.shard_of(wallet),
         (None, Some(shard)) if shard < count => shard,
         _ => {
             let detail = format_args!("give a wallet, or a shard below {count}, or neither");

@@ -35,6 +35,7 @@ mod period;
 mod posting;
 mod refund;
 mod restraints;
+mod shard_map;
 #[cfg(feature = "successor")]
 pub mod successor;
 mod sums;
@@ -70,6 +71,7 @@ pub use period::{Period, Span, SpanSearch};
 pub use posting::{Account, Change, Destination, Posting};
 pub use refund::Tally;
 pub use restraints::{Expiry, Restraint};
+pub use shard_map::ShardMap;
 pub use sums::Unsummed;
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};

@@ -228,7 +228,7 @@ impl Snapshots {
             Ok(None) => {}
             Ok(Some(snapshot)) => {
                 let sound = snapshot.books.shard() == books.shard()
-                    && snapshot.books.shards() == books.shards()
+                    && snapshot.books.shard_map() == books.shard_map()
                     && snapshot.books.last_event() <= archive.last();
                 self.fetched = sound.then_some(snapshot);
                 self.fetch = None;

@@ -151,7 +151,7 @@ impl Cuts {
         let pending = self.get(number);
         // However few belong to this part, all are looked at.
         *cost += ITEM_COST * pending.map_or(0, |it| it.lots.len() + it.debits.len());
-        let pending = pending.map(|it| Box::new(it.part(&mut cut, from, books.shards())));
+        let pending = pending.map(|it| Box::new(it.part(&mut cut, from, books.shard_map())));
         Ok(Reply::Cut(Box::new(cut), pending))
     }
 

@@ -225,7 +225,9 @@ impl Transfers {
         if let Some(payment) = transfer.refund_of() {
             match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
                 None => {
-                    return Err(Delay::Payment(payment.transfer.wallet.shard(cx.books.shards())));
+                    return Err(Delay::Payment(
+                        cx.books.shard_map().shard_of(payment.transfer.wallet),
+                    ));
                 }
                 Some(Err(reason)) if cx.books.is_recovering() => {
                     return Ok(Decision::Refused(Refusal::Recovering(reason)));
@@ -610,7 +612,7 @@ impl Transfers {
 
     fn send_notices(&mut self, cx: &Context, commons: &mut Commons) {
         for notice in self.admission.drain_notices().filter(|_| cx.books.version() >= VERSION_18) {
-            let link = &mut commons.peers.get_mut(notice.payee.shard(cx.books.shards())).link;
+            let link = &mut commons.peers.get_mut(cx.books.shard_map().shard_of(notice.payee)).link;
             link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
         }
     }

@@ -7,8 +7,8 @@ use std::{fs, path::PathBuf, thread};
 
 use tollgate_consensus::Position;
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Books, Event, Kind, Mark, Op, ShardId, Transfer, TransferId,
-    WalletId,
+    Acceptance, Amount, Archive, Books, Event, Kind, Mark, Op, ShardId, ShardMap, Transfer,
+    TransferId, WalletId,
 };
 use tollgate_storage::{Error, found_from, mark_path};
 use tollgate_wire::{Cluster, Node, ServerId};
@@ -47,7 +47,7 @@ fn funded(shard: ShardId, shards: u16, wallets: u64) -> (Books, Option<Result<Ev
     let mut apply = |op, at_ms| books.apply(&op, at_ms, &mut archive).unwrap();
     apply(Op::Begin(1, [shard as u8; 32], 1), 1);
     let ids = (FIRST_WALLET..FIRST_WALLET + wallets).filter_map(WalletId::new);
-    let mut ids = Vec::from_iter(ids.filter(|id| id.shard(shards) == shard));
+    let mut ids = Vec::from_iter(ids.filter(|&id| ShardMap::first(shards).shard_of(id) == shard));
     // Neither balances nor last events may follow the wallets' numbers, or they would pack too well.
     let dice = |id: &WalletId| xxh3_64(&id.get().to_le_bytes());
     ids.sort_by_cached_key(dice);

@@ -18,7 +18,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tollgate_ledger::{ShardId, Stage, TokenHash, Version};
+use tollgate_ledger::{ShardId, ShardMap, Stage, TokenHash, Version};
 use toml::de::{DeTable, DeValue};
 
 pub use self::{
@@ -194,6 +194,11 @@ impl Cluster {
     /// How many shards there are.
     pub fn shard_count(&self) -> u16 {
         self.shards.len() as u16
+    }
+
+    /// Where its wallets live.
+    pub fn shard_map(&self) -> ShardMap {
+        ShardMap::first(self.shard_count())
     }
 
     /// How many replicas each shard has.

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId, Span,
-    Status, Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId, WalletId,
+    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId,
+    ShardMap, Span, Status, Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId,
+    WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat, Statement};
@@ -168,10 +169,10 @@ pub struct PendingCut {
 
 impl PendingCut {
     /// The lots and debits that go with `cut`, which is the [part](Cut::part) that begins at `from`,
-    /// out of so many `shards`. That part is shortened if its channels have too many lots.
-    pub fn part(&self, cut: &mut Cut, from: ShardId, shards: u16) -> Self {
-        let source = |lot: &Lot| lot.transfer.id.wallet.shard(shards);
-        let (mut counts, mut total) = (vec![0; shards.into()], 0);
+    /// of the shards in `map`. That part is shortened if its channels have too many lots.
+    pub fn part(&self, cut: &mut Cut, from: ShardId, map: ShardMap) -> Self {
+        let source = |lot: &Lot| map.shard_of(lot.transfer.id.wallet);
+        let (mut counts, mut total) = (vec![0; map.shard_count().into()], 0);
         self.lots.iter().for_each(|lot| counts[usize::from(source(lot))] += 1);
         let fitting = counts.iter().skip(from.into()).take_while(|&count| {
             total += count;
@@ -181,7 +182,7 @@ impl PendingCut {
 
         let peers = from..from + cut.channels.len() as ShardId;
         let lots = self.lots.iter().filter(|lot| peers.contains(&source(lot)));
-        let debits = self.debits.iter().filter(|debit| peers.contains(&debit.payee.shard(shards)));
+        let debits = self.debits.iter().filter(|debit| peers.contains(&map.shard_of(debit.payee)));
         Self {
             lots: lots.cloned().collect(),
             timeout_ms: self.timeout_ms,

@@ -287,7 +287,7 @@ impl Admission {
             let paid = transfer.postings().filter(|it| it.to == Account::Wallet(payee));
             let amount = paid.map(|it| it.amount).fold(Amount::ZERO, Amount::saturating_add);
             let notice = DelayNotice { id: transfer.id.clone(), payee, news: news(amount) };
-            if payee.shard(peers.shard_count()) == peers.own() {
+            if peers.shard_of(payee) == peers.own() {
                 self.take_notice(now, &notice);
             } else {
                 self.notices.push(notice);
@@ -535,7 +535,7 @@ impl Admission {
         let (wallet, since) = (submission.transfer.id.wallet, submission.sender.since);
         let mut best = Prospect::Nothing;
         for id in &submission.after {
-            let shard = id.wallet.shard(peers.shard_count());
+            let shard = peers.shard_of(id.wallet);
             let fundings = &mut self.line(wallet).fundings;
             let prospect =
                 fundings.prospect(id, since, peers.is_absent(now, shard).then_some(shard));

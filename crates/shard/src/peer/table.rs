@@ -5,7 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, Books, Head, Op, ShardId, Term, Transfer, VERSION_18};
+use tollgate_ledger::{
+    Amount, Books, Head, Op, ShardId, ShardMap, Term, Transfer, VERSION_18, WalletId,
+};
 use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
@@ -28,6 +30,7 @@ const ABSENT_AFTER_MIN: Duration = Duration::from_millis(250);
 /// All that a leader knows about the other shards.
 pub struct Peers {
     own: ShardId,
+    map: ShardMap,
     /// By shard. Our own is never linked.
     all: Vec<Peer>,
     pacer: Pacer,
@@ -84,6 +87,7 @@ impl Peers {
         };
         Self {
             own: books.shard(),
+            map: books.shard_map(),
             all: (0..books.shards()).map(peer).collect(),
             pacer: Pacer::new(now, settings),
             pool,
@@ -113,6 +117,11 @@ impl Peers {
     /// It counts our own.
     pub(crate) fn shard_count(&self) -> u16 {
         self.all.len() as u16
+    }
+
+    /// The shard that `wallet` lives on, which may be our own.
+    pub(crate) fn shard_of(&self, wallet: WalletId) -> ShardId {
+        self.map.shard_of(wallet)
     }
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = ShardId> + use<> {

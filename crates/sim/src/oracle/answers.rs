@@ -123,7 +123,7 @@ impl Oracle {
 
     fn check_opened(&self, ids: &[WalletId], asset: Asset) -> Check {
         for &id in ids {
-            let wallet = self.truth.books(id.shard(self.logs.len() as u16)).wallet(id);
+            let wallet = self.truth.books_of(id).wallet(id);
             let is_right = wallet.is_some_and(|it| it.closed) || self.asset_of(id) == Some(asset);
             ensure!(is_right, "assets", "wallet {id} was said to be open with {asset:?}");
         }

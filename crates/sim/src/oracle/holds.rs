@@ -159,14 +159,15 @@ impl Oracle {
     /// Follows an op that the books have just applied.
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
         let books = self.truth.books(shard);
-        let (counts_freezes, shards) = (books.version() >= VERSION_18, books.shards());
+        let (counts_freezes, map) = (books.version() >= VERSION_18, books.shard_map());
         let books_are_in_use = books.wallet_count() > 0;
         let (tick, holds) = (self.tick, &mut self.truth.holds);
         if counts_freezes && !holds.upgraded.contains_key(&shard) {
             holds.upgraded.insert(shard, tick);
             if books_are_in_use {
                 holds.upgraded_in_use.insert(shard, tick);
-                for (_, it) in holds.freezes.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
+                for (_, it) in
+                    holds.freezes.iter_mut().filter(|(id, _)| map.shard_of(**id) == shard)
                 {
                     it.change(tick, |(count, _)| *count = UPGRADED_FREEZE_VERSION);
                 }

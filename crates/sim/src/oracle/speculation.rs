@@ -99,7 +99,7 @@ impl Oracle {
 
     /// The longest chain of uncommitted attempts that ends with this one.
     fn depth(&self, attempt: &Acknowledged) -> u8 {
-        let shard = |id: &TransferId| id.wallet.shard(self.logs.len() as u16);
+        let shard = |id: &TransferId| self.truth.shard_of(id.wallet);
         let uncommitted = attempt.depends_on.iter().filter(|id| self.truth.fate(id).is_none());
         let depths = uncommitted.map(|id| match self.attempts.of(id) {
             // An attempt of an earlier term here is lost. What was spent is a slower resend of it.

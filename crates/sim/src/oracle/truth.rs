@@ -138,8 +138,12 @@ impl Truth {
         &self.shard(shard).books
     }
 
+    pub fn shard_of(&self, wallet: WalletId) -> ShardId {
+        self.books(0).shard_map().shard_of(wallet)
+    }
+
     pub fn books_of(&self, wallet: WalletId) -> &Books {
-        self.books(wallet.shard(self.shards.len() as u16))
+        self.books(self.shard_of(wallet))
     }
 
     pub fn archive(&self, shard: ShardId) -> &MemoryArchive {

@@ -1,10 +1,13 @@
 //! A story's names for wallets and transfers, and its words for what clients are told.
 
 use tollgate_client::{Checkpoint, Error, ErrorKind, Outcome};
-use tollgate_ledger::{Event, Fact, Kind, ShardId, Status, Step, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Event, Fact, Kind, ShardId, ShardMap, Status, Step, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::{Balance, Refusal};
 
 pub const SHARDS: u16 = 4;
+pub const MAP: ShardMap = ShardMap::first(SHARDS);
 
 #[derive(Default)]
 pub struct Cast {
@@ -32,7 +35,7 @@ impl Cast {
             (self.spread - 1) % SHARDS
         });
         let mut unused = (1..).filter_map(WalletId::new).filter(|&id| self.name(id).is_none());
-        let wallet = unused.find(|id| id.shard(SHARDS) == shard).expect("there are enough");
+        let wallet = unused.find(|&id| MAP.shard_of(id) == shard).expect("there are enough");
         self.members.push(Member { name: name.into(), wallet, payments: 0 });
         wallet
     }

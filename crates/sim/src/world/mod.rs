@@ -28,7 +28,7 @@ use std::{collections::VecDeque, time::Instant};
 use strum::EnumIter;
 use tollgate_consensus::Limits;
 use tollgate_host::Pools;
-use tollgate_ledger::{ShardId, Versions, WalletId};
+use tollgate_ledger::{ShardId, ShardMap, Versions, WalletId};
 use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -221,7 +221,7 @@ impl World {
     }
 
     pub fn shard_of(&self, wallet: WalletId) -> ShardId {
-        wallet.shard(self.shape.shards)
+        ShardMap::first(self.shape.shards).shard_of(wallet)
     }
 
     /// The present holders of a shard's seats.

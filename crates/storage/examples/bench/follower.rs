@@ -68,7 +68,7 @@ impl Follower {
             let id = TransferId { wallet, key: self.keys.draw(START_MS, &mut rng) };
             let issue = Transfer::new(id, Kind::Issue, Amount(1 << 24));
             let ops = vec![Op::Open(vec![wallet]), Op::Post(issue, Acceptance::Durable)];
-            let shard = usize::from(wallet.shard(self.shards));
+            let shard = usize::from(cluster.shard_map().shard_of(wallet));
             apply(&Batch { at_ms: START_MS, ops }.encode(), &mut all[shard], &mut archives[shard])?;
             archives[shard].handle().wait_for_room()?;
         }

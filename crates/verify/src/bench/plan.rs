@@ -114,7 +114,12 @@ impl Plan {
                 faults,
             )?,
             population: Arc::new(population),
-            traffic: dealer.deal((orders, reads), ended_before, (threads, parts), context.shards()),
+            traffic: dealer.deal(
+                (orders, reads),
+                ended_before,
+                (threads, parts),
+                context.shard_map(),
+            ),
         })
     }
 }

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use tollgate_ledger::{Kind, WalletId};
+use tollgate_ledger::{Kind, ShardMap, WalletId};
 
 use super::{
     Rule, Verdict,
@@ -153,7 +153,7 @@ impl Balances {
             let movements = run_of(&movements, wallet.get(), |movement| movement.account);
             let subject = Subject {
                 wallet,
-                shards: header.shards,
+                map: header.shard_map(),
                 opening,
                 account: Account::new(movements),
             };
@@ -212,7 +212,7 @@ fn movements(header: &Header, story: &Story) -> [Option<Movement>; 2] {
 /// One wallet under examination.
 struct Subject {
     wallet: WalletId,
-    shards: u16,
+    map: ShardMap,
     opening: u64,
     account: Account,
 }
@@ -251,7 +251,7 @@ impl Subject {
             breach(Rule::FinalFunds, format!("had {} reserved out of {shown}", read.reserved));
         }
         let pays_in =
-            |story: &Story| story.sent_us() <= read.at_us && story.pays(self.wallet, self.shards);
+            |story: &Story| story.sent_us() <= read.at_us && story.pays(self.wallet, self.map);
         for id in read.depends_on.iter().filter(|id| !stories.named(id).any(pays_in)) {
             breach(Rule::PendingBacked, format!("depended on {id}, which was not paying it"));
         }

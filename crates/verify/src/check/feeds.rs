@@ -109,8 +109,9 @@ impl Feeds {
             stretches.any(|&(from_us, to_us)| from_us < story.sent_us() && known_us < to_us)
         };
         let lacks = |of: fn(Step) -> bool| !story.steps.iter().any(|&(step, _)| of(step));
-        let source = story.transfer.id.wallet.shard(header.shards);
-        let destination = story.transfer.payee().map_or(source, |id| id.shard(header.shards));
+        let source = header.shard_map().shard_of(story.transfer.id.wallet);
+        let destination =
+            story.transfer.payee().map_or(source, |id| header.shard_map().shard_of(id));
         let refunded_us =
             if story.stage() == Some(Stage::Refunded) { story.terminal_us } else { NEVER };
         let credits = |step| matches!(step, Step::Credited | Step::Completed);
@@ -132,7 +133,7 @@ impl Feeds {
 
     /// Whether the feed shows, with no gap, that the debit committed no later than in `term`.
     pub fn debited_by(&self, term: Term, header: &Header, story: &Story) -> bool {
-        let shard = story.transfer.id.wallet.shard(header.shards);
+        let shard = header.shard_map().shard_of(story.transfer.id.wallet);
         let earlier = (0..debit_event(story).unwrap_or(0)).rev();
         earlier
             .map_while(|number| self.contents.get(&(shard, number)))
@@ -144,7 +145,7 @@ impl Feeds {
     fn outlived_its_term(&self, header: &Header, story: &Story) -> bool {
         let [call] = &story.calls[..] else { return false };
         let debit = debit_event(story);
-        let terms = self.terms.get(&story.transfer.id.wallet.shard(header.shards));
+        let terms = self.terms.get(&header.shard_map().shard_of(story.transfer.id.wallet));
         let (Some(own), Some(debited), Some(terms)) = (call.ticket_term, debit, terms) else {
             return false;
         };

@@ -154,7 +154,8 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
 
 fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories, feeds: &Feeds) -> [Flaw; 2] {
     let payer = story.transfer.id.wallet;
-    let funders = |id| stories.named(id).filter(move |funder| funder.pays(payer, header.shards));
+    let funders =
+        |id| stories.named(id).filter(move |funder| funder.pays(payer, header.shard_map()));
     let unknown = |id| funders(id).next().is_none();
     let dead = |id| !unknown(id) && funders(id).all(Story::fell_through);
     let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());
@@ -183,7 +184,7 @@ fn check_exposure(header: &Header, stories: &Stories, verdict: &mut Verdict) {
     let mut lost = BTreeMap::<(ShardId, Term), (u128, u32)>::new();
     for story in stories.all.iter().filter(|story| story.because("leader_lost")) {
         if let Some(term) = story.calls.iter().filter_map(|call| call.ticket_term).max() {
-            let shard = story.transfer.id.wallet.shard(header.shards);
+            let shard = header.shard_map().shard_of(story.transfer.id.wallet);
             let (value, count) = lost.entry((shard, term)).or_default();
             *value += u128::from(story.transfer.amount.0);
             *count += u32::from(story.transfer.leg().is_none_or(|place| place.index == 0));

@@ -7,7 +7,7 @@ use std::{fmt, hash::BuildHasher};
 use foldhash::{HashMap, quality::FixedState};
 use smallvec::SmallVec;
 use smol_str::SmolStr;
-use tollgate_ledger::{Amount, Kind, Term, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Kind, ShardMap, Term, Tier, Transfer, TransferId, WalletId};
 
 use super::{Rule, Verdict};
 use crate::history::{Failed, Lookup, Outcome, Sent, Stage, Step, Told};
@@ -147,9 +147,9 @@ impl Story {
     }
 
     /// Whether it can bring `wallet` money: as its payee, or as a payer who is refunded. Only a
-    /// leg, or a payment to another of the `shards`, ever is.
-    pub fn pays(&self, wallet: WalletId, shards: u16) -> bool {
-        let crosses = |payee: WalletId| payee.shard(shards) != wallet.shard(shards);
+    /// leg, or a payment to another shard, ever is.
+    pub fn pays(&self, wallet: WalletId, map: ShardMap) -> bool {
+        let crosses = |payee: WalletId| map.shard_of(payee) != map.shard_of(wallet);
         let comes_back = matches!(self.stage(), Some(Stage::Refunded) | None)
             && (self.transfer.leg().is_some() || self.transfer.payee().is_some_and(crosses));
         self.transfer.payee() == Some(wallet)

@@ -13,7 +13,7 @@ pub(crate) use recorder::{Recorded, Recorder, Recording};
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tollgate_ledger::{
-    self as ledger, Fact, ShardId, Status, Term, Tier, Transfer, TransferId, WalletId,
+    self as ledger, Fact, ShardId, ShardMap, Status, Term, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{Balance, Caps, Settings};
 
@@ -81,6 +81,11 @@ impl Header {
     /// The header for a cluster with these settings.
     pub fn new(shards: u16, settings: &Settings, alone: bool) -> Self {
         Self { shards, caps: settings.caps, pending_timeout_ms: settings.pending_timeout_ms, alone }
+    }
+
+    /// Where the cluster's wallets lived.
+    pub fn shard_map(&self) -> ShardMap {
+        ShardMap::first(self.shards)
     }
 }
 

@@ -11,6 +11,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime, sync::oneshot};
 use tollgate_client::{Audit, Client, HttpVersion, Options};
+use tollgate_ledger::ShardMap;
 
 use crate::history::{self, Record, Recorder};
 
@@ -71,6 +72,10 @@ impl LoadContext {
 
     pub fn shards(&self) -> u16 {
         self.client.shard_count()
+    }
+
+    pub fn shard_map(&self) -> ShardMap {
+        self.client.shard_map()
     }
 
     /// Does `work` on a new thread, with a client whose sockets only that thread touches.

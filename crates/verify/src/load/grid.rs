@@ -7,7 +7,7 @@
 
 use anyhow::{Result, ensure};
 use tollgate_client::new_key;
-use tollgate_ledger::{Amount, Key, Kind, ShardId, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, ShardId, ShardMap, Transfer, TransferId, WalletId};
 
 use super::{Population, Provision};
 
@@ -21,7 +21,7 @@ const HOT_PAYER_FUNDS: Amount = Amount(100_000_000_000_000);
 
 #[derive(Clone)]
 pub struct Grid {
-    shards: u64,
+    map: ShardMap,
     /// The row that the first wallet is in, if rows were counted from wallet 0.
     first_row: u64,
     part: u64,
@@ -36,12 +36,13 @@ pub struct Grid {
 impl Grid {
     /// One of `parts` parts of at least this many customers, numbered from about `first` up.
     pub fn new(shards: u16, first: u64, customers: u64, (part, parts): (u16, u16)) -> Result<Self> {
+        let map = ShardMap::first(shards);
         let (shards, part, parts) = (u64::from(shards), u64::from(part), u64::from(parts));
         ensure!(2 * parts <= RELAY_ROWS, "there may be {} parts at most", RELAY_ROWS / 2);
         ensure!(first < 1 << 62 && customers < 1 << 40, "those wallets' numbers are too large");
         let own = |rows: u64| (rows - part).div_ceil(parts);
         Ok(Self {
-            shards,
+            map,
             first_row: first.max(1).div_ceil(shards),
             part,
             parts,
@@ -52,10 +53,12 @@ impl Grid {
         })
     }
 
-    /// The one place here that knows how wallets are placed. A test holds it to the ledger's word.
+    fn shards(&self) -> u64 {
+        self.map.shard_count().into()
+    }
+
     fn at(&self, row: u64, shard: ShardId) -> WalletId {
-        let number = (self.first_row + row) * self.shards + u64::from(shard);
-        WalletId::new(number).expect("the first row is not row 0")
+        self.map.wallet_at(self.first_row + row, shard).expect("the first row is not row 0")
     }
 
     /// It lives on shard 0.
@@ -65,7 +68,7 @@ impl Grid {
 
     /// It lives on the last shard.
     pub fn hot_payer(&self) -> WalletId {
-        self.at(1, (self.shards - 1) as ShardId)
+        self.at(1, self.map.shard_count() - 1)
     }
 
     pub fn relay(&self, index: u64, shard: ShardId) -> WalletId {
@@ -77,21 +80,22 @@ impl Grid {
     }
 
     pub fn shard(&self, wallet: WalletId) -> ShardId {
-        wallet.shard(self.shards as u16)
+        self.map.shard_of(wallet)
     }
 
     fn row(&self, wallet: WalletId) -> u64 {
-        wallet.get() / self.shards - self.first_row
+        self.map.row_of(wallet) - self.first_row
     }
 }
 
 impl Population for Grid {
     fn len(&self) -> usize {
-        ((SHARED_ROWS + self.relays + self.customers) * self.shards) as usize
+        ((SHARED_ROWS + self.relays + self.customers) * self.shards()) as usize
     }
 
     fn wallet(&self, place: usize) -> WalletId {
-        let (row, shard) = (place as u64 / self.shards, (place as u64 % self.shards) as ShardId);
+        let (row, shard) =
+            (place as u64 / self.shards(), (place as u64 % self.shards()) as ShardId);
         match row.checked_sub(SHARED_ROWS) {
             None => self.at(row, shard),
             Some(index) if index < self.relays => self.relay(index, shard),
@@ -105,7 +109,7 @@ impl Population for Grid {
             Some(row) if row < RELAY_ROWS => SHARED_ROWS + row / self.parts,
             Some(row) => SHARED_ROWS + self.relays + (row - RELAY_ROWS) / self.parts,
         };
-        (row * self.shards + wallet.get() % self.shards) as usize
+        (row * self.shards() + u64::from(self.shard(wallet))) as usize
     }
 
     fn provision(&self, wallet: WalletId, balance: Amount) -> Provision {

@@ -296,9 +296,9 @@ impl Lane {
             self.release(&order.transfer.id, now_us);
             return self.score(&order, now_us, &Ending::Failed(&full));
         }
-        let shards = self.context.shards();
-        let shard = order.transfer.id.wallet.shard(shards);
-        let is_local = order.transfer.payees().all(|payee| payee.shard(shards) == shard);
+        let map = self.context.shard_map();
+        let shard = map.shard_of(order.transfer.id.wallet);
+        let is_local = order.transfer.payees().all(|payee| map.shard_of(payee) == shard);
         // Declines and dependent spends wait for other shards too.
         let waits_alone = !order.is_overdraft && !self.scoring.needs_two_commits(&order);
         if waits_alone && (is_local || order.tier == Tier::Fast) {
@@ -418,7 +418,7 @@ impl Lane {
 
     fn told(&mut self, slot: usize, told: &Told) {
         let (flight, stage) = (&self.flights[slot], told.outcome.status);
-        let shard = usize::from(flight.order.transfer.id.wallet.shard(self.context.shards()));
+        let shard = usize::from(self.context.shard_map().shard_of(flight.order.transfer.id.wallet));
         if stage != Stage::Tentative
             && let Some(since_us) = self.waiting_since_us[shard].take()
             && told.at_us >= self.start_us + self.scoring.warmup_us

@@ -13,7 +13,7 @@ use tollgate_client::{
     Error, Listener, News, Pipeline, Progress,
     router::{Order, Route, Tag},
 };
-use tollgate_ledger::{ShardId, WalletId};
+use tollgate_ledger::{ShardId, ShardMap, WalletId};
 use tollgate_wire::{Reply, Request, Token};
 
 use super::{
@@ -28,7 +28,7 @@ const PING: Tag = 1 << 63;
 pub struct Native {
     /// The lane's client, and then the other client, if there is one.
     pipelines: Vec<Pipeline>,
-    shards: u16,
+    map: ShardMap,
     token: Option<Arc<Token>>,
     deadline: Duration,
     clock: Clock,
@@ -44,7 +44,7 @@ impl Native {
         }
         Ok(Self {
             pipelines,
-            shards: context.shards(),
+            map: context.shard_map(),
             token: context.options.token.clone().map(Arc::new),
             deadline: context.options.deadline,
             clock: context.clock,
@@ -53,10 +53,11 @@ impl Native {
     }
 
     pub async fn connect(&mut self) {
+        let shards = self.map.shard_count();
         for client in 0..self.pipelines.len() {
-            (0..self.shards).for_each(|shard| self.ask(client, shard, PING, Request::Ping));
+            (0..shards).for_each(|shard| self.ask(client, shard, PING, Request::Ping));
         }
-        let mut unanswered = self.pipelines.len() * usize::from(self.shards);
+        let mut unanswered = self.pipelines.len() * usize::from(shards);
         let answered = poll_fn(|cx| {
             unanswered -= self.receive(cx, &mut Vec::new());
             self.flush(cx, &mut Vec::new());
@@ -71,13 +72,13 @@ impl Native {
 
     pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
         let Sent { transfer, tier, downgrade, after, .. } = sent;
-        let shard = transfer.id.wallet.shard(self.shards);
+        let shard = self.map.shard_of(transfer.id.wallet);
         let request = Request::Submit { transfer, tier, downgrade, after };
         self.ask(from_other_client.into(), shard, slot as Tag, request);
     }
 
     pub fn read(&mut self, slot: usize, wallet: WalletId) {
-        self.ask(0, wallet.shard(self.shards), slot as Tag, Request::Balances(vec![wallet]));
+        self.ask(0, self.map.shard_of(wallet), slot as Tag, Request::Balances(vec![wallet]));
     }
 
     /// Gives how many pings have ended.

@@ -3,7 +3,7 @@
 use std::vec;
 
 use foldhash::{HashMap, HashSet};
-use tollgate_ledger::{Amount, Key, Kind, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, ShardMap, Transfer, TransferId, WalletId};
 
 use super::{Order, Population, Provision, ReadOrder, Traffic};
 
@@ -79,11 +79,11 @@ impl Dealer {
         (orders, reads): (Vec<Order>, Vec<ReadOrder>),
         ended_before: Vec<Transfer>,
         (lanes, parts): (usize, u16),
-        shards: u16,
+        map: ShardMap,
     ) -> Vec<Box<dyn Traffic>> {
-        let by_shard = lanes * usize::from(parts) <= shards.into();
+        let by_shard = lanes * usize::from(parts) <= map.shard_count().into();
         let lane = |wallet: WalletId| {
-            let number = if by_shard { wallet.shard(shards).into() } else { wallet.get() };
+            let number = if by_shard { map.shard_of(wallet).into() } else { wallet.get() };
             (number / u64::from(parts) % lanes as u64) as usize
         };
         let mut hands = vec![(Vec::new(), Vec::new(), HashSet::default()); lanes];

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, ops::AddAssign};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tollgate_ledger::{ShardId, Tier};
+use tollgate_ledger::{ShardId, ShardMap, Tier};
 
 use super::{
     Latencies, Order, ReadOrder,
@@ -361,9 +361,9 @@ impl Tally {
         order: &Order,
         since_us: u64,
     ) -> [Option<&mut Score>; 5] {
-        let (tier, shards) = (order.tier as usize, self.shards.len() as u16);
-        let source = order.transfer.id.wallet.shard(shards);
-        let destinations = order.transfer.payees().map(|payee| payee.shard(shards));
+        let (tier, map) = (order.tier as usize, ShardMap::first(self.shards.len() as u16));
+        let source = map.shard_of(order.transfer.id.wallet);
+        let destinations = order.transfer.payees().map(|payee| map.shard_of(payee));
         let crosses = destinations.clone().any(|shard| shard != source);
         let apart = &scoring.apart;
         let clear =

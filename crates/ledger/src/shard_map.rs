@@ -1,0 +1,77 @@
+//! Which shard each wallet lives on.
+
+use crate::{ShardId, WalletId};
+
+/// Places wallets on shards. Nothing else may assume how they are placed.
+///
+/// Take the map from what you work on: the books, the cluster file, a client or a backup. Two of those
+/// place wallets alike only if their maps are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardMap {
+    /// How often the cluster has been resharded. No cluster can be yet, so it is neither stored nor sent.
+    version: u16,
+    shards: u16,
+}
+
+impl ShardMap {
+    /// The map of a cluster that was founded with this many shards, of which there is at least one.
+    #[inline(always)]
+    pub const fn first(shards: u16) -> Self {
+        Self { version: 0, shards }
+    }
+
+    /// How many shards there are.
+    #[inline(always)]
+    pub const fn shard_count(self) -> u16 {
+        self.shards
+    }
+
+    /// The shard that `wallet` lives on.
+    #[inline]
+    pub fn shard_of(self, wallet: WalletId) -> ShardId {
+        // A transfer asks a dozen times, and a division takes as long as fifty other instructions.
+        if self.shards & (self.shards - 1) == 0 {
+            return wallet.get() as ShardId & (self.shards - 1);
+        }
+        (wallet.get() % u64::from(self.shards)) as ShardId
+    }
+
+    /// The wallet of `shard` in this row, if there is such a number. A row has one wallet of each shard,
+    /// except that row 0 has none of shard 0.
+    #[inline]
+    pub fn wallet_at(self, row: u64, shard: ShardId) -> Option<WalletId> {
+        WalletId::new(row.checked_mul(self.shards.into())?.checked_add(shard.into())?)
+    }
+
+    /// The [row](Self::wallet_at) that `wallet` is in.
+    #[inline]
+    pub fn row_of(self, wallet: WalletId) -> u64 {
+        wallet.get() / u64::from(self.shards)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stored books rely on it, and so do callers who pick a wallet's shard by its number.
+    #[test]
+    fn the_first_map_places_a_wallet_by_the_remainder_of_its_number() {
+        for shards in [1, 2, 3, 15, 64, 1000, 1024] {
+            let map = ShardMap::first(shards);
+            for number in (1..2_100).chain([1 << 16, (1 << 32) + 7, u64::MAX]) {
+                let wallet = WalletId::new(number).unwrap();
+                assert_eq!(u64::from(map.shard_of(wallet)), number % u64::from(shards));
+                assert_eq!(map.wallet_at(map.row_of(wallet), map.shard_of(wallet)), Some(wallet));
+            }
+        }
+    }
+
+    #[test]
+    fn a_row_has_no_wallet_where_there_is_no_number() {
+        let map = ShardMap::first(3);
+        assert_eq!(map.wallet_at(0, 0), None);
+        assert_eq!(map.wallet_at(u64::MAX / 3, 1), None);
+        assert_eq!(map.wallet_at(u64::MAX / 3 + 1, 0), None);
+    }
+}
