@@ -93,7 +93,10 @@ async fn bulk_reads_are_split_and_put_back_in_order() {
     let echo = |shard| {
         replica(Ok(1), 0, move |request| {
             let Request::Balances(wallets) = request else { panic!("{request:?}") };
-            assert!(wallets.len() <= BATCH_MAX && wallets.iter().all(|id| id.shard(2) == shard));
+            assert!(
+                wallets.len() <= BATCH_MAX
+                    && wallets.iter().all(|&id| ShardMap::first(2).shard_of(id) == shard)
+            );
             let balance =
                 |id: &WalletId| Balance { r#final: Amount(id.get()), ..Balance::default() };
             Ok(Reply::Balances(wallets.iter().map(balance).map(Some).collect()))

@@ -120,9 +120,9 @@ impl Server {
 
     /// Gives a leader something to write.
     fn open_wallet(&mut self, node: Node) {
-        let shards = self.host.cluster().shard_count();
+        let map = self.host.cluster().shard_map();
         let mut unused = (self.wallets + 1..).filter_map(WalletId::new);
-        let wallet = unused.find(|it| it.shard(shards) == node.shard).expect("there are enough");
+        let wallet = unused.find(|&it| map.shard_of(it) == node.shard).expect("there are enough");
         self.wallets += 100;
         self.host.handle_call(node, 1, Call::Request(self.wallets, Request::Open(vec![wallet])));
     }

@@ -223,9 +223,9 @@ impl Servers {
     }
 
     fn new_wallets(&self, shard: u16) -> impl Iterator<Item = WalletId> + use<> {
-        let shards = self.cluster.shard_count();
+        let map = self.cluster.shard_map();
         let unused = ((self.requests + 1) * 10_000..).filter_map(WalletId::new);
-        unused.filter(move |wallet| wallet.shard(shards) == shard)
+        unused.filter(move |&wallet| map.shard_of(wallet) == shard)
     }
 
     fn open_wallets(&mut self, shard: u16, count: usize) {

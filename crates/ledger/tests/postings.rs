@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use proptest::{collection::vec, prelude::*};
 use tollgate_ledger::{
-    Acceptance, Account, Amount, Archive, Books, Change, Fact, Kind, MemoryArchive, Op, Status,
-    Transfer, WalletId,
+    Acceptance, Account, Amount, Archive, Books, Change, Fact, Kind, MemoryArchive, Op, ShardMap,
+    Status, Transfer, WalletId,
 };
 
 type Shard = (Books, MemoryArchive);
@@ -79,7 +79,7 @@ proptest! {
         prop_assert_eq!(&sum(changes), &balances);
 
         posted.retain(|transfer| {
-            let (books, archive) = &shards[usize::from(transfer.id.wallet.shard(2))];
+            let (books, archive) = &shards[usize::from(ShardMap::first(2).shard_of(transfer.id.wallet))];
             books.outcome(&transfer.id, archive).unwrap().1 == Status::Completed
         });
         let (mut entries, mut issued) = (Vec::new(), 0);

@@ -10,8 +10,8 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Kind, MemoryArchive, Op, Reason, ShardId, Status, Tier, Transfer, TransferId,
-    WalletId,
+    Amount, Books, Kind, MemoryArchive, Op, Reason, ShardId, ShardMap, Status, Tier, Transfer,
+    TransferId, WalletId,
 };
 use tollgate_shard::{Leader, LinkMessage};
 use tollgate_wire::{
@@ -147,7 +147,9 @@ impl TestCluster {
 
     /// Opens so many empty wallets on `shard`.
     fn open(&mut self, shard: ShardId, count: usize) -> Vec<WalletId> {
-        let all = (1..).filter_map(WalletId::new).filter(|it| it.shard(self.shards) == shard);
+        let all = (1..)
+            .filter_map(WalletId::new)
+            .filter(|&it| ShardMap::first(self.shards).shard_of(it) == shard);
         let wallets = Vec::from_iter(all.take(count));
         self.ask(vec![(shard, Request::Open(wallets.clone()))]).remove(0).unwrap();
         wallets
@@ -160,7 +162,10 @@ impl TestCluster {
             let id = TransferId { wallet, key: self.requests.to_string().parse().unwrap() };
             let transfer = Transfer::new(id, Kind::Redemption, Amount(1));
             let (tier, after) = (Tier::Safe, Vec::new());
-            (wallet.shard(self.shards), Request::Submit { transfer, tier, downgrade: false, after })
+            (
+                ShardMap::first(self.shards).shard_of(wallet),
+                Request::Submit { transfer, tier, downgrade: false, after },
+            )
         };
         let status = |reply| match reply {
             Reply::Answer(answer) => answer.status,
@@ -176,7 +181,11 @@ impl TestCluster {
         let transfer = Transfer::new(id, Kind::Redemption, Amount(1));
         let (tier, after, now) = (Tier::Safe, Vec::new(), self.now);
         let request = Request::Submit { transfer, tier, downgrade: false, after };
-        self.leader(wallet.shard(self.shards)).handle_call(now, 0, Call::Request(number, request));
+        self.leader(ShardMap::first(self.shards).shard_of(wallet)).handle_call(
+            now,
+            0,
+            Call::Request(number, request),
+        );
     }
 
     /// Demands that overdrafts on both ends of a halted channel are declined, at first and later.
@@ -499,7 +508,11 @@ fn a_spend_is_not_declined_for_what_a_later_one_took_during_its_roll_call() {
         let (transfer, now) = (Transfer::new(id, kind, Amount(amount)), cluster.now);
         let request =
             Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: Vec::new() };
-        cluster.leader(wallet.shard(2)).handle_call(now, 0, Call::Request(0, request));
+        cluster.leader(ShardMap::first(2).shard_of(wallet)).handle_call(
+            now,
+            0,
+            Call::Request(0, request),
+        );
         let mut held = VecDeque::new();
         for _ in 0..20 {
             cluster.step();

@@ -27,7 +27,7 @@ impl Chains {
         self.unanswered.push(Some(transfer.clone()));
         let tier = *Tier::ALL.choose(&mut self.dice).unwrap();
         let request = Request::Submit { transfer, tier, downgrade: true, after: Vec::new() };
-        let leader = self.cluster.leader(wallet.shard(SHARDS));
+        let leader = self.cluster.leader(ShardMap::first(SHARDS).shard_of(wallet));
         leader.handle_call(now, 0, Call::Request(number, request));
     }
 

@@ -146,7 +146,10 @@ mod tests {
     fn wallets(grid: &Grid) -> Vec<WalletId> {
         let wallets: Vec<_> = (0..grid.len()).map(|place| grid.wallet(place)).collect();
         for (place, &wallet) in wallets.iter().enumerate() {
-            assert_eq!((grid.place(wallet), wallet.shard(3)), (place, (place % 3) as ShardId));
+            assert_eq!(
+                (grid.place(wallet), ShardMap::first(3).shard_of(wallet)),
+                (place, (place % 3) as ShardId)
+            );
         }
         wallets
     }

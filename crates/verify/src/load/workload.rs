@@ -455,7 +455,10 @@ mod tests {
         };
         let payee = |order: &Order| order.transfer.payee().unwrap();
         near(1.0, &|order| order.transfer.flaw().is_none());
-        near(0.3, &|order| order.transfer.id.wallet.shard(64) != payee(order).shard(64));
+        near(0.3, &|order| {
+            tollgate_ledger::ShardMap::first(64).shard_of(order.transfer.id.wallet)
+                != tollgate_ledger::ShardMap::first(64).shard_of(payee(order))
+        });
         near(0.16, &|order| payee(order) == grid.merchant());
         near(0.1, &|order| order.transfer.id.wallet == grid.hot_payer());
         near(0.06, &|order| order.chain.is_some_and(|chain| chain.hop > 0));
@@ -557,6 +560,10 @@ mod tests {
         let mix = Mix { burst: (1_000_000..2_000_000, 3.0), onward: 0.0, ..Mix::usual(1e4, 64) };
         let (_, orders) = draw(&mix, 0.25..0.5);
         assert!((59_000..61_000).contains(&orders.len()), "{}", orders.len());
-        assert!(orders.iter().all(|order| (16..32).contains(&order.transfer.id.wallet.shard(64))));
+        assert!(
+            orders.iter().all(|order| (16..32).contains(
+                &tollgate_ledger::ShardMap::first(64).shard_of(order.transfer.id.wallet)
+            ))
+        );
     }
 }

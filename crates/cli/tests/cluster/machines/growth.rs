@@ -11,7 +11,7 @@ use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tollgate_client::Client;
-use tollgate_ledger::{Kind, Tier, Transfer, WalletId};
+use tollgate_ledger::{Kind, ShardMap, Tier, Transfer, WalletId};
 use tollgate_local::{Folder, Layout, Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
 use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble};
 
@@ -738,7 +738,12 @@ async fn shards_whose_channel_has_halted_can_leave_all_their_machines() {
     let mut site = Site::init_with(NONE, 2).await;
     MACHINES.into_iter().for_each(|name| site.up(name, "--found"));
     site.healthy().await;
-    let on = |shard| (1..).filter_map(WalletId::new).find(|it| it.shard(2) == shard).unwrap();
+    let on = |shard| {
+        (1..)
+            .filter_map(WalletId::new)
+            .find(|&it| ShardMap::first(2).shard_of(it) == shard)
+            .unwrap()
+    };
     let (alice, bob) = (on(0), on(1));
     site.run(&format!("wallet open {alice} {bob}")).await.says(0, "");
     site.run(&format!("issue --to {alice} --amount 9 --key funds")).await.says(0, "");

@@ -7,7 +7,7 @@ use std::{fs, path::Path, time::Duration};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::sleep;
 use tollgate_client::{Client, ask_gateway};
-use tollgate_ledger::{Kind, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{Kind, ShardMap, Status, Tier, Transfer, WalletId};
 use tollgate_local::{placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Machine, Node, Placement, REPLACED_MARK, Reply, Request};
 
@@ -430,7 +430,7 @@ async fn machines_that_were_cut_off_together_with_a_removed_one_keep_their_payme
     let told = load.finish().await;
     let [near, far] = [0, 1].map(|shard| {
         let wallets = (5_000_000..).filter_map(WalletId::new);
-        { wallets }.find(|wallet| wallet.shard(2) == shard).unwrap()
+        { wallets }.find(|&wallet| ShardMap::first(2).shard_of(wallet) == shard).unwrap()
     });
     let client = site.client().with_deadline(PATIENCE);
     client.open(vec![near, far]).await.unwrap();

@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use tollgate_client::Client;
-use tollgate_ledger::{Kind, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{Kind, ShardMap, Status, Tier, Transfer, WalletId};
 use tollgate_local::{read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Introduction, Node, Placement};
 
@@ -56,7 +56,7 @@ async fn two_shards_meet_although_the_seats_that_they_kept_are_dead(shared: Shar
     site.healthy().await;
     let wallets = [0, 1].map(|shard| {
         let wallets = (5_000_000..).filter_map(WalletId::new);
-        { wallets }.find(|wallet| wallet.shard(2) == shard).unwrap()
+        { wallets }.find(|&wallet| ShardMap::first(2).shard_of(wallet) == shard).unwrap()
     });
     let [near, far] = wallets;
     let client = site.client().with_deadline(PATIENCE);
