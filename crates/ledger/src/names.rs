@@ -61,16 +61,6 @@ impl WalletId {
     pub fn get(self) -> u64 {
         self.0.get()
     }
-
-    /// The shard that this wallet lives on. Nothing else may assume how wallets are placed.
-    #[inline]
-    pub fn shard(self, shards: u16) -> ShardId {
-        // A transfer asks a dozen times, and a division takes as long as fifty other instructions.
-        if shards & (shards - 1) == 0 {
-            return self.get() as ShardId & (shards - 1);
-        }
-        (self.get() % u64::from(shards)) as ShardId
-    }
 }
 
 impl FromStr for WalletId {
