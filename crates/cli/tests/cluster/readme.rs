@@ -76,5 +76,5 @@ async fn a_newcomer_reaches_each_tier_and_a_revert() {
 #[test]
 fn the_command_that_tests_is_the_one_that_ci_runs() {
     let command = blocks("sh").find(|line| line.starts_with("cargo quick-test")).unwrap();
-    assert!(CI.lines().any(|line| line.starts_with(command)), "{command}");
+    assert!(CI.lines().any(|line| line.trim_start().starts_with(command)), "{command}");
 }
