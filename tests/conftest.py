@@ -33,11 +33,15 @@ ROWS = count(100_000)
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Groups run side by side. All users of `Cluster` share the saved samples' addresses."""
+    """Modules run side by side. Users of `Cluster` share the saved samples' addresses, so they
+    take turns unless each worker has a network of its own."""
     for item in items:
-        if not item.get_closest_marker("xdist_group"):
-            group = "samples" if hasattr(item.module, "Cluster") else "others"
-            item.add_marker(pytest.mark.xdist_group(group))
+        if item.get_closest_marker("xdist_group"):
+            continue
+        if not hasattr(item.module, "Cluster"):
+            item.add_marker(pytest.mark.xdist_group(item.module.__name__))
+        elif "TOLLGATE_OWN_NETWORK" not in os.environ:
+            item.add_marker(pytest.mark.xdist_group("samples"))
 
 
 @dataclass
