@@ -191,7 +191,7 @@ pub(crate) fn write_event(
             let step = if frozen { "frozen" } else { "unfrozen" };
             return write_bare(table, (wallet, 0, None), step, Some(event), number);
         }
-        Fact::Term(..) | Fact::Kept(..) => return Ok(()),
+        Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) => return Ok(()),
     };
     let (name, (_, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);

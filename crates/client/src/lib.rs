@@ -57,6 +57,7 @@ mod pending;
 mod pipeline;
 mod pool;
 pub mod router;
+pub mod runs;
 mod shard;
 mod sightings;
 mod socket;

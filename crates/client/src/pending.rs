@@ -34,7 +34,7 @@ impl PendingTracker {
                 FeedItem::NoticesLost => self.withdraw_all(&mut items),
                 FeedItem::Event(_, event) => match &event.fact {
                     Fact::Term(..) => self.withdraw_all(&mut items),
-                    Fact::Freeze(..) | Fact::Kept(..) => {}
+                    Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => {}
                     Fact::Transfer { transfer, step, .. } => {
                         if ends_pending(step) {
                             self.shown.swap_remove(transfer);

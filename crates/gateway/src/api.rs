@@ -9,6 +9,7 @@ mod health;
 mod hold;
 mod problem;
 mod readiness;
+mod run;
 mod scalar;
 mod status;
 mod transfer;
@@ -20,6 +21,7 @@ pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Seve
 pub use hold::{Hold, HoldRequest, HoldStatus};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
+pub use run::{Run, RunConflict, RunRequest, RunRow, RunRowRequest, RunStatus};
 pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText, asset_or_default};
 pub use status::{

@@ -8,6 +8,7 @@ mod health;
 mod history;
 mod holds;
 mod ready;
+mod runs;
 pub mod transfers;
 pub mod wallets;
 
@@ -79,6 +80,8 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(holds::authorize))
         .routes(routes!(holds::hold))
         .routes(routes!(holds::void))
+        .routes(routes!(runs::pay_run))
+        .routes(routes!(runs::read_run))
         .routes(routes!(wallets::open, wallets::wallets))
         .routes(routes!(wallets::wallet, wallets::change, wallets::close))
         .routes(routes!(history::history))

@@ -58,6 +58,8 @@ pub enum Fact {
     Freeze(WalletId, bool, u64),
     /// Nothing has happened. The shard keeps a used ID that is dated far ahead, in an odd or an even round.
     Kept(TransferId, bool),
+    /// Part of the record of a run. It is in no wallet's history.
+    Run(Box<crate::RunFact>),
 }
 
 /// A step in a transfer's life.
@@ -100,7 +102,7 @@ impl Fact {
                 Step::Released(release) => release.end != crate::HoldEnd::Expired,
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
-            Self::Freeze(..) => true,
+            Self::Freeze(..) | Self::Run(_) => true,
             Self::Term(..) | Self::Kept(..) => false,
         }
     }
@@ -185,6 +187,9 @@ impl Event {
     pub fn mark(&self) -> Option<(Mark, &TransferId)> {
         if let Fact::Kept(id, is_odd) = &self.fact {
             return Some((Mark::Kept(*is_odd), id));
+        }
+        if let Fact::Run(fact) = &self.fact {
+            return Some((fact.run.mark(), fact.index_id.as_ref()?));
         }
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {

@@ -35,6 +35,7 @@ mod period;
 mod posting;
 mod refund;
 mod restraints;
+mod run;
 mod shard_map;
 #[cfg(feature = "successor")]
 pub mod successor;
@@ -71,6 +72,7 @@ pub use period::{Period, Span, SpanSearch};
 pub use posting::{Account, Change, Destination, Posting};
 pub use refund::Tally;
 pub use restraints::{Expiry, Restraint};
+pub use run::{RUN_PAGE_ROWS, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot};
 pub use shard_map::ShardMap;
 pub use sums::Unsummed;
 pub use terms::{TermSearch, TermStart};

@@ -37,6 +37,7 @@ use crate::{
     reads::{Reads, Step, Task},
     request::{check_read, check_wallets, fit_page, follow_up_bytes, needs_to_wait},
     roll::{self, RollCalls},
+    runs::Runs,
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     speculating::{self, limits},
     subscriptions::Subscriptions,
@@ -61,6 +62,7 @@ pub struct Leader {
     cuts: Cuts,
     admin: Admin,
     holds: HoldRequests,
+    runs: Runs,
     handover: Handover,
 
     /// What the shard's joiner has last reported, and until when that counts as a sign of life.
@@ -108,6 +110,7 @@ impl Leader {
             cuts: Cuts::new(now, books),
             admin: Admin::default(),
             holds: HoldRequests::default(),
+            runs: Runs::default(),
             handover: Handover::new(seat, seats),
             copy_progress: None,
             keeps_log_for: None,
@@ -127,6 +130,7 @@ impl Leader {
             .chain(self.subscriptions.into_callers())
             .chain(self.admin.into_callers())
             .chain(self.holds.into_callers())
+            .chain(self.runs.into_callers())
             .chain(self.cuts.into_callers());
         callers.for_each(|caller| cx.answer(caller, Err(Refusal::Deposed(successor))));
     }
@@ -318,6 +322,11 @@ impl Leader {
             | Request::Void(_) => {
                 let request = fit_page(&mut self.commons.budgets, request);
                 let (class, bytes) = check_read(cx.books, &request)?;
+                let permit = self.commons.budgets.admit(caller, class, bytes)?;
+                self.commons.read_index.defer(cx.now, Deferred::read(permit, request));
+            }
+            Request::Run(_) => {
+                let (class, bytes) = needs_to_wait(request.needs().gate);
                 let permit = self.commons.budgets.admit(caller, class, bytes)?;
                 self.commons.read_index.defer(cx.now, Deferred::read(permit, request));
             }
@@ -714,6 +723,7 @@ impl Leader {
             }
             Op::Cut(_) => self.cuts.applied(cx.books, &self.commons.peers),
             Op::Act(_) => self.admin.recorded(),
+            Op::Run(facts) => self.runs.applied(cx, facts),
             Op::TrimGrants(..)
             | Op::Setbacks(_)
             | Op::By(_)
@@ -887,6 +897,10 @@ impl Leader {
                 *cost += LOOKUP_COST;
                 self.transfers.check_load(cx, &self.commons)?;
                 return self.holds.void(cx, &mut self.commons, &mut self.transfers, permit, id);
+            }
+            Request::Run(request) => {
+                let parts = (&mut self.commons, &self.transfers);
+                return self.runs.serve(cx, parts, permit, *request, cost);
             }
             Request::Freeze(id, _) if admin::is_closed(books, &self.commons.speculation, id)? => {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);

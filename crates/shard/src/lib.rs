@@ -47,6 +47,7 @@ mod request;
 mod retention;
 mod roll;
 mod room;
+mod runs;
 mod scheduler;
 mod sharing;
 mod speculating;

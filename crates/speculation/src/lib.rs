@@ -432,6 +432,7 @@ impl Speculation {
             | Op::Pace(_)
             | Op::RefuseClose(_)
             | Op::Keep(..)
+            | Op::Run(_)
             | Op::RecordedBy(..)
             | Op::Witness(..)
             | Op::WitnessAll(_)

@@ -100,7 +100,7 @@ impl Composer {
                 let is_wanted = self.types.includes(EventType::Reverted);
                 is_wanted.then_some(Data::Term(NewTerm { term, place }))
             }
-            Fact::Kept(..) => None,
+            Fact::Kept(..) | Fact::Run(_) => None,
             Fact::Freeze(wallet, frozen, _) => {
                 let freeze = Freeze::new(place, wallet, frozen);
                 self.types.includes(freeze.r#type).then_some(Data::Freeze(freeze))
@@ -156,6 +156,7 @@ fn hash_of(fact: &Fact) -> Nonce {
     let subject = match fact {
         Fact::Term(term, nonce, _) => format!("{term} {nonce}"),
         Fact::Kept(id, _) => id.to_string(),
+        Fact::Run(fact) => fact.run.to_string(),
         Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
         Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
     };

@@ -18,6 +18,7 @@ mod reach;
 mod reply;
 mod request;
 mod reverts;
+mod run;
 mod settings;
 pub mod spare;
 mod statement;
@@ -46,6 +47,7 @@ pub use reply::{
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use reverts::RevertRuns;
+pub use run::{RunAction, RunRequest};
 pub use settings::Settings;
 pub use statement::{Order, Statement, StatementLine, StatementQuery};
 pub use status::{

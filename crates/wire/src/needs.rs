@@ -121,6 +121,14 @@ impl Request {
                 let reach = Reach::change(from_ref(wallet));
                 Needs::new(Some(Scope::Admin), reach, ReadIndex(Budget::Wallets)).asked_twice()
             }
+            Self::Run(request) => {
+                let (scope, reach) = request.rights();
+                let gate = ReadIndex(Budget::Small(request.bytes()));
+                Needs {
+                    version: tollgate_ledger::VERSION_19,
+                    ..Needs::new(Some(scope), reach, gate)
+                }
+            }
             Self::Balances(wallets) => {
                 let gate = ReadIndex(Budget::Balances(wallets.len()));
                 read(Reach::read(wallets), gate).traffic().batch(wallets.len())

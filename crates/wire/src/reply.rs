@@ -69,6 +69,9 @@ pub enum Reply {
         /// Where the next page begins, if there is one.
         next: Option<u32>,
     },
+    RunRecord(Option<tollgate_ledger::RunRecord>),
+    /// In the order asked: the name of another run that has had such a row, if there is one.
+    Repeats(Vec<Option<tollgate_ledger::Key>>),
 }
 
 /// How far a transfer has got.

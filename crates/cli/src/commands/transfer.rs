@@ -7,17 +7,17 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{
-    Amount, Asset, BadName, Capture, Hold, Key, Kind, Leg, PartId, Reference, Tier, Transfer,
-    TransferId, WalletId,
+    Amount, Asset, BadName, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
-use super::payroll::{Payroll, Terms};
+use super::payroll;
 use crate::{
     exit::{Exit, NoVerdict},
     output::{Format, RED, note},
@@ -30,25 +30,20 @@ pub struct Args {
     #[arg(long, value_name = "WALLET", required_unless_present = "csv")]
     from: Option<WalletId>,
     /// Pay each row of this file, or nobody if the sum is not there. Its columns are `to` and `amount`,
-    /// and perhaps `from`, `reference` and `key`. Without a `key` column, --key names the payroll.
-    /// Running it again pays only the rows that are still unpaid
+    /// and perhaps `from`, `reference` and `key`. --key names the payroll, and running it again pays
+    /// only the rows that are still unpaid
     #[arg(long, value_name = "FILE", conflicts_with_all = NOT_WITH_CSV)]
     csv: Option<PathBuf>,
-    /// With --csv: how long the sum stays held, from the start of this run, if it is interrupted
-    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = humantime::parse_duration, conflicts_with_all = NOT_WITH_CSV)]
-    hold_for: Duration,
-    /// With --csv: also pay the rows that were reported as `ambiguous`, because they may repeat an
-    /// earlier payment
-    #[arg(long, requires = "csv", conflicts_with_all = NOT_WITH_CSV)]
-    pay_ambiguous: bool,
     /// Take the money from this hold of the payer's, and release the rest
     #[arg(long, value_name = "ID")]
     hold: Option<TransferId>,
     #[command(flatten)]
     payment: Payment,
+    #[command(flatten)]
+    terms: payroll::Terms,
 }
 
-const NOT_WITH_CSV: [&str; 11] = [
+pub const NOT_WITH_CSV: [&str; 11] = [
     "to",
     "amount",
     "legs",
@@ -189,17 +184,8 @@ pub async fn run(args: Args) -> Result<Exit> {
         return pay(args.from.expect("it is required"), args.hold, args.payment).await;
     };
     let Payment { tier, common, .. } = args.payment;
-    ensure!(
-        tier != Tier::Instant,
-        "a payroll is fast or safe, since an instant row could be reverted"
-    );
-    ensure!(
-        (1..=u128::from(Hold::LIFETIME_MS_MAX)).contains(&args.hold_for.as_millis()),
-        "--hold-for must be from 1 ms to 365 days"
-    );
-    let payroll = Payroll::read(&path, args.from, common.key)?;
-    let terms = Terms { tier, hold_for: args.hold_for, pays_ambiguous: args.pay_ambiguous };
-    payroll.run(&common.remote.connect().await?, terms, common.format).await
+    payroll::pay((&path, args.from), (common.key, tier, args.terms), &common.remote, common.format)
+        .await
 }
 
 pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Result<Exit> {

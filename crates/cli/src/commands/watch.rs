@@ -119,7 +119,7 @@ fn line(
             let text = format_args!("{time}  {:9}  wallet {wallet}", freeze.r#type.name());
             types.includes(freeze.r#type).then(|| format.line(&freeze, text))
         }
-        Fact::Kept(..) => None,
+        Fact::Kept(..) | Fact::Run(_) => None,
         Fact::Term(term, ..) => {
             let time = time(Some(event.at_ms));
             let text = "what it had not committed by now is reverted";

@@ -458,7 +458,7 @@ async fn a_backup_names_its_flaw_if_all_of_its_events_are_from_another_leader() 
         for item in &mut feed.items {
             let FeedItem::Event(number, event) = item else { continue };
             match &mut event.fact {
-                Fact::Freeze(..) | Fact::Kept(..) => {}
+                Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => {}
                 Fact::Term(_, nonce, _) => *nonce ^= 1,
                 Fact::Transfer { transfer, .. } => {
                     transfer.id.key = number.to_string().parse().unwrap();

@@ -183,7 +183,7 @@ impl Reader {
                 self.cursor.advance(shard, next);
                 let place = Place::new(shard, number, &event, &names);
                 match event.fact {
-                    Fact::Kept(..) => return None,
+                    Fact::Kept(..) | Fact::Run(_) => return None,
                     Fact::Term(term, ..) => {
                         return Some(self.message("term", Data::Term(NewTerm { term, place })));
                     }

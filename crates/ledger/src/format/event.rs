@@ -35,6 +35,7 @@ enum StoredFact<T, S, C, Inner> {
     /// Any other variant, behind the token whose request caused it.
     By(TokenId, Inner),
     Kept(TransferId, bool),
+    Run(Box<crate::RunFact>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +76,7 @@ impl Fact {
             Self::Term(term, nonce, ref children) => StoredFact::Term(term, nonce, children),
             Self::Freeze(wallet, frozen, earlier) => StoredFact::Freeze(wallet, frozen, earlier),
             Self::Kept(ref id, is_odd) => StoredFact::Kept(id.clone(), is_odd),
+            Self::Run(ref fact) => StoredFact::Run(fact.clone()),
         }
     }
 }
@@ -91,6 +93,7 @@ impl<Inner> StoredFact<Transfer, Step, Vec<TermStart>, Inner> {
             Self::Term(term, nonce, children) => Fact::Term(term, nonce, children),
             Self::Freeze(wallet, frozen, earlier) => Fact::Freeze(wallet, frozen, earlier),
             Self::Kept(id, is_odd) => Fact::Kept(id, is_odd),
+            Self::Run(fact) => Fact::Run(fact),
             Self::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

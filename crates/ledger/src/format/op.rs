@@ -63,6 +63,7 @@ enum StoredOp {
     Keep(std::ops::Range<u64>, Vec<TransferId>),
     RecordedBy(u16, u64),
     RefuseClose(WalletId),
+    Run(Vec<crate::RunFact>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,20 +1,17 @@
 //! What a payroll prints: each row on standard output, and its progress and sums on standard error.
 
 use std::{
-    cell::Cell,
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
-use indicatif::{ProgressBar, ProgressStyle};
-use serde::Serialize;
-use tollgate_client::Effect;
-use tollgate_gateway::api::{Positive, Sum, Text};
-use tollgate_ledger::{Tier, TransferId};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use tollgate_client::runs::{Report, RowReport, RowState, Run, Stop};
+use tollgate_gateway::api::RunRow;
 
-use super::{Payroll, Row, State};
 use crate::{
     exit::Exit,
-    output::{Format, GREEN, RED, counted, movement, note, say, warn},
+    output::{Format, GREEN, RED, counted, note, say, warn},
 };
 
 /// How often progress is written where no bar can be drawn.
@@ -23,177 +20,125 @@ const LINES_PER_WRITE: usize = 1_024;
 
 pub struct Progress {
     bar: ProgressBar,
-    written_at: Cell<Instant>,
+    written_at: Mutex<Instant>,
 }
 
 impl Progress {
-    pub fn new(label: &'static str, count: usize) -> Self {
+    pub fn new() -> Self {
         let style = ProgressStyle::with_template("{msg} {wide_bar} {pos} of {len}, {eta} left");
-        let bar = ProgressBar::new(count as u64).with_style(style.expect("it is a template"));
-        let bar = if bar.is_hidden() { ProgressBar::hidden() } else { bar };
-        bar.set_length(count as u64);
-        Self { bar: bar.with_message(label), written_at: Instant::now().into() }
+        let bar = ProgressBar::new(0).with_style(style.expect("it is a template"));
+        Self { bar: bar.with_finish(ProgressFinish::AndClear), written_at: Instant::now().into() }
     }
 
-    pub fn advance(&self) {
-        let bar = &self.bar;
-        bar.inc(1);
-        if self.written_at.get().elapsed() >= PROGRESS_LINE_EVERY {
-            self.written_at.set(Instant::now());
-            if bar.is_hidden() {
-                note(format_args!(
-                    "{} {} of {}",
-                    bar.message(),
-                    bar.position(),
-                    bar.length().unwrap_or(0)
-                ));
-            }
+    pub fn show(&self, step: &'static str, done: usize, count: usize) {
+        if done == 1 {
+            self.bar.reset();
+            self.bar.set_length(count as u64);
+            self.bar.set_message(step);
+        }
+        self.bar.set_position(done as u64);
+        let mut written_at = self.written_at.lock().expect("nothing panics with the lock");
+        if written_at.elapsed() >= PROGRESS_LINE_EVERY && self.bar.is_hidden() {
+            *written_at = Instant::now();
+            note(format_args!("{step} {done} of {count}"));
         }
     }
 }
 
-#[derive(Serialize)]
-struct RowReport {
-    row: usize,
-    id: Text<TransferId>,
-    from: Positive,
-    to: Positive,
-    amount: Sum,
-    status: &'static str,
-    reason: Option<String>,
-    /// Whether it was paid before this run.
-    earlier: bool,
-}
-
-impl Row {
-    fn line(&self, format: Format) -> String {
-        let (status, reason) = match &self.state {
-            State::Due => ("unpaid", None),
-            State::Earlier(it) | State::Sent(it) => {
-                (it.name(), it.reason().map(|it| it.name().into()))
-            }
-            State::Unpayable(reason) => ("unpaid", Some(reason.name().into())),
-            State::Conflict(other) => (
-                "conflict",
-                Some(format!("its key has paid {}", movement(&(**other).clone().into()))),
-            ),
-            State::KeyTaken(owner) => (
-                "conflict",
-                Some(format!(
-                    "its own key has failed, and this one is row {owner}'s; give it another"
-                )),
-            ),
-            State::Ambiguous(other) => (
-                "ambiguous",
-                Some(format!("{} has paid {}", other.id, movement(&(**other).clone().into()))),
-            ),
-            State::Undated => (
-                "unpaid",
-                Some(
-                    "the retention needs a UUIDv7; put only such rows in a file with new keys"
-                        .into(),
-                ),
-            ),
-            State::Cancelled => ("ambiguous", Some("its last key was cancelled".into())),
-            State::Unanswered(_) if self.state.is_overtaken() => {
-                ("unknown", Some("another run has used its key".into()))
-            }
-            State::Unanswered(error) if error.effect == Effect::None => {
-                ("unpaid", Some(error.to_string()))
-            }
-            State::Unanswered(error) => ("unknown", Some(error.to_string())),
+/// Prints every row, or only those that have stopped a payroll which has sent none.
+pub fn print(run: &Run, report: &Report, format: Format) -> Exit {
+    let was_sent = |it: &RowState| matches!(it, RowState::Sent(_));
+    let shows_all = report.stop.is_none() || report.rows.iter().any(|it| was_sent(&it.state));
+    let is_shown = |(_, row): &(usize, &RowReport)| shows_all || row.state.reason().is_some();
+    let shown = Vec::from_iter((1..).zip(&report.rows).filter(is_shown));
+    for rows in shown.chunks(LINES_PER_WRITE) {
+        let line = |&(number, row): &(usize, &RowReport)| {
+            format.line(&RunRow::new(number, row), format_args!("row {number}  {}", describe(row)))
         };
-        let (row, id, amount) = (self.number, self.id(), self.payment.amount);
-        let (from, to, earlier) =
-            (self.payer(), self.payee(), matches!(self.state, State::Earlier(_)));
-        if format.json {
-            let (id, from, to, amount) = (Text(id), from.into(), to.into(), amount.into());
-            return format
-                .line(&RowReport { row, id, from, to, amount, status, reason, earlier }, "");
-        }
-        let style = if self.is_paid() { GREEN } else { RED };
-        let (when, why) =
-            (if earlier { " earlier" } else { "" }, reason.map(|it| format!(": {it}")));
-        format!(
-            "row {row}  {style}{status}{when}{style:#}  {id}  {amount} to {to}{}",
-            why.unwrap_or_default()
-        )
+        say(Vec::from_iter(rows.iter().map(line)).join("\n"));
+    }
+    for row in &report.missing {
+        note(format_args!("not in the file  {}", describe(row)));
     }
 
-    fn exit(&self) -> Exit {
-        match &self.state {
-            State::Earlier(status) if !status.satisfies(Tier::Safe) => Exit::Unknown,
-            State::Unanswered(error) if error.effect == Effect::Unknown => Exit::Unknown,
-            State::Unanswered(error) if error.retry_after().is_some() => Exit::NotNow,
-            State::Unanswered(_) if self.state.is_overtaken() => Exit::Unknown,
-            State::Sent(_) if self.state.is_overtaken() => Exit::NotNow,
-            // Whichever row has stopped it says why.
-            State::Due => Exit::Done,
-            _ => Exit::unless(self.is_paid()),
-        }
+    // Several payers may hold several assets.
+    let has_one_payer = run.rows.iter().all(|row| row.from == run.rows[0].from);
+    let sum = |is_counted: &dyn Fn(&RowState) -> bool| {
+        let rows = report.rows.iter().filter(|row| is_counted(&row.state));
+        let count = counted(rows.clone().count() as u64, "row");
+        let sum: u128 = rows.map(|row| u128::from(row.payment.amount.0)).sum();
+        if has_one_payer && sum > 0 { format!("{count} of {sum} in all") } else { count }
+    };
+    let is_earlier = |it: &RowState| it.is_paid() && !was_sent(it);
+    let (earlier, unpaid) = (sum(&is_earlier), sum(&|it| !it.is_paid()));
+    let exit = exit(run, report);
+    if let Some(stop) = &report.stop {
+        warn(format_args!("{stop}{}", advice(stop)));
     }
-}
-
-impl Payroll {
-    /// Prints every row. If the run has sent none, and has failed or has found rows that stop it, it
-    /// prints only those.
-    pub(super) fn report(&self, format: Format, has_ended: bool) -> Exit {
-        let is_stopped = self.rows.iter().any(Row::stops_all);
-        let shows_all = has_ended && !is_stopped || self.rows.iter().any(Row::is_sent);
-        let shown = Vec::from_iter(self.rows.iter().filter(|row| shows_all || row.stops_all()));
-        for rows in shown.chunks(LINES_PER_WRITE) {
-            say(Vec::from_iter(rows.iter().map(|row| row.line(format))).join("\n"));
-        }
-
-        let sum = |is_counted: fn(&Row) -> bool| {
-            let amounts = self
-                .rows
-                .iter()
-                .filter(|row| is_counted(row))
-                .map(|row| u128::from(row.payment.amount.0));
-            let (rows, sum) =
-                (counted(amounts.clone().count() as u64, "row"), amounts.sum::<u128>());
-            // Several payers may hold several assets.
-            if self.payers.len() == 1 && sum > 0 { format!("{rows} of {sum} in all") } else { rows }
-        };
-        let is_earlier = |row: &Row| matches!(row.state, State::Earlier(_));
-        let now = sum(|row| row.is_paid() && matches!(row.state, State::Sent(_)));
-        let (earlier, unpaid) = (sum(is_earlier), sum(|row| !row.is_paid()));
-        if self.is_surveyed {
-            note(format_args!(
-                "paid now: {now}; paid earlier: {earlier}; not known to be paid: {unpaid}"
-            ));
-        }
-
-        let exits = [Exit::Unknown, Exit::NotNow, Exit::No];
-        let exit = exits.into_iter().find(|&it| self.rows.iter().any(|row| row.exit() == it));
-        let exit = exit.or(self.rows.iter().any(Row::is_due).then_some(Exit::NotNow));
-        let keys = if self.name.is_some() { "a new --key" } else { "new keys" };
-        if self.rows.iter().any(|row| matches!(row.state, State::Conflict(_))) {
-            warn(format_args!(
-                "no more is paid while a row differs from what its key has paid. Put the row back as it \
-                 was. Only a new payroll may have {keys}, since every row is then paid again"
-            ));
-        } else if self
-            .rows
-            .iter()
-            .any(|row| matches!(row.state, State::Ambiguous(_) | State::Cancelled))
-        {
-            warn(
-                "no more is paid, since these rows may repeat earlier payments: a paid row has left \
-                 the file or has another payer, a key was cancelled or renamed, or the file has changed between --key and \
-                 a `key` column. Put it back as it was, take these rows out, or pay them as well \
-                 with --pay-ambiguous",
-            );
-        } else if is_stopped {
-            warn("no more is paid until every row can be paid");
-        } else if exit.is_some() && shows_all {
+    if run.dry_run && shows_all {
+        note(format_args!(
+            "dry run, so nothing has changed. To pay: {unpaid}; paid earlier: {earlier}"
+        ));
+    } else if shows_all {
+        let now = sum(&|it| it.is_paid() && was_sent(it));
+        note(format_args!(
+            "paid now: {now}; paid earlier: {earlier}; not known to be paid: {unpaid}"
+        ));
+        if exit != Exit::Done && report.stop.is_none() {
             warn("run the same command again to finish. It pays no row twice");
-        } else if self.rows.iter().all(is_earlier) {
-            warn(format_args!(
-                "nobody was paid now, since every row was paid earlier. A new payroll needs {keys}"
-            ));
+        } else if report.rows.iter().all(|row| is_earlier(&row.state)) {
+            warn(
+                "nobody was paid now, since every row was paid earlier. A new payroll needs a new --key",
+            );
         }
-        exit.unwrap_or(Exit::Done)
+    }
+    exit
+}
+
+fn describe(row: &RowReport) -> String {
+    let RunRow { id, to, status, reason, earlier, .. } = RunRow::new(0, row);
+    let style = if row.state.is_paid() { GREEN } else { RED };
+    let when = if earlier { " earlier" } else { "" };
+    let why = reason.map(|it| format!(": {it}")).unwrap_or_default();
+    format!("{style}{status}{when}{style:#}  {}  {} to {}{why}", id.0, row.payment.amount, to.0)
+}
+
+fn advice(stop: &Stop) -> &'static str {
+    match stop {
+        Stop::Differs => {
+            ". To replace its unpaid rows with this file's, add --amend. Only a new payroll may have a new --key"
+        }
+        Stop::StaleAmendment => {
+            ". It has changed meanwhile, so check that this file is still the latest"
+        }
+        Stop::Repeats => {
+            ". To finish or correct a payroll, use its own --key. If these are new payments, add --again"
+        }
+        Stop::DiffersFromUnrecorded(_) => {
+            ". Run the file as it was first, and then correct it with --amend. If these are new payments, add --again"
+        }
+        Stop::Contended | Stop::Failed(_) => ". Run the same command again to finish",
+        Stop::PaidRowDiffers | Stop::Unpayable | Stop::Unfunded { .. } | Stop::Barred => "",
+    }
+}
+
+fn exit(run: &Run, report: &Report) -> Exit {
+    let any = |is_it: fn(&RowState) -> bool| report.rows.iter().any(|row| is_it(&row.state));
+    match &report.stop {
+        Some(Stop::Contended | Stop::Failed(_)) | None if any(RowState::is_in_doubt) => {
+            Exit::Unknown
+        }
+        Some(Stop::Failed(error)) if error.retry_after().is_none() => Exit::No,
+        Some(Stop::Contended | Stop::Failed(_)) => Exit::NotNow,
+        Some(_) => Exit::No,
+        None if run.dry_run || report.is_paid() => Exit::Done,
+        None if any(
+            |it| matches!(it, RowState::Unanswered(error) if error.retry_after().is_some()),
+        ) =>
+        {
+            Exit::NotNow
+        }
+        None if any(|it| it.reason().is_some()) => Exit::No,
+        None => Exit::NotNow,
     }
 }

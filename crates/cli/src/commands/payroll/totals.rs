@@ -1,7 +1,7 @@
 //! Finds a row that only counts or adds up others. It would pass for a payment if its `to` is a number.
 
 use anyhow::{Result, ensure};
-use tollgate_ledger::{Transfer, WalletId};
+use tollgate_client::runs::Payment;
 use tollgate_table::Row;
 
 const LABELS: [&str; 6] =
@@ -41,11 +41,11 @@ struct Sums {
 }
 
 impl Totals {
-    pub fn add(&mut self, row: Row, payment: &Transfer) -> Result<()> {
+    pub fn add(&mut self, row: Row, payment: &Payment) -> Result<()> {
         let is_word = |word: &str| WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
         let words = row.cells().flat_map(|cell| cell.split(|it: char| !it.is_alphabetic()));
         let signs = Signs {
-            payee: payment.payee().map_or(0, WalletId::get).into(),
+            payee: payment.to.get().into(),
             amount: payment.amount.0.into(),
             numbers: row.cells().filter_map(|cell| cell.parse().ok()).collect(),
             has_word: words.filter(|word| !word.is_empty()).any(is_word),

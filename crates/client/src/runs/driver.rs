@@ -1,0 +1,341 @@
+//! The rounds in which a call pays a run. There is another only if somebody else has got in the way.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{
+    Amount, Capture, Reason, Reference, RunId, Status, Tier, Transfer, WalletId,
+};
+use tollgate_wire::{Refusal, Request};
+
+use super::{
+    Amend, Report, RowReport, RowState, Run, Stop,
+    holds::{Holds, Secured, await_rest},
+    plan::{Line, Paid, Plan, survey_recorded},
+    records::Recorded,
+    requests::{ROWS_AT_ONCE, Requests},
+};
+use crate::{Effect, Error};
+
+/// How many rounds may pass with no more rows paid.
+const IDLE_ROUNDS_MAX: u32 = 8;
+/// Another call is taken to have ended once its hold has not changed for so long.
+const QUIET: Duration = Duration::from_secs(2);
+
+pub struct Driver<'a> {
+    requests: Requests<'a>,
+    run: &'a Run,
+    recorded: Recorded<'a>,
+    /// The revision that the rows may replace, until they have.
+    amends: Option<u32>,
+    label: Reference,
+    /// Of every payer that the run has or has had.
+    holds: BTreeMap<WalletId, Holds>,
+    plan: Plan,
+    paid: Paid,
+    has_sent: bool,
+}
+
+/// How a round has ended.
+enum Round {
+    Finished,
+    Stopped(Stop),
+    Overtaken,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(requests: Requests<'a>, run: &'a Run) -> Self {
+        let mut driver = Self {
+            requests,
+            run,
+            recorded: Recorded::new(requests, &run.id, run.recorded_rows_max),
+            amends: None,
+            label: format!("payroll run {:016x}", rand::random::<u64>())
+                .parse()
+                .expect("it is short"),
+            holds: BTreeMap::new(),
+            plan: Plan::default(),
+            paid: Paid::new(),
+            has_sent: false,
+        };
+        for row in &run.rows {
+            let former = &mut driver.holds_of(row.from).former;
+            if let Some(key) = &row.key {
+                let (least, sum) = former.take().unwrap_or((key.clone(), 0));
+                *former = Some((least.min(key.clone()), sum + u128::from(row.amount.0)));
+            }
+        }
+        driver
+    }
+
+    fn holds_of(&mut self, payer: WalletId) -> &mut Holds {
+        let new = || Holds::new(payer, self.run.id.name.clone(), self.label.clone());
+        self.holds.entry(payer).or_insert_with(new)
+    }
+
+    pub async fn drive(mut self) -> Result<Report, Error> {
+        self.recorded.check_version().await?;
+        self.recorded.catch_up().await?;
+        self.amends = self.run.amend.map(|amend| match amend {
+            Amend::Latest => self.recorded.revision,
+            Amend::Revision(number) => number,
+        });
+        let result = self.rounds().await;
+        if !self.has_sent && result != Ok(None) {
+            self.release(Holds::is_fresh).await;
+        }
+        let stop = match result {
+            Ok(stop) => stop,
+            Err(error) if self.has_sent => Some(Stop::Failed(error)),
+            Err(error) => return Err(error),
+        };
+        let [rows, missing] =
+            [&self.plan.lines, &self.plan.dropped].map(|it| it.iter().map(Line::report).collect());
+        Ok(Report { revision: self.recorded.revision, rows, missing, stop })
+    }
+
+    async fn rounds(&mut self) -> Result<Option<Stop>, Error> {
+        let (mut paid_before, mut idle_rounds) = (0, 0);
+        while idle_rounds < IDLE_ROUNDS_MAX {
+            let round = self.round().await?;
+            let is_outdated = self.recorded.catch_up().await?;
+            match round {
+                // Whatever has stopped it may be the work of somebody who was recording these very rows.
+                Round::Stopped(stop) if !is_outdated => return Ok(Some(stop)),
+                Round::Stopped(_) | Round::Overtaken => {}
+                Round::Finished if is_outdated || self.run.dry_run => return Ok(None),
+                Round::Finished => {
+                    let unfinished = self.plan.lines.iter().filter(|it| needs_hold(&it.state));
+                    let kept = HashSet::<_>::from_iter(unfinished.map(Line::payer));
+                    self.release(|it| !kept.contains(&it.payer)).await;
+                    return Ok(None);
+                }
+            }
+            let paid = Vec::from_iter(self.plan.lines.iter().filter(|it| it.state.is_paid()));
+            idle_rounds = if paid.len() > paid_before { 0 } else { idle_rounds + 1 };
+            paid_before = paid.len();
+            let sent = paid.into_iter().filter(|it| matches!(it.state, RowState::Sent(_)));
+            self.paid.extend(sent.map(|it| (it.row.payment.id.clone(), it.report())));
+        }
+        Ok(Some(Stop::Contended))
+    }
+
+    async fn round(&mut self) -> Result<Round, Error> {
+        let began = Instant::now();
+        // The holds come first, so that each has no less than the rows that are then found due.
+        self.survey_holds().await?;
+        self.plan = Plan::make(self.requests, self.run, &self.recorded, &self.paid).await?;
+        let barred = self.holds.values().find_map(|it| it.barred.clone());
+        if let Some(error) = &barred
+            && !self.plan.lines.iter().any(|it| it.state.is_paid())
+        {
+            return Err(error.clone());
+        }
+        if let Some(stop) = self.check().await? {
+            return Ok(Round::Stopped(stop));
+        }
+        let wallets = self.plan.read_wallets(self.requests).await?;
+        // A hold can wait for money that is on its way, so only a dry run goes by the balance.
+        let lasts = |stop: &Stop| {
+            self.run.dry_run
+                || !matches!(stop, Stop::Unfunded { reason: Reason::InsufficientFunds, .. })
+        };
+        let stop = self.plan.check_payees(&wallets);
+        if let Some(stop) =
+            stop.or_else(|| self.plan.check_funds(&wallets, &self.holds).filter(lasts))
+        {
+            return Ok(Round::Stopped(stop));
+        } else if barred.is_some() && !self.plan.sums().is_empty() {
+            return Ok(Round::Stopped(Stop::Barred));
+        } else if barred.is_some() || self.run.dry_run {
+            return Ok(Round::Finished);
+        }
+        // Another call pays nothing while it surveys and records, which takes it about as long as this one.
+        if let Some(end) = self.secure(QUIET + 4 * began.elapsed()).await? {
+            return Ok(end);
+        }
+        if let Some(end) = self.record().await? {
+            return Ok(end);
+        }
+        self.amends = None;
+        self.pay().await
+    }
+
+    async fn survey_holds(&mut self) -> Result<(), Error> {
+        let requests = self.requests;
+        for payer in HashSet::<_>::from_iter(self.recorded.rows.keys().map(|id| id.wallet)) {
+            self.holds_of(payer);
+        }
+        let holds = self.holds.values_mut();
+        requests.each(("finding holds", ROWS_AT_ONCE), holds, |it| it.survey(requests)).await?;
+        Ok(())
+    }
+
+    async fn check(&mut self) -> Result<Option<Stop>, Error> {
+        let revision = self.recorded.revision;
+        let stop = self.plan.check_differences(revision, self.run.amend.is_some());
+        if stop.is_some() {
+            Ok(stop)
+        } else if self.plan.amends(revision) && self.amends != Some(revision) {
+            Ok(Some(Stop::StaleAmendment))
+        } else if self.run.again {
+            Ok(None)
+        } else if revision == 0
+            && let Some(stop) = self.plan.check_unrecorded(&self.holds)
+        {
+            Ok(Some(stop))
+        } else {
+            self.plan.check_repeats(&self.recorded).await
+        }
+    }
+
+    /// Holds the sum of each payer's due rows. Gives the end of the round if it cannot.
+    async fn secure(&mut self, quiet: Duration) -> Result<Option<Round>, Error> {
+        let (requests, lifetime, sums) = (self.requests, self.run.hold_for, self.plan.sums());
+        let payers = self.holds.values_mut().filter_map(|it| Some((*sums.get(&it.payer)?, it)));
+        // The first payer decides between calls that begin together, or each would win some.
+        let mut first = Vec::from_iter(payers);
+        let others = first.split_off(first.len().min(1));
+        for payers in [first, others] {
+            // Every request is seen through, so that no hold is granted unnoticed.
+            let results = requests.each(
+                ("holding", ROWS_AT_ONCE),
+                payers,
+                |(sum, holds): (Amount, &mut Holds)| async move {
+                    Ok((holds.payer, sum, holds.secure(requests, sum, lifetime).await))
+                },
+            );
+            for (payer, sum, secured) in results.await? {
+                match secured? {
+                    Secured::Held => {}
+                    Secured::Rejected(reason) => {
+                        return Ok(Some(Round::Stopped(Stop::Unfunded { payer, sum, reason })));
+                    }
+                    Secured::Overtaken(hold) => {
+                        await_rest(requests, &hold, quiet).await?;
+                        return Ok(Some(Round::Overtaken));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Commits the IDs under which the due rows are about to be sent. Gives the end of the round if it cannot.
+    async fn record(&mut self) -> Result<Option<Round>, Error> {
+        let (requests, changes) = (self.requests, self.plan.changes(&self.recorded));
+        if changes.is_empty() {
+            return Ok(None);
+        }
+        let draft = self.recorded.store(changes).await?;
+        // Of two runs that store the same row together, only one is indexed, and the other sees that now.
+        if !self.run.again
+            && let Some(stop) = self.plan.check_repeats(&self.recorded).await?
+        {
+            return Ok(Some(Round::Stopped(stop)));
+        }
+        let open = self.plan.to_cancel(&self.recorded);
+        let failed = requests.each(("cancelling", ROWS_AT_ONCE), open, |it| cancel(requests, it));
+        let is_recorded = !failed.await?.contains(&false) && self.recorded.commit(draft).await?;
+        Ok((!is_recorded).then_some(Round::Overtaken))
+    }
+
+    /// Rows stay due if their payer cannot go on, or once no row has been answered for a whole deadline.
+    async fn pay(&mut self) -> Result<Round, Error> {
+        let (requests, tier, holds) = (self.requests, self.run.tier, &self.holds);
+        let progress = &Mutex::new((Instant::now(), HashSet::new()));
+        let progress = move || progress.lock().expect("nothing panics with the lock");
+        let due = Vec::from_iter(self.plan.lines.iter_mut().filter(|it| it.is_due()));
+        self.has_sent |= !due.is_empty();
+        requests
+            .each(("paying", ROWS_AT_ONCE), due, |line: &mut Line| async move {
+                let (client, payer) = (requests.client, line.payer());
+                if progress().0.elapsed() >= client.deadline() || progress().1.contains(&payer) {
+                    return Ok(());
+                }
+                let hold = holds[&payer].active_key().expect("it is secured").clone();
+                let capture =
+                    line.row.payment.clone().with_capture(Some(Capture { hold, keep: true }));
+                // A debit alone does not show that an unchecked payee can take the money.
+                let tier = if line.is_payee_checked { tier } else { Tier::Safe };
+                let send =
+                    || client.submit_for_acknowledgment(capture.clone(), tier, false, Vec::new());
+                line.state = match requests.patiently(send).await {
+                    Ok(outcome) => {
+                        progress().0 = Instant::now();
+                        RowState::Sent(outcome.status)
+                    }
+                    Err(error) => RowState::Unanswered(error.into()),
+                };
+                if halts_payer(&line.state) {
+                    progress().1.insert(payer);
+                }
+                Ok(())
+            })
+            .await?;
+
+        // A later round would take a row that is still on its way for unsent.
+        let states = || self.plan.lines.iter().map(|line| &line.state);
+        let is_under_way = |it: &RowState| {
+            matches!(it, RowState::Unanswered(error) if error.effect == Effect::Unknown)
+                && !is_overtaken(it)
+        };
+        let goes_on = states().any(is_overtaken) && !states().any(is_under_way);
+        Ok(if goes_on { Round::Overtaken } else { Round::Finished })
+    }
+
+    /// Voids some of the holds. One that cannot be voided now will expire.
+    async fn release(&mut self, is_unneeded: impl Fn(&Holds) -> bool) {
+        let requests = self.requests;
+        let unneeded = Vec::from_iter(self.holds.values_mut().filter(|it| is_unneeded(it)));
+        _ = requests.each(("releasing", ROWS_AT_ONCE), unneeded, |it| it.void(requests)).await;
+    }
+}
+
+/// Says whether this attempt has failed for good, which it has unless somebody has sent it first.
+async fn cancel(requests: Requests<'_>, attempt: Transfer) -> Result<bool, Error> {
+    let shard = requests.client.shard_of(attempt.id.wallet);
+    requests.patiently(|| requests.client.insist(shard, Request::Cancel(attempt.clone()))).await?;
+    Ok(requests.look_up(&attempt.id).await?.is_some_and(|it| it.status.reason().is_some()))
+}
+
+/// Whether the row's hold has ended before it, or somebody else has used its key.
+fn is_overtaken(state: &RowState) -> bool {
+    match state {
+        RowState::Sent(Status::Rejected(Reason::HoldNotActive | Reason::ExceedsHold)) => true,
+        RowState::Unanswered(error) => error.refusal() == Some(&Refusal::Conflict),
+        _ => false,
+    }
+}
+
+/// Whether the payer's other rows would only fail as this one did.
+fn halts_payer(state: &RowState) -> bool {
+    is_overtaken(state) || *state == RowState::Sent(Status::Rejected(Reason::PayerFrozen))
+}
+
+/// Whether a later call may yet pay the row as it stands.
+fn needs_hold(state: &RowState) -> bool {
+    matches!(state, RowState::Due | RowState::Unanswered(_)) || halts_payer(state)
+}
+
+pub async fn read(
+    requests: Requests<'_>,
+    id: &RunId,
+    rows_max: usize,
+) -> Result<Option<Report>, Error> {
+    let mut recorded = Recorded::new(requests, id, rows_max);
+    recorded.check_version().await?;
+    if !recorded.catch_up().await? {
+        return Ok(None);
+    }
+    let lines = survey_recorded(requests, &recorded, &Paid::new()).await?;
+    let report = |line: &Line| match &line.failure {
+        Some(failure) if line.is_due() => RowReport::clone(failure),
+        _ => line.report(),
+    };
+    let rows = lines.iter().map(report).collect();
+    Ok(Some(Report { revision: recorded.revision, rows, missing: Vec::new(), stop: None }))
+}

@@ -1,0 +1,213 @@
+//! One payer's holds for a run. They are numbered, so a call finds those of all earlier ones.
+//!
+//! Each call pays from a hold of its own, which takes over the one before in a single step and is never smaller.
+//! So the money is never free in between, and each row is reported as paid by one call only.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{Amount, Key, Reason, Reference, TransferId, WalletId};
+use tollgate_wire::Refusal;
+
+use super::{
+    keys,
+    requests::{Requests, is_barred},
+};
+use crate::{Error, Outcome, authorization};
+
+const POLL: Duration = Duration::from_millis(100);
+
+pub struct Holds {
+    pub payer: WalletId,
+    name: Key,
+    /// If the payer's rows have their own keys: the least, and their sum. Before the ledger recorded runs, their
+    /// holds were named after that key.
+    pub former: Option<(Key, u128)>,
+    /// Tells this call's holds from those of others.
+    label: Reference,
+    /// How many of the keys are used.
+    count: u32,
+    /// The hold that has money left, and how much it had when it was last seen.
+    active: Option<(Key, Amount)>,
+    /// Whether this call has made it, and whether it then had an earlier call's money.
+    is_own: bool,
+    has_inherited: bool,
+    /// Whether another call has made it since this one first looked.
+    is_overtaken: bool,
+    is_surveyed: bool,
+    /// What all of them have paid, if any was granted.
+    pub captured: Option<u128>,
+    /// What the last of them has not paid.
+    pub unspent: Amount,
+    /// Why the retention refuses more holds, if it does.
+    pub barred: Option<Error>,
+}
+
+pub enum Secured {
+    Held,
+    Rejected(Reason),
+    /// Another call is at work, and pays from this hold.
+    Overtaken(TransferId),
+}
+
+fn remaining(hold: &Outcome) -> Amount {
+    hold.hold.as_ref().map_or(Amount::ZERO, |it| it.remaining)
+}
+
+/// The holds that a payer has had under one name.
+#[derive(Default)]
+struct Series {
+    count: u32,
+    active: Option<Outcome>,
+    captured: Option<u128>,
+    unspent: Amount,
+    barred: Option<Error>,
+}
+
+impl Series {
+    async fn read(requests: Requests<'_>, wallet: WalletId, name: &Key) -> Result<Self, Error> {
+        let mut series = Self::default();
+        loop {
+            let id = TransferId { wallet, key: keys::of_hold(name, series.count + 1) };
+            let hold = match requests.look_up(&id).await {
+                Ok(Some(hold)) => hold,
+                Ok(None) => return Ok(series),
+                Err(error) if is_barred(&error) => {
+                    return Ok(Self { barred: Some(error), ..series });
+                }
+                Err(error) => return Err(error),
+            };
+            series.count += 1;
+            if let Some(state) = &hold.hold {
+                series.unspent = state.remaining + state.released;
+                let captured = hold.transfer.amount - series.unspent;
+                *series.captured.get_or_insert(0) += u128::from(captured.0);
+            }
+            series.active = Some(hold).filter(|it| !remaining(it).is_zero()).or(series.active);
+        }
+    }
+}
+
+impl Holds {
+    pub fn new(payer: WalletId, name: Key, label: Reference) -> Self {
+        Self {
+            payer,
+            name,
+            former: None,
+            label,
+            count: 0,
+            active: None,
+            is_own: false,
+            has_inherited: false,
+            is_overtaken: false,
+            is_surveyed: false,
+            captured: None,
+            unspent: Amount::ZERO,
+            barred: None,
+        }
+    }
+
+    fn id(&self, key: Key) -> TransferId {
+        TransferId { wallet: self.payer, key }
+    }
+
+    fn next_id(&self) -> TransferId {
+        self.id(keys::of_hold(&self.name, self.count + 1))
+    }
+
+    pub fn active_key(&self) -> Option<&Key> {
+        self.active.as_ref().map(|(key, _)| key)
+    }
+
+    pub fn held(&self) -> Amount {
+        self.active.as_ref().map_or(Amount::ZERO, |(_, remaining)| *remaining)
+    }
+
+    /// Whether all its money was free before this call.
+    pub fn is_fresh(&self) -> bool {
+        self.is_own && !self.has_inherited
+    }
+
+    pub async fn survey(&mut self, requests: Requests<'_>) -> Result<(), Error> {
+        let before = self.active_key().cloned();
+        let mut series = Series::read(requests, self.payer, &self.name).await?;
+        (self.count, self.barred) = (series.count, series.barred.take());
+        if let Some((name, sum)) = self.former.as_ref().filter(|_| series.captured.is_none()) {
+            series = Series::read(requests, self.payer, name).await?;
+            // A larger hold is for a file with more rows, whose money must stay held.
+            let captured = series.captured.unwrap_or(0);
+            series.active.take_if(|it| captured + u128::from(remaining(it).0) > *sum);
+        }
+        (self.captured, self.unspent) = (series.captured, series.unspent);
+        self.is_own =
+            series.active.as_ref().is_some_and(|it| it.transfer.reference() == Some(&self.label));
+        self.active = series.active.map(|it| (it.transfer.id.key.clone(), remaining(&it)));
+        self.is_overtaken =
+            self.is_surveyed && !self.is_own && self.active_key() != before.as_ref();
+        self.is_surveyed = true;
+        Ok(())
+    }
+
+    /// Gets this call a hold on at least `sum`. If that fails, an earlier hold's money stays held.
+    pub async fn secure(
+        &mut self,
+        requests: Requests<'_>,
+        sum: Amount,
+        lifetime: Duration,
+    ) -> Result<Secured, Error> {
+        let (seen, old) = (self.held(), self.active_key().map(|key| self.id(key.clone())));
+        let mut request = authorization(self.next_id(), sum.max(seen), lifetime)
+            .with_reference(Some(self.label.clone()));
+        match &old {
+            Some(_) if self.is_own && seen >= sum => return Ok(Secured::Held),
+            Some(old) if self.is_overtaken => return Ok(Secured::Overtaken(old.clone())),
+            Some(old) => request = request.taking_over(old.key.clone(), sum > seen),
+            None => {}
+        }
+        let hold = match requests.patiently(|| requests.client.authorize(request.clone())).await {
+            Err(error) if error.refusal() == Some(&Refusal::Conflict) => {
+                return Ok(Secured::Overtaken(request.id));
+            }
+            hold => hold?,
+        };
+        self.count += 1;
+        let Some(reason) = hold.status.reason() else {
+            self.has_inherited |= old.is_some() && !self.is_own;
+            (self.active, self.is_own) = (Some((request.id.key, request.amount)), true);
+            return Ok(Secured::Held);
+        };
+        match old {
+            Some(old) if left_of(requests, &old).await? != seen => Ok(Secured::Overtaken(old)),
+            Some(_) | None => Ok(Secured::Rejected(reason)),
+        }
+    }
+
+    pub async fn void(&mut self, requests: Requests<'_>) -> Result<(), Error> {
+        let Some((key, _)) = self.active.take() else { return Ok(()) };
+        let id = self.id(key);
+        requests.patiently(|| requests.client.void(id.clone())).await.map(drop)
+    }
+}
+
+async fn left_of(requests: Requests<'_>, hold: &TransferId) -> Result<Amount, Error> {
+    Ok(requests.look_up(hold).await?.as_ref().map_or(Amount::ZERO, remaining))
+}
+
+/// Waits until another call's `hold` has ended, or has paid nothing for a `quiet` time.
+pub async fn await_rest(
+    requests: Requests<'_>,
+    hold: &TransferId,
+    quiet: Duration,
+) -> Result<(), Error> {
+    let (mut last, mut changed_at) = (Amount::ZERO, Instant::now());
+    while changed_at.elapsed() < quiet {
+        let left = left_of(requests, hold).await?;
+        if left.is_zero() {
+            break;
+        }
+        if left != last {
+            (last, changed_at) = (left, Instant::now());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}

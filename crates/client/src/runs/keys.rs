@@ -1,0 +1,73 @@
+//! The keys of a run's transfers. They never change, so a payroll that was paid before the ledger recorded
+//! runs is recognised by them.
+
+use std::collections::HashSet;
+
+use tollgate_ledger::{Key, TransferId, WalletId};
+use uuid::Builder;
+
+/// The first key of the payee's `nth` row, from 1, in the run with this `name`.
+pub fn of_row(name: &Key, payee: WalletId, nth: usize) -> Key {
+    derive(name, &if nth == 1 { format!("to{payee}") } else { format!("to{payee}_{nth}") })
+}
+
+/// A transfer that fails uses up its key, so each of a row's attempts, from 1, has its own.
+pub fn of_attempt(first: &Key, attempt: u32) -> Key {
+    if attempt == 1 { first.clone() } else { derive(first, &format!("try{attempt}")) }
+}
+
+/// The key of a payer's `nth` hold, from 1.
+pub fn of_hold(name: &Key, nth: u32) -> Key {
+    derive(name, &format!("hold{nth}"))
+}
+
+/// Whether `id` is that of a hold of the run with this `name`, or of a later attempt at one of its `rows`.
+pub fn is_derived(id: &TransferId, name: &Key, rows: &HashSet<&TransferId>) -> bool {
+    let base = |word| {
+        let (base, number) = id.key.as_text()?.rsplit_once(word)?;
+        number.parse::<u32>().ok().and(base.parse::<Key>().ok())
+    };
+    base(".hold").is_some_and(|it| it == *name)
+        || base(".try").is_some_and(|key| rows.contains(&TransferId { wallet: id.wallet, key }))
+}
+
+/// `base.suffix`, or else its hash: with the date of `base` if that has one, as a retention demands.
+fn derive(base: &Key, suffix: &str) -> Key {
+    let text = format!("{base}.{suffix}");
+    let hash = || *blake3::hash(text.as_bytes()).as_bytes();
+    match base.date_ms() {
+        0 => text
+            .parse()
+            .unwrap_or_else(|_| Builder::from_custom_bytes(start_of(hash())).into_uuid().into()),
+        date_ms => {
+            Builder::from_unix_timestamp_millis(date_ms, &start_of(hash())).into_uuid().into()
+        }
+    }
+}
+
+pub fn start_of<const N: usize>(hash: [u8; 32]) -> [u8; N] {
+    std::array::from_fn(|place| hash[place])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_never_change() {
+        let names = ["2027-01", &"k".repeat(64), "01890a5d-ac96-774b-bcce-b302099a8057"];
+        let keys = names.map(|name| {
+            let (name, payee) = (name.parse().unwrap(), "17".parse().unwrap());
+            let (first, second) = (of_row(&name, payee, 1), of_row(&name, payee, 2));
+            format!("{} {} {}", of_attempt(&first, 1), of_attempt(&second, 2), of_hold(&name, 1))
+        });
+        let expected = [
+            "2027-01.to17 2027-01.to17_2.try2 2027-01.hold1",
+            "f99b8f0d-3f3e-8602-9881-574d89953003 9ffb55d0-7f67-8b64-83d9-8c92d071e964.try2 \
+             640a47a2-cbe5-8c43-8c0c-e2c8c8ee3b4e",
+            "01890a5d-ac96-711e-9eed-b24eb4f5e945 01890a5d-ac96-7f48-adcf-136840598cf2 \
+             01890a5d-ac96-7885-b5da-4cc4e1204ce7",
+        ];
+        assert_eq!(keys, expected);
+    }
+}

@@ -1,0 +1,253 @@
+//! Matches the wanted rows with the recorded ones, and finds out what has become of each.
+
+use std::collections::{HashMap, HashSet};
+
+use tollgate_ledger::{
+    Amount, Kind, Reason, Reference, RunRow, Status, Tier, Transfer, TransferId, WalletId,
+};
+
+use super::{
+    Payment, RowReport, RowState, Run, keys,
+    records::{Recorded, first_id},
+    requests::{ROWS_AT_ONCE, Requests, is_barred},
+};
+use crate::{Error, Outcome};
+
+/// A row, and what a round knows of it.
+#[derive(Clone)]
+pub struct Line {
+    /// At its first attempt that has not failed.
+    pub row: RunRow,
+    pub state: RowState,
+    /// Whether the recorded run lacks it.
+    pub is_new: bool,
+    /// The attempt before the present one, if no revision has answered for its failure yet.
+    pub failure: Option<Box<RowReport>>,
+    /// What the attempts that were looked up have taken from holds.
+    pub captured: u128,
+    /// Whether its payee was seen to be able to take it.
+    pub is_payee_checked: bool,
+}
+
+/// The rows that this call has paid in its earlier rounds.
+pub type Paid = HashMap<TransferId, RowReport>;
+
+/// What a round is to do.
+#[derive(Default)]
+pub struct Plan {
+    /// One for each wanted row, in their order.
+    pub lines: Vec<Line>,
+    /// The recorded rows that are not wanted.
+    pub dropped: Vec<Line>,
+    /// The places of wanted rows that the run has paid from another payer, or under another key.
+    pub moved: Vec<usize>,
+}
+
+/// What makes two rows alike, whoever pays them and under whichever key.
+type Gist = (Kind, Amount, Option<Reference>);
+
+fn gist(payment: &Transfer) -> Gist {
+    (payment.kind, payment.amount, payment.reference().cloned())
+}
+
+impl Line {
+    fn new(row: RunRow, is_new: bool) -> Self {
+        let state = RowState::Due;
+        Self { row, state, is_new, failure: None, captured: 0, is_payee_checked: false }
+    }
+
+    pub fn payer(&self) -> WalletId {
+        self.row.payment.id.wallet
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.state == RowState::Due
+    }
+
+    /// Whether it is due only because its last attempt was cancelled.
+    pub fn is_cancelled(&self) -> bool {
+        let cancelled = RowState::Earlier(Status::Rejected(Reason::Cancelled));
+        self.is_due() && self.failure.as_ref().is_some_and(|it| it.state == cancelled)
+    }
+
+    pub fn report(&self) -> RowReport {
+        RowReport { payment: self.row.payment.clone(), state: self.state.clone() }
+    }
+
+    fn go_to(&mut self, attempt: u32) {
+        self.row.attempt = attempt;
+        self.row.payment.id.key = keys::of_attempt(&self.row.first_key, attempt);
+    }
+
+    /// Goes through its attempts, up to one that has paid or is unused.
+    async fn survey(&mut self, requests: Requests<'_>, paid: &Paid) -> Result<(), Error> {
+        loop {
+            let id = &self.row.payment.id;
+            if let Some(paid) = paid.get(id).filter(|it| it.payment == self.row.payment) {
+                self.state = paid.state.clone();
+                return Ok(());
+            }
+            let Outcome { transfer, mut status, .. } = match requests.look_up(id).await {
+                Ok(Some(outcome)) => outcome,
+                Ok(None) => return Ok(()),
+                Err(error) if is_barred(&error) => {
+                    self.state = RowState::Unanswered(error.into());
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
+            };
+            // Its sender may not have checked its payee, so a debit is not enough at any tier. If that
+            // payee's shard is down it stays debited, and the other rows go on.
+            if !status.is_terminal()
+                && let Ok(later) = requests.client.lookup(id.clone(), None, Tier::Safe).await
+            {
+                status = later.status;
+            }
+            let was_debited = !matches!(status, Status::Rejected(_) | Status::Reverted { .. });
+            if was_debited && transfer.capture().is_some() {
+                self.captured += u128::from(transfer.amount.0);
+            }
+            if status.reason().is_none() || !transfer.legs().is_empty() {
+                self.state = match gist(&transfer) == gist(&self.row.payment) {
+                    true => RowState::Earlier(status),
+                    false => RowState::KeyUsed(transfer.into()),
+                };
+                return Ok(());
+            }
+            self.failure =
+                Some(RowReport { state: RowState::Earlier(status), ..self.report() }.into());
+            self.go_to(self.row.attempt + 1);
+        }
+    }
+}
+
+/// The rows that the run has now, and what has become of each.
+pub async fn survey_recorded(
+    requests: Requests<'_>,
+    recorded: &Recorded<'_>,
+    paid: &Paid,
+) -> Result<Vec<Line>, Error> {
+    let rows = recorded.rows.values().filter(|row| !row.is_withdrawn);
+    let mut lines = Vec::from_iter(rows.map(|row| Line::new(row.clone(), false)));
+    requests.each(("checking", ROWS_AT_ONCE), &mut lines, |it| it.survey(requests, paid)).await?;
+    Ok(lines)
+}
+
+impl Plan {
+    pub async fn make(
+        requests: Requests<'_>,
+        run: &Run,
+        recorded: &Recorded<'_>,
+        paid: &Paid,
+    ) -> Result<Self, Error> {
+        let mut plan = Self::matching(run, survey_recorded(requests, recorded, paid).await?);
+        let open = HashSet::<_>::from_iter(plan.to_cancel(recorded).into_iter().map(|it| it.id));
+        for line in plan.lines.iter_mut().filter(|it| it.is_new) {
+            if let Some(former) = recorded.rows.get(&first_id(&line.row)) {
+                line.go_to(former.attempt + u32::from(open.contains(&former.payment.id)));
+            }
+        }
+        let new = Vec::from_iter(plan.lines.iter_mut().filter(|it| it.is_new));
+        requests.each(("checking", ROWS_AT_ONCE), new, |it| it.survey(requests, paid)).await?;
+        Ok(plan)
+    }
+
+    /// Pairs each wanted row with a `recorded` one if it can, and gives the others their first keys.
+    fn matching(run: &Run, recorded: Vec<Line>) -> Self {
+        let wanted = |row: &Payment| gist(&row.under(run.id.name.clone()));
+        let has_keys = run.rows.first().is_some_and(|row| row.key.is_some());
+        let mut lines = vec![None; run.rows.len()];
+
+        let rest = pair(
+            &mut lines,
+            recorded,
+            |line| {
+                Some((
+                    line.payer(),
+                    has_keys.then(|| line.row.first_key.clone()),
+                    gist(&line.row.payment),
+                ))
+            },
+            |place| {
+                let row = &run.rows[place];
+                (row.from, row.key.clone(), wanted(row))
+            },
+        );
+        let mut moved = Vec::from_iter((0..lines.len()).filter(|&place| lines[place].is_none()));
+        let if_paid = |line: &Line| line.state.is_paid().then(|| gist(&line.row.payment));
+        let dropped = pair(&mut lines, rest, if_paid, |place| wanted(&run.rows[place]));
+        moved.retain(|&place| lines[place].is_some());
+
+        // A payee's rows are numbered in the order of their contents, so the order of the file does not matter.
+        let mut new = Vec::from_iter((0..lines.len()).filter(|&place| lines[place].is_none()));
+        new.sort_by_key(|&place| {
+            let Payment { from, to, amount, reference, .. } = &run.rows[place];
+            (
+                from,
+                to,
+                amount,
+                reference.as_ref().map(Reference::as_str).filter(|it| !it.is_empty()),
+            )
+        });
+        let taken = HashSet::<_>::from_iter(lines.iter().flatten().map(|it| first_id(&it.row)));
+        let wallets = |&place: &usize| (run.rows[place].from, run.rows[place].to);
+        for places in new.chunk_by(|a, b| wallets(a) == wallets(b)) {
+            let (wallet, payee) = wallets(&places[0]);
+            let ids =
+                (1..).map(|nth| TransferId { wallet, key: keys::of_row(&run.id.name, payee, nth) });
+            for (&place, id) in places.iter().zip(ids.filter(|id| !taken.contains(id))) {
+                let first_key = run.rows[place].key.clone().unwrap_or(id.key);
+                let payment = run.rows[place].under(first_key.clone());
+                let row = RunRow { payment, first_key, attempt: 1, is_withdrawn: false };
+                lines[place] = Some(Line::new(row, true));
+            }
+        }
+        Self { lines: lines.into_iter().flatten().collect(), dropped, moved }
+    }
+
+    /// Whether it does more than to retry the recorded rows that have failed.
+    pub fn amends(&self, revision: u32) -> bool {
+        let is_changed = |it: &Line| it.is_new && revision > 0 || it.is_cancelled();
+        !self.dropped.is_empty() || self.lines.iter().any(is_changed)
+    }
+
+    /// The recorded attempts of dropped rows that could still be paid.
+    pub fn to_cancel(&self, recorded: &Recorded<'_>) -> Vec<Transfer> {
+        let is_open =
+            |line: &&Line| line.is_due() && recorded.rows[&first_id(&line.row)] == line.row;
+        self.dropped.iter().filter(is_open).map(|line| line.row.payment.clone()).collect()
+    }
+
+    /// The rows of the next revision. A new row may have the first ID of a dropped one, and then comes later.
+    pub fn changes(&self, recorded: &Recorded<'_>) -> Vec<RunRow> {
+        let withdrawn =
+            self.dropped.iter().map(|it| RunRow { is_withdrawn: true, ..it.row.clone() });
+        let rows = self.lines.iter().map(|line| &line.row);
+        let changed = rows.filter(|&row| recorded.rows.get(&first_id(row)) != Some(row));
+        withdrawn.chain(changed.cloned()).collect()
+    }
+}
+
+/// Fills the empty places of `lines` with those `recorded` rows that have the same mark, paid ones first.
+/// Gives the rest.
+fn pair<M: std::hash::Hash + Eq>(
+    lines: &mut [Option<Line>],
+    recorded: Vec<Line>,
+    mark_of_recorded: impl Fn(&Line) -> Option<M>,
+    mark_of_wanted: impl Fn(usize) -> M,
+) -> Vec<Line> {
+    let mut order = Vec::from_iter(0..recorded.len());
+    order.sort_by_key(|&index| !recorded[index].state.is_paid());
+    let mut by_mark = HashMap::<_, Vec<_>>::new();
+    for index in order.into_iter().rev() {
+        if let Some(mark) = mark_of_recorded(&recorded[index]) {
+            by_mark.entry(mark).or_default().push(index);
+        }
+    }
+    let mut recorded = Vec::from_iter(recorded.into_iter().map(Some));
+    for (place, line) in lines.iter_mut().enumerate().filter(|(_, line)| line.is_none()) {
+        let index = by_mark.get_mut(&mark_of_wanted(place)).and_then(Vec::pop);
+        *line = index.and_then(|index| recorded[index].take());
+    }
+    recorded.into_iter().flatten().collect()
+}

@@ -1,0 +1,162 @@
+//! Reads and writes the ledger's record of a run.
+
+use indexmap::IndexMap;
+use tollgate_ledger::{
+    Key, RUN_PAGE_ROWS, RunEntry, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19,
+    with_encoding,
+};
+use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
+
+use super::{
+    keys,
+    requests::{Requests, invalid, without_effect},
+};
+use crate::{Client, Error};
+
+const PAGES_AT_ONCE: usize = 16;
+
+/// A run, as far as it has been read.
+pub struct Recorded<'a> {
+    requests: Requests<'a>,
+    id: &'a RunId,
+    rows_max: usize,
+    /// It is 0 until the run is first recorded.
+    pub revision: u32,
+    /// By their [first IDs](first_id), the withdrawn ones too.
+    pub rows: IndexMap<TransferId, RunRow>,
+}
+
+/// Rows whose pages are stored, and which take effect once a revision names them.
+pub struct Draft {
+    hash: u64,
+    rows: Vec<RunRow>,
+}
+
+/// What identifies a row from revision to revision.
+pub fn first_id(row: &RunRow) -> TransferId {
+    TransferId { wallet: row.payment.id.wallet, key: row.first_key.clone() }
+}
+
+impl<'a> Recorded<'a> {
+    pub fn new(requests: Requests<'a>, id: &'a RunId, rows_max: usize) -> Self {
+        Self { requests, id, rows_max, revision: 0, rows: IndexMap::new() }
+    }
+
+    /// A server of an earlier release would hang up on a request about a run.
+    pub async fn check_version(&self) -> Result<(), Error> {
+        let client = self.requests.client;
+        let shard = self.id.shard(client.shard_map());
+        let version = self.requests.patiently(|| client.active_version(shard)).await;
+        if version.map_err(without_effect)? >= VERSION_19 {
+            return Ok(());
+        }
+        Err(invalid(
+            "the ledger records runs from version 19. Finish the upgrade with `tollgate upgrade \
+             finalize`, or pay this with the command of the release before"
+                .into(),
+        ))
+    }
+
+    /// Reads the revisions that it lacks. Says whether there were any.
+    pub async fn catch_up(&mut self) -> Result<bool, Error> {
+        let before = self.revision;
+        while let Some(RunRecord::Revision { draft, pages, .. }) =
+            self.read(RunSlot::Revision(self.revision + 1)).await?
+        {
+            if (pages as usize).saturating_sub(1) * RUN_PAGE_ROWS >= self.rows_max {
+                return Err(self.too_large());
+            }
+            let this = &*self;
+            let read = |number| async move {
+                let lost = || invalid(format!("a recovery has left out rows of run {}", this.id));
+                Ok((number, this.read(RunSlot::Page { draft, number }).await?.ok_or_else(lost)?))
+            };
+            let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), 0..pages, read).await?;
+            pages.sort_unstable_by_key(|(number, _)| *number);
+            self.advance(pages.iter().flat_map(|(_, page)| page.rows()).cloned());
+            if self.rows.len() > self.rows_max {
+                return Err(self.too_large());
+            }
+        }
+        Ok(self.revision > before)
+    }
+
+    fn too_large(&self) -> Error {
+        let Self { id, rows_max, .. } = self;
+        invalid(format!("run {id} has over {rows_max} rows, so it needs the command line"))
+    }
+
+    fn advance(&mut self, changes: impl Iterator<Item = RunRow>) {
+        self.rows.extend(changes.map(|row| (first_id(&row), row)));
+        self.revision += 1;
+    }
+
+    /// For each of these rows, another of the owner's runs that has had its like.
+    pub async fn find_repeats(&self, rows: &[RunRow]) -> Result<Vec<Option<Key>>, Error> {
+        let find = |(number, page): (usize, Vec<RunRow>)| async move {
+            let count = page.len();
+            match self.ask(RunAction::FindRepeats(page)).await.map_err(without_effect)? {
+                Reply::Repeats(runs) if runs.len() == count => Ok((number, runs)),
+                _ => Err(Error::wrong_reply()),
+            }
+        };
+        let mut found = self.requests.each(("comparing", PAGES_AT_ONCE), pages(rows), find).await?;
+        found.sort_unstable_by_key(|(number, _)| *number);
+        Ok(found.into_iter().flat_map(|(_, runs)| runs).collect())
+    }
+
+    pub async fn store(&self, rows: Vec<RunRow>) -> Result<Draft, Error> {
+        let hash = u64::from_le_bytes(keys::start_of(with_encoding(&rows, blake3::hash).into()));
+        let write = |(number, rows): (usize, Vec<RunRow>)| {
+            self.ask(RunAction::Write(RunRecord::Page { draft: hash, number: number as u32, rows }))
+        };
+        self.requests.each(("recording", PAGES_AT_ONCE), pages(&rows), write).await?;
+        Ok(Draft { hash, rows })
+    }
+
+    /// Makes a draft the next revision. Gives false if another has come first.
+    pub async fn commit(&mut self, Draft { hash, rows }: Draft) -> Result<bool, Error> {
+        let (number, pages) = (self.revision + 1, rows.len().div_ceil(RUN_PAGE_ROWS) as u32);
+        match self.ask(RunAction::Write(RunRecord::Revision { number, draft: hash, pages })).await {
+            Err(error) if error.refusal() == Some(&Refusal::Conflict) => return Ok(false),
+            result => result?,
+        };
+        self.advance(rows.into_iter());
+        Ok(true)
+    }
+
+    async fn read(&self, slot: RunSlot) -> Result<Option<RunRecord>, Error> {
+        match self.ask(RunAction::Read(slot)).await.map_err(without_effect)? {
+            Reply::RunRecord(record) => Ok(record),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    async fn ask(&self, action: RunAction) -> Result<Reply, Error> {
+        let client = self.requests.client;
+        let shard = self.id.shard(client.shard_map());
+        let request = Request::Run(RunRequest { run: self.id.clone(), action }.into());
+        self.requests.patiently(|| client.insist(shard, request.clone())).await
+    }
+}
+
+fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
+    rows.chunks(RUN_PAGE_ROWS).map(<[_]>::to_vec).enumerate().collect()
+}
+
+impl Client {
+    /// Writes a run's `entries`, in the order of their events, into a cluster whose backup may lack them.
+    ///
+    /// It passes over a page that they have only a part of. It is refused as `Conflict` if the run has gone
+    /// another way, and as `Expired` if its name has.
+    pub async fn recover_run(&self, id: &RunId, entries: Vec<RunEntry>) -> Result<(), Error> {
+        let run = Recorded::new(Requests { client: self, progress: &|_, _, _| () }, id, 0);
+        let records = entries.chunk_by(|_, next| matches!(next, RunEntry::Row(_)));
+        let records = records.filter_map(|it| RunRecord::gather(&mut it.iter().cloned()));
+        let (pages, revisions): (Vec<_>, Vec<_>) =
+            records.partition(|it| matches!(it, RunRecord::Page { .. }));
+        let write = |record| run.ask(RunAction::Recover(record));
+        run.requests.each(("recovering", PAGES_AT_ONCE), pages, write).await?;
+        run.requests.each(("recovering", 1), revisions, write).await.map(drop)
+    }
+}

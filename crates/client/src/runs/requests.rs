@@ -1,0 +1,99 @@
+//! How a run makes its many requests: a window's worth at once, and each again while its failure may pass.
+
+use std::time::Instant;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tokio::task::coop::unconstrained;
+use tollgate_ledger::{Tier, TransferId};
+use tollgate_wire::Refusal;
+
+use super::OnProgress;
+use crate::{Client, Effect, Error, ErrorKind, Outcome};
+
+/// How many requests about rows are under way at once. A connection's share of a leader's budget holds that many.
+pub const ROWS_AT_ONCE: usize = 4_096;
+
+#[derive(Clone, Copy)]
+pub struct Requests<'a> {
+    pub client: &'a Client,
+    pub progress: OnProgress<'a>,
+}
+
+impl<'a> Requests<'a> {
+    /// Does `work` for each of `items`, so many at once, until one fails. Gives the results in no order.
+    pub fn each<'b, T: Send + 'b, R: Send + 'b, F>(
+        self,
+        (label, at_once): (&'static str, usize),
+        items: impl IntoIterator<Item = T>,
+        mut work: impl FnMut(T) -> F + Send + 'b,
+    ) -> BoxFuture<'b, Result<Vec<R>, Error>>
+    where
+        'a: 'b,
+        F: Future<Output = Result<R, Error>> + Send + 'b,
+    {
+        let items = Vec::from_iter(items);
+        let (mut done, count) = (0, items.len());
+        // Tokio's budget would have all the requests polled again after every hundred or so.
+        let results = stream::iter(items).map(move |item| unconstrained(work(item)));
+        let advance = move |result| {
+            done += 1;
+            (self.progress)(label, done, count);
+            result
+        };
+        results.buffer_unordered(at_once).map(advance).try_collect().boxed()
+    }
+
+    /// Makes a request again while it fails for a reason that may pass, for about one more deadline.
+    pub async fn patiently<T, F>(self, ask: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let (mut end, mut effect) = (None, Effect::None);
+        loop {
+            let error = match ask().await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            if error.effect == Effect::Unknown {
+                effect = Effect::Unknown;
+            }
+            let end = *end.get_or_insert_with(|| Instant::now() + self.client.deadline());
+            match error.retry_after().filter(|&pause| Instant::now() + pause < end) {
+                Some(pause) => tokio::time::sleep(pause).await,
+                None => return Err(Error { effect, ..error }),
+            }
+        }
+    }
+
+    /// The committed outcome of an ID, unless it is unused.
+    pub async fn look_up(self, id: &TransferId) -> Result<Option<Outcome>, Error> {
+        match self.patiently(|| self.client.lookup(id.clone(), None, Tier::Fast)).await {
+            Ok(outcome) => Ok(Some(outcome)),
+            Err(error) => match error.refusal() {
+                Some(Refusal::NotFound) => Ok(None),
+                Some(Refusal::Expired) if id.key.date_ms() == 0 => {
+                    Err(refused(Refusal::UndatedKey))
+                }
+                _ => Err(without_effect(error)),
+            },
+        }
+    }
+}
+
+/// Whether the retention has refused a key.
+pub fn is_barred(error: &Error) -> bool {
+    matches!(error.refusal(), Some(Refusal::Expired | Refusal::UndatedKey))
+}
+
+/// A read changes nothing, even if its answer is lost.
+pub fn without_effect(error: Error) -> Error {
+    Error { effect: Effect::None, ..error }
+}
+
+pub fn invalid(flaw: String) -> Error {
+    refused(Refusal::Invalid(flaw))
+}
+
+fn refused(refusal: Refusal) -> Error {
+    Error { kind: ErrorKind::Refused(refusal), effect: Effect::None }
+}

@@ -1,0 +1,275 @@
+//! Runs: the named lists of payments behind payrolls.
+//!
+//! The books keep nothing of a run in memory. It is a series of [records](RunRecord) in the history, which
+//! the archive's index finds, and each is written once. A *revision* lists the rows that differ from the
+//! revision before. Those are first stored as the *pages* of a draft, and take effect together with the
+//! revision that names that draft. So of two writers who start from one revision, only one succeeds.
+//!
+//! The index also leads from a payee, an amount and a reference to the first of the owner's runs that had them.
+//!
+//! With a retention, a run's name is a dated key, and the run is forgotten when that expires, as a transfer is.
+
+use std::fmt;
+
+use serde::Serialize;
+use uuid::Builder;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{
+    Archive, Books, Breach, Fact, Key, Kind, Mark, ShardId, ShardMap, Transfer, TransferId,
+    VERSION_19, WalletId, with_encoding,
+};
+
+/// The most rows in a page.
+pub const RUN_PAGE_ROWS: usize = 64;
+
+/// A run's name, which is unique among its owner's runs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunId {
+    /// The wallet that stands for the firm. Without one, the run is the cluster's own.
+    pub owner: Option<WalletId>,
+    pub name: Key,
+}
+
+/// One payment of a run, as a revision leaves it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunRow {
+    /// The payment, under the only ID that may pay it now.
+    pub payment: Transfer,
+    /// The key of its first attempt. With the payer, that identifies the row in later revisions.
+    pub first_key: Key,
+    /// Which attempt this is, from 1. Each earlier one has failed for good.
+    pub attempt: u32,
+    /// Whether the row has been taken out of the run.
+    pub is_withdrawn: bool,
+}
+
+/// Where a run keeps a record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RunSlot {
+    /// Pages are numbered from 0. A draft is named by a hash of all its rows.
+    Page { draft: u64, number: u32 },
+    /// Revisions are numbered from 1.
+    Revision(u32),
+}
+
+/// What is written to a run in one step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RunRecord {
+    Page { draft: u64, number: u32, rows: Vec<RunRow> },
+    Revision { number: u32, draft: u64, pages: u32 },
+}
+
+/// What one event says of a run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RunEntry {
+    /// A page begins. The next events are its rows.
+    Page {
+        draft: u64,
+        number: u32,
+        rows: u16,
+    },
+    Row(RunRow),
+    Revision {
+        number: u32,
+        draft: u64,
+        pages: u32,
+    },
+}
+
+/// An entry, as the history has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RunFact {
+    pub run: RunId,
+    pub entry: RunEntry,
+    /// What the index finds it by. A row has none if the index has its like already.
+    pub index_id: Option<TransferId>,
+}
+
+impl RunId {
+    /// The shard that keeps it.
+    pub fn shard(&self, map: ShardMap) -> ShardId {
+        self.owner.map_or(0, |owner| map.shard_of(owner))
+    }
+
+    /// What the index finds one of its records by. That expires together with the run's name.
+    pub fn index_id(&self, slot: RunSlot) -> TransferId {
+        self.hashed(self.name.date_ms(), &(&self.name, slot))
+    }
+
+    /// What the index finds a payment like this by, in any of the owner's runs.
+    fn index_id_of_like(&self, payment: &Transfer, date_ms: u64) -> TransferId {
+        let reference = payment.reference().map(|it| it.as_str());
+        self.hashed(date_ms, &("", payment.payee(), payment.amount, reference))
+    }
+
+    /// These IDs are stored, so this function never changes.
+    fn hashed(&self, date_ms: u64, what: &impl Serialize) -> TransferId {
+        let hash = with_encoding(what, xxh3_128).to_le_bytes();
+        let uuid = match date_ms {
+            0 => Builder::from_custom_bytes(hash),
+            _ => {
+                Builder::from_unix_timestamp_millis(date_ms, hash.first_chunk().expect("it has 16"))
+            }
+        };
+        // The mark tells the cluster's own runs from that wallet's.
+        let wallet = self.owner.or(WalletId::new(1)).expect("1 is a wallet");
+        TransferId { wallet, key: uuid.into_uuid().into() }
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark::Run(self.owner.is_some())
+    }
+}
+
+impl fmt::Display for RunId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.owner {
+            Some(owner) => write!(f, "{} of wallet {owner}", self.name),
+            None => self.name.fmt(f),
+        }
+    }
+}
+
+impl RunRow {
+    /// What makes it no row of a run.
+    pub fn flaw(&self) -> Option<&'static str> {
+        let Transfer { id, kind, amount, .. } = &self.payment;
+        let plain = Transfer::new(id.clone(), *kind, *amount)
+            .with_reference(self.payment.reference().cloned());
+        if !matches!(kind, Kind::Payment(_)) || plain != self.payment {
+            return Some("a run has only plain payments");
+        }
+        self.payment.flaw()
+    }
+}
+
+impl RunRecord {
+    pub fn slot(&self) -> RunSlot {
+        match *self {
+            Self::Page { draft, number, .. } => RunSlot::Page { draft, number },
+            Self::Revision { number, .. } => RunSlot::Revision(number),
+        }
+    }
+
+    pub fn rows(&self) -> &[RunRow] {
+        if let Self::Page { rows, .. } = self { rows } else { &[] }
+    }
+
+    /// Puts the next record together from `entries`. Gives none unless they begin with a whole one.
+    pub fn gather(entries: &mut impl Iterator<Item = RunEntry>) -> Option<Self> {
+        match entries.next()? {
+            RunEntry::Page { draft, number, rows } => {
+                let row = |_| if let RunEntry::Row(it) = entries.next()? { Some(it) } else { None };
+                Some(Self::Page { draft, number, rows: (0..rows).map(row).collect::<Option<_>>()? })
+            }
+            RunEntry::Revision { number, draft, pages } => {
+                Some(Self::Revision { number, draft, pages })
+            }
+            RunEntry::Row(_) => None,
+        }
+    }
+}
+
+impl Books {
+    /// Whether the retention may have taken this record, so that its absence proves nothing.
+    pub fn may_have_forgotten_run(&self, run: &RunId, slot: RunSlot) -> bool {
+        self.horizon().forgotten() > 0 && self.horizon().bars(&run.index_id(slot))
+    }
+
+    /// The record in a slot, if one has been written there.
+    pub fn run_record(
+        &self,
+        run: &RunId,
+        slot: RunSlot,
+        archive: &dyn Archive,
+    ) -> Option<RunRecord> {
+        let first = self.find(run.mark(), &run.index_id(slot), archive)?;
+        let mut facts = read_facts(first, 1 + RUN_PAGE_ROWS, archive).map(|it| it.entry);
+        Some(RunRecord::gather(&mut facts).expect("the index leads to a whole record"))
+    }
+
+    /// Another of the owner's runs that has had a row with this payee, amount and reference.
+    pub fn other_run_with(
+        &self,
+        run: &RunId,
+        payment: &Transfer,
+        archive: &dyn Archive,
+    ) -> Option<Key> {
+        let (horizon, half_step) = (self.horizon(), self.likeness_step_ms().map(|it| it / 2));
+        // Half steps still find what was filed just before the step doubled.
+        let dates = half_step.into_iter().flat_map(|step| {
+            (horizon.at_ms().div_ceil(step)..=self.clock_ms() / step).map(move |it| it * step)
+        });
+        dates.rev().chain([0]).find_map(|date_ms| {
+            let number = self.find(run.mark(), &run.index_id_of_like(payment, date_ms), archive)?;
+            Some(read_facts(number, 1, archive).next()?.run.name).filter(|it| *it != run.name)
+        })
+    }
+
+    /// With a retention the index takes only dated IDs, and a reader must be able to guess the date. So rows
+    /// are filed under the time rounded down to this step, which is at most half of the retention.
+    fn likeness_step_ms(&self) -> Option<u64> {
+        let at_ms = Some(self.horizon().at_ms()).filter(|&it| it > 0)?;
+        Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(2).ilog2())
+    }
+
+    /// The facts that write a `record` into its empty slot. A row is indexed unless its like is, or `claim`
+    /// says that another fact is about to take that ID.
+    pub fn run_facts(
+        &self,
+        run: &RunId,
+        record: &RunRecord,
+        archive: &dyn Archive,
+        mut claim: impl FnMut(&TransferId) -> bool,
+    ) -> Vec<RunFact> {
+        let fact = |entry, index_id| RunFact { run: run.clone(), entry, index_id };
+        let head = match *record {
+            RunRecord::Page { draft, number, ref rows } => {
+                RunEntry::Page { draft, number, rows: rows.len() as u16 }
+            }
+            RunRecord::Revision { number, draft, pages } => {
+                RunEntry::Revision { number, draft, pages }
+            }
+        };
+        let date_ms = self.likeness_step_ms().map_or(0, |step| self.clock_ms() / step * step);
+        let rows = record.rows().iter().map(|row| {
+            let id = run.index_id_of_like(&row.payment, date_ms);
+            let is_first = !row.is_withdrawn
+                && date_ms >= self.horizon().at_ms()
+                && self.find(run.mark(), &id, archive).is_none()
+                && claim(&id);
+            fact(RunEntry::Row(row.clone()), is_first.then_some(id))
+        });
+        [fact(head, Some(run.index_id(record.slot())))].into_iter().chain(rows).collect()
+    }
+
+    /// The leader has checked that the slot is empty. Old books could not repeat that check on an archive
+    /// that has since forgotten more, and a run moves no money, so the books take its word.
+    pub(crate) fn record_run(
+        &mut self,
+        facts: &[RunFact],
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        if self.version() < VERSION_19 {
+            return Err(Breach("a run before version 19"));
+        }
+        for fact in facts {
+            fact.index_id.iter().for_each(|id| self.note_decided(id));
+            self.emit(Fact::Run(fact.clone().into()), archive);
+        }
+        Ok(())
+    }
+}
+
+/// The facts of runs from event number `first` on, read so many at a time.
+fn read_facts(first: u64, at_once: usize, archive: &dyn Archive) -> impl Iterator<Item = RunFact> {
+    let mut next = first;
+    let read = move || {
+        let events = archive.read(next, at_once);
+        next += events.len() as u64;
+        (!events.is_empty()).then_some(events)
+    };
+    let events = std::iter::from_fn(read).flatten();
+    events.map_while(|event| if let Fact::Run(fact) = event.fact { Some(*fact) } else { None })
+}

@@ -1,0 +1,121 @@
+//! Requests about runs. Each is served after a read index, and a write then waits here for its commit.
+//!
+//! The leader only keeps each slot from being written twice. Whoever drives the run decides what goes in it.
+
+use std::collections::VecDeque;
+
+use foldhash::HashSet;
+use tollgate_ledger::{
+    Books, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TransferId,
+};
+use tollgate_wire::{Refusal, Reply, RunAction, RunRequest};
+
+use crate::{
+    Caller, Context,
+    budgets::Permit,
+    commons::Commons,
+    scheduler::{Cost, ITEM_COST, LOOKUP_COST},
+    transfers::Transfers,
+};
+
+#[derive(Default)]
+pub(crate) struct Runs {
+    /// One for each uncommitted record, in log order.
+    writers: VecDeque<Permit>,
+    /// What the index will find those records and their rows by.
+    claimed: HashSet<TransferId>,
+}
+
+impl Runs {
+    /// Gives the answer, unless a write has been proposed.
+    pub fn serve(
+        &mut self,
+        cx: &Context,
+        (commons, transfers): (&mut Commons, &Transfers),
+        permit: Permit,
+        request: RunRequest,
+        cost: &mut Cost,
+    ) -> Result<Option<Reply>, Refusal> {
+        check(cx.books, &request)?;
+        *cost += LOOKUP_COST * (1 + request.rows().len());
+        let RunRequest { run, action } = request;
+        let record = match action {
+            RunAction::Read(slot) => {
+                let record = read(cx, &run, slot)?;
+                let rows = record.as_ref().map_or(&[][..], RunRecord::rows);
+                *cost += ITEM_COST * rows.len();
+                check_payers(cx.books, permit.caller, rows)?;
+                return Ok(Some(Reply::RunRecord(record)));
+            }
+            RunAction::FindRepeats(rows) => {
+                let other = |row: &RunRow| cx.books.other_run_with(&run, &row.payment, cx.archive);
+                return Ok(Some(Reply::Repeats(rows.iter().map(other).collect())));
+            }
+            RunAction::Write(record) | RunAction::Recover(record) => record,
+        };
+        if let Some(written) = read(cx, &run, record.slot())? {
+            return if written == record { Ok(Some(Reply::Done)) } else { Err(Refusal::Conflict) };
+        }
+        if let RunSlot::Revision(number) = record.slot()
+            && number != 1
+            && read(cx, &run, RunSlot::Revision(number.wrapping_sub(1)))?.is_none()
+        {
+            return Err(Refusal::Invalid(format!("run {run} lacks the revision before {number}")));
+        }
+        let id = run.index_id(record.slot());
+        transfers.key_rules().check_new(cx.books, cx.archive, &id)?;
+        transfers.check_load(cx, commons)?;
+        if !self.claimed.insert(id) {
+            return Err(Refusal::Undecided);
+        }
+        let facts =
+            cx.books.run_facts(&run, &record, cx.archive, |id| self.claimed.insert(id.clone()));
+        commons.act_for(cx.now, permit.caller);
+        commons.proposer.push_urgent(Op::Run(facts));
+        self.writers.push_back(permit);
+        Ok(None)
+    }
+
+    /// The oldest record that was proposed has committed.
+    pub fn applied(&mut self, cx: &mut Context, facts: &[RunFact]) {
+        facts.iter().flat_map(|it| &it.index_id).for_each(|id| _ = self.claimed.remove(id));
+        let permit = self.writers.pop_front().expect("it was asked for");
+        cx.answer(permit.caller, Ok(Reply::Done));
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.writers.into_iter().map(|permit| permit.caller)
+    }
+}
+
+fn check(books: &Books, request: &RunRequest) -> Result<(), Refusal> {
+    let is_recovery = matches!(request.action, RunAction::Recover(_));
+    let flaw = if request.run.shard(books.shard_map()) != books.shard() {
+        Some("that run is on another shard; check the cluster file")
+    } else if books.is_recovering() && !is_recovery {
+        Some(
+            "the cluster is recovering from a restore, and may lack a run's latest revision; \
+             pay it once the recovery has ended",
+        )
+    } else if request.rows().len() > RUN_PAGE_ROWS {
+        Some("that is more rows than a page has")
+    } else {
+        request.rows().iter().find_map(RunRow::flaw)
+    };
+    flaw.map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))
+}
+
+fn read(cx: &Context, run: &RunId, slot: RunSlot) -> Result<Option<RunRecord>, Refusal> {
+    if cx.books.may_have_forgotten_run(run, slot) {
+        return Err(if run.name.date_ms() == 0 { Refusal::UndatedKey } else { Refusal::Expired });
+    }
+    Ok(cx.books.run_record(run, slot, cx.archive))
+}
+
+/// A request names only the owner, so the payers in its answer are checked here. The refusal names none.
+fn check_payers(books: &Books, caller: Caller, rows: &[RunRow]) -> Result<(), Refusal> {
+    let limits = books.grant_of(caller.token).and_then(|it| books.token_limits().get(&it.token));
+    let Some(ranges) = limits.and_then(|it| it.read_wallets.as_ref()) else { return Ok(()) };
+    let may_read = |row: &RunRow| ranges.iter().any(|it| it.contains(row.payment.id.wallet));
+    if rows.iter().all(may_read) { Ok(()) } else { Err(Refusal::OutOfRange(None)) }
+}
