@@ -120,7 +120,10 @@ def test_a_saved_payroll_is_finished_and_pays_no_row_twice(name, tmp_path):
         cluster.run("upgrade", "finalize")
         with cluster.connect() as gateway:
             for payroll in record.payrolls * 2:
-                cluster.run(*payroll["arguments"])
+                # Rows with their own keys needed no name then.
+                is_named = any(it.startswith("--key=") for it in payroll["arguments"])
+                name = [] if is_named else [f"--key=payroll-{payroll['payer']}"]
+                cluster.run(*payroll["arguments"], *name)
                 payer = gateway.get(f"/v1/wallets/{payroll['payer']}").json()
                 assert (FUNDS - payer["final"], payer["held"]) == (payroll["total"], 0), payroll
 

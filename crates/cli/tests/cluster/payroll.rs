@@ -3,17 +3,15 @@
 mod corrections;
 mod holds;
 mod malformed;
-mod moves;
 mod reruns;
 
 use std::fs;
 
-use futures::{StreamExt, stream};
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tollgate_client::new_key;
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::WalletId;
 
 use crate::harness::{Daemon, Dev, patiently, until};
 
@@ -39,29 +37,6 @@ fn wallets(count: u64) -> impl Iterator<Item = WalletId> {
 async fn finals(dev: &Dev, count: u64) -> Vec<u64> {
     let balances = dev.client.balances(wallets(count)).await.unwrap();
     balances.into_iter().map(|it| it.map_or(0, |it| it.r#final.0)).collect()
-}
-
-/// Gives the payer more events than a survey always reads.
-async fn bury_history(dev: &Dev, payer: u64, payee: u64) {
-    let [payer, payee] = [payer, payee].map(|it| WalletId::new(it).unwrap());
-    let pay = async || {
-        let payment = Transfer::new(
-            TransferId { wallet: payer, key: new_key() },
-            Kind::Payment(payee),
-            Amount(1),
-        );
-        until(
-            async || {
-                dev.client
-                    .submit_for_acknowledgment(payment.clone(), Tier::Fast, false, Vec::new())
-                    .await
-            },
-            Result::is_ok,
-        )
-        .await
-        .unwrap();
-    };
-    stream::iter(0..255_000).for_each_concurrent(1_024, |_| pay()).await;
 }
 
 /// With a mark, other line ends, semicolons and quotes, and with the rows in reverse.
@@ -106,16 +81,19 @@ async fn a_payroll_pays_nobody_until_all_is_well_and_then_each_row_once() {
         .says(0, &format!("row 2  completed  {firm}:jan.to900002  200 to 900002"));
     pay(&resaved(STAFF), "--key jan").await.says(0, "nobody was paid now");
     let longer = format!("{STAFF}Cy,900003,7,\n");
-    pay(&longer.replace("200", "201"), "--key jan").await.says(3, "its key has paid 200");
-    pay(&longer.replace("Ann,900001,5,bonus\n", ""), "--key jan")
-        .await
-        .says(3, "could pay one twice");
+    pay(&longer, "--key jan").await.says(3, "row 4  conflict").says(3, "add --amend");
+    for changed in [longer.replace("200", "201"), longer.replace("Ann,900001,5,bonus\n", "")] {
+        pay(&changed, "--key jan --amend")
+            .await
+            .says(3, "a paid row cannot be changed or left out");
+    }
     assert_eq!(finals(&dev, 3).await, [105, 200, 0]);
 
-    let report = pay(&longer, "--key jan --json").await.says(0, "paid now: 1 row").stdout.clone();
+    let report =
+        pay(&longer, "--key jan --amend --json").await.says(0, "paid now: 1 row").stdout.clone();
     let rows = report.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     assert_eq!(Vec::from_iter(rows.map(|row| row["earlier"].clone())), [true, true, true, false]);
-    pay(STAFF, "--key feb").await.says(0, "paid now: 3 rows");
+    pay(STAFF, "--key feb --again").await.says(0, "paid now: 3 rows");
     assert_eq!(finals(&dev, 3).await, [210, 400, 7]);
     assert_eq!(dev.balance(firm).await.held.0, 0);
 }
@@ -127,11 +105,10 @@ async fn rows_may_have_their_own_keys_and_payers_who_pay_all_or_none() {
     dev.client.open(wallets(2)).await.unwrap();
     let text =
         format!("key,from,to,amount\na,{rich},900001,5\nb,{rich},900001,5\na,{poor},900002,2\n");
-    let pay = async |text: &str| dev.run(&file.pay(text, "")).await;
+    let pay = async |text: &str| dev.run(&file.pay(text, "--key jan")).await;
     pay(&text).await.says(3, "insufficient_funds");
     pay(&text.replace("\nb,", "\na,")).await.says(1, "rows 1 and 2");
-    pay(&text.replace("\nb,", "\n007,")).await.says(1, "a spreadsheet may rewrite");
-    dev.run(&file.pay(&text, "--key jan")).await.says(1, "either --key or a `key` column");
+    dev.run(&file.pay(&text, "")).await.says(1, "name this payroll");
     assert_eq!((finals(&dev, 2).await, dev.balance(rich).await.held.0), (vec![0, 0], 0));
 
     dev.run(&format!("transfer --from {rich} --to 900001 --amount 5 --key b")).await.says(0, "");
@@ -222,7 +199,6 @@ async fn a_row_of_totals_is_not_paid_though_it_names_a_wallet() {
     }
 }
 
-/// So many rows are looked for in the payer's history.
 #[tokio::test]
 async fn a_large_payroll_tells_paid_rows_from_changed_and_new_ones() {
     let dev = Dev::start(2, 1).await;
@@ -233,7 +209,7 @@ async fn a_large_payroll_tells_paid_rows_from_changed_and_new_ones() {
     let pay = async |text: &str| dev.run(&file.pay(text, &flags)).await;
     pay(&text).await.says(0, "paid now: 1000 rows");
     pay(&text.replace("900500,2", "900500,3")).await.says(3, "row 500  conflict");
-    pay(&format!("{text}901001,2\n"))
+    dev.run(&file.pay(&format!("{text}901001,2\n"), &format!("{flags} --amend")))
         .await
         .says(0, "paid now: 1 row of 2 in all; paid earlier: 1000 rows");
     assert_eq!(finals(&dev, 1_001).await, [2; 1_001]);

@@ -20,6 +20,7 @@ async fn examples(http: &Http) -> Vec<Example> {
         "/v1/transfers/batch" => json!({"transfers": [payment]}),
         "/v1/issues" => json!({"key": "k", "to": 1, "amount": 5}),
         "/v1/redemptions" | "/v1/holds" => json!({"key": "k", "from": 1, "amount": 5}),
+        "/v1/runs" => json!({"name": "k", "rows": [{"from": 1, "to": 2, "amount": 5}]}),
         "/v1/wallets" => json!({"id": 3}),
         "/v1/wallets/{id}" => json!({"frozen": true}),
         "/v1/faults" => json!({"action": "heal", "shard": 0}),

@@ -46,7 +46,7 @@ async fn sound_files_that_resemble_those_are_paid() {
         "to;amount;reference\n11;900;May\n12;1;200\n",
     ];
     for (number, text) in files.into_iter().enumerate() {
-        let flags = format!("--from 90 --key month-{number}");
+        let flags = format!("--from 90 --key month-{number} --again");
         dev.run(&file.pay(text, &flags)).await.says(0, "paid now");
     }
 }
