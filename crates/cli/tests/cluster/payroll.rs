@@ -4,6 +4,7 @@ mod corrections;
 mod holds;
 mod malformed;
 mod reruns;
+mod runs;
 
 use std::fs;
 

@@ -30,7 +30,11 @@ async fn examples(http: &Http) -> Vec<Example> {
     for (path, item) in http.get("/openapi.json").await.ok()["paths"].as_object().unwrap() {
         let id = if path.starts_with("/v1/wallets") { "2" } else { "1:opening" };
         examples.extend(item.as_object().unwrap().iter().map(|(method, operation)| Example {
-            line: format!("{} {}", method.to_uppercase(), path.replace("{id}", id)),
+            line: format!(
+                "{} {}",
+                method.to_uppercase(),
+                path.replace("{id}", id).replace("{name}", "k")
+            ),
             body: operation.get("requestBody").map(|_| body(path)),
         }));
     }

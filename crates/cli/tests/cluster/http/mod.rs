@@ -19,6 +19,7 @@ mod references;
 mod refunds;
 mod retention;
 mod reverts;
+mod runs;
 mod survey;
 mod threads;
 mod transfers;

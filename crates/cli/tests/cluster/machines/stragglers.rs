@@ -155,3 +155,14 @@ async fn a_move_spreads_no_edit_that_a_start_would_ignore() {
     site.run(&format!("move 0.1 --to {home}")).await.says(0, "Done");
     assert!(!site.run("set").await.says(0, "holds_max").stdout.contains("holds_max = 7 "));
 }
+
+#[tokio::test]
+async fn a_payroll_waits_for_finalizing_and_says_so() {
+    let site = Site::before_an_upgrade(ALL).await;
+    site.run("wallet open 1 2").await.says(0, "");
+    site.run("issue --to 1 --amount 9 --key funds").await.says(0, "");
+    fs::write(site.scratch.path().join("p.csv"), "to,amount\n2,5\n").unwrap();
+    site.run("transfer --csv p.csv --from 1 --key jan").await.says(1, "tollgate upgrade finalize");
+    site.run("upgrade finalize").await.says(0, "on every shard");
+    site.run("transfer --csv p.csv --from 1 --key jan").await.says(0, "paid now: 1 row");
+}

@@ -1,0 +1,83 @@
+//! Runs over HTTP.
+
+use super::*;
+
+async fn firm() -> (Dev, Http) {
+    let dev = Dev::start(2, 1).await;
+    let http = Http::new(&dev);
+    http.post("/v1/wallets", json!({"ids": [1, 2, 3, 4]})).await.ok();
+    http.post("/v1/issues", json!({"key": "funds", "to": 1, "amount": 100})).await.ok();
+    (dev, http)
+}
+
+fn run(rows: &[(u64, u64)], mut more: Value) -> Value {
+    let rows = rows.iter().map(|(to, amount)| json!({"from": 1, "to": to, "amount": amount}));
+    let fields = more.as_object_mut().unwrap();
+    fields.entry("name").or_insert("jan".into());
+    fields.extend([("owner".into(), 1.into()), ("rows".into(), rows.collect())]);
+    more
+}
+
+#[tokio::test]
+async fn a_run_is_checked_paid_read_and_amended_by_its_revision() {
+    let (_dev, http) = firm().await;
+    let pay = async |rows, more| http.post("/v1/runs", run(rows, more)).await;
+    let (first, longer) = (&[(2, 10), (3, 20)][..], &[(2, 10), (3, 20), (4, 5)][..]);
+    has(
+        &pay(first, json!({"dry_run": true})).await.ok(),
+        json!({"status": "ready", "revision": 0}),
+    );
+    has(&pay(&[(2, 101)], json!({})).await.ok(), json!({"status": "declined", "revision": 0}));
+    http.get("/v1/runs/jan?owner=1").await.problem(404, "not_found");
+
+    for earlier in [false, true] {
+        let paid = pay(first, json!({"count": 2, "total": 30})).await.ok();
+        has(&paid, json!({"status": "completed", "revision": 1, "missing": []}));
+        has(
+            &paid["rows"][1],
+            json!({"id": "1:jan.to3", "status": "completed", "earlier": earlier}),
+        );
+    }
+    let conflict = pay(longer, json!({})).await.problem(409, "conflict");
+    has(&conflict["run"], json!({"status": "conflict", "revision": 1}));
+    has(&conflict["run"]["rows"][2], json!({"status": "conflict", "to": 4}));
+    pay(longer, json!({"amend": 2})).await.problem(409, "conflict");
+    for _ in 0..2 {
+        has(
+            &pay(longer, json!({"amend": 1})).await.ok(),
+            json!({"status": "completed", "revision": 2}),
+        );
+    }
+    let conflict = pay(first, json!({"amend": 2})).await.problem(409, "conflict");
+    has(&conflict["run"]["missing"][0], json!({"id": "1:jan.to4", "status": "completed"}));
+    let repeat = pay(first, json!({"name": "Jan"})).await.problem(409, "conflict");
+    has(&repeat["run"]["rows"][0], json!({"status": "repeat"}));
+
+    let read = http.get("/v1/runs/jan?owner=1").await.ok();
+    assert_eq!((&read["status"], read["rows"].as_array().unwrap().len()), (&"completed".into(), 3));
+    http.get("/v1/runs/jan").await.problem(404, "not_found");
+    has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 65, "held": 0}));
+}
+
+#[tokio::test]
+async fn a_run_with_a_flaw_pays_nobody() {
+    let (_dev, http) = firm().await;
+    let mixed =
+        json!([{"from": 1, "to": 2, "amount": 1, "key": "a"}, {"from": 1, "to": 3, "amount": 1}]);
+    for body in [
+        run(&[], json!({})),
+        run(&[(2, 1), (1, 1)], json!({})),
+        run(&[(2, u64::MAX), (3, 1)], json!({})),
+        run(&[(2, 1)], json!({"total": 2})),
+        run(&[(2, 1)], json!({"total": -1})),
+        run(&[(2, 1)], json!({"count": 2})),
+        run(&[(2, 1)], json!({"tier": "instant"})),
+        run(&[(2, 1)], json!({"hold_for_ms": 0})),
+        json!({"name": "jan", "rows": mixed}),
+        json!({"name": "jan", "rows": [[1, 2, 3]]}),
+    ] {
+        let problem = http.post("/v1/runs", body).await.problem(422, "invalid_input");
+        has(&problem, json!({"effect": "none"}));
+    }
+    has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 100, "held": 0}));
+}
