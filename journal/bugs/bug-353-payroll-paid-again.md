@@ -62,3 +62,7 @@ A run now [parks every stalled hold that could pay its rows](../payroll.md#whose
 The tests are in `payroll::moves`, with real paused runs, and `even_if_the_file_had_no_other_payer`.
 
 That has three costs. Files with a `key` column and several payers take turns at a shared one: eight at once took 2 to 3 s instead of under 1. A stalled one delays the next by about 3 s, once, and under version 17 stops it. A busy payer's history is read back to its oldest active hold.
+
+## Since version 19
+
+The ledger records each payroll as a [run](../runs.md), and the mechanisms above are gone.

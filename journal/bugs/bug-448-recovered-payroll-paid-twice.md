@@ -21,3 +21,7 @@ The tests are `a_later_payer_is_found_after_a_recovery_although_the_others_had_n
 That search at first ended after 250,000 of a payee's events, and missed an older payment. It now goes back to an hour before the payroll's first hold, however long a busy payee makes that. The test is `even_if_the_payee_has_done_much_since`.
 
 **Open.** That attempt fails if the token cannot read the payee, or if the payee was corrected too. Nothing that the run reads then differs from a payroll that has simply gained a row. A hold of 0 would record the ring for an empty payer, but changes the ledger's rules and does not help under a retention, so we did not build it. `even_by_a_token_that_cannot_read_the_payee` and `even_if_the_payee_is_corrected_too` are expected to fail.
+
+## Since version 19
+
+The ledger records each payroll as a [run](../runs.md), and the mechanisms above are gone.

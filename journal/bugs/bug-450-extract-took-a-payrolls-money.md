@@ -39,3 +39,7 @@ An independent tester of `5b99faff` (a model) found these. That commit caused th
 **A kill between the void and the next hold leaves the money free.** Version 17 has no op that ends one hold and grants another, and its rules are released. A paused run can pay for as long as its hold stands, so sharing that hold [pays moved rows twice](bug-468-payroll-paused-between-holds.md). Holding before the void needs the money twice, which a payer with just enough does not have. The only other way is to refuse every such correction, which `288e0d4b` pays. `until_finalizing_a_killed_correction_leaves_the_money_held` is expected to fail.
 
 **What a file with a `key` column leaves of a hold of `288e0d4b` stays held.** An independent tester of the clients (a model) found this by lowering an unpaid amount. That hold records only its sum. So a lowered amount and an extract give the same file and the same ledger, and the second must release nothing. `4d6c4269` released it. We keep it, since the command names the hold and a void frees it. `a_lowered_amount_is_released_from_a_hold_that_records_no_rows` is expected to fail.
+
+## Since version 19
+
+The ledger records each payroll as a [run](../runs.md), and the mechanisms above are gone.

@@ -9,3 +9,7 @@
 **Open.** No fix was built, for want of time. A run could follow the ring of a payroll with the other kind of key, and compare payees and amounts at those payers. But nothing in the ledger tells this file from a new payroll in which wallet 10 owes that payee the same sum, so that one would be refused too. And wallet 11's payment would stay its latest to that payee, so the refusal would return every month. To stop a paused run, its holds would have to be rivals at payers without due rows, which was [bug 459](bug-459-sound-payrolls-refused.md).
 
 **Test.** `a_row_whose_payer_and_kind_of_key_both_change_pays_once` is expected to fail.
+
+## Since version 19
+
+The ledger records each payroll as a [run](../runs.md), and the mechanisms above are gone.

@@ -31,12 +31,9 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
-| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_row_whose_payer_and_amount_are_both_corrected_pays_once`, `a_file_whose_payers_are_all_corrected_pays_once` |
+| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_once` |
 | [Only the leader checks that a capture came in time](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
 | [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup`, `even_below_version_18` |
-| [A payroll loses track of a later payer](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 448](bug-448-recovered-payroll-paid-twice.md) | `even_by_a_token_that_cannot_read_the_payee`, `even_if_the_payee_is_corrected_too` |
-| [A payroll's money under version 17](../../docs/known-issues.md#open-bugs-that-break-promises) | no fix, [bug 450](bug-450-extract-took-a-payrolls-money.md) | `until_finalizing_a_killed_correction_leaves_the_money_held`, `a_lowered_amount_is_released_from_a_hold_that_records_no_rows` |
-| [A row changes its payer and its kind of key](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 467](bug-467-new-payer-and-kind-of-key.md) | `a_row_whose_payer_and_kind_of_key_both_change_pays_once` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |

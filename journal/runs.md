@@ -1,0 +1,35 @@
+# The ledger records a payroll as a run
+
+## The problem
+
+Nothing recorded a payroll, so the command reconstructed it from the payers' and payees' histories, and from labels in its holds' references. After several rounds of patches that took 3,234 lines, and still paid twice after a change of payer ([353](bugs/bug-353-payroll-paid-again.md)), of the kind of key ([467](bugs/bug-467-new-payer-and-kind-of-key.md)) or of the name, and after a recovery ([448](bugs/bug-448-recovered-payroll-paid-twice.md)). Two of its tests showed the ledger the very same requests and wanted opposite answers, so no further guess could have been right.
+
+## The design
+
+A run is an owner and a name. It is a series of write-once records in the history of the owner's shard, found by the archive's index. So it is replicated, copied, backed up and forgotten as transfers are, and the books have no new section.
+
+- A revision lists the rows that have changed, each with its transfer ID. Its rows are first stored in pages under their hash, and one small record commits them. That record's number is the compare-and-swap.
+- A row is sent only under a recorded ID. An amendment cancels the IDs that it drops before it commits. Holds therefore decide nothing about paying twice, and labels, rings, rivals and parking are gone.
+- Each row is also indexed by its payee, amount and reference, which is how a retyped name is noticed.
+- One driver, in the Rust client, serves the command and the gateway. Python and TypeScript only send the request again.
+
+## What was considered
+
+| Option | Why not |
+|---|---|
+| A table of runs in the books | Memory grows with finished runs, or a run is forgotten by a bound that no user can see. |
+| A digest of the whole file, for retyped names | A retyped name with one corrected row would pay all the others again. |
+| Asking for `--again` only if most rows repeat | A threshold is a guess, and the rows below it are paid twice. The price of "any row" is that monthly files without references always need the flag. |
+| Names that ignore letter case | It covers one way to retype a name, which the rows' index covers anyway. |
+| A name derived from a `key` column | A correction changes the keys, so it would change the name. |
+| Letting the books skip a record whose slot is taken | Old books that replay against an archive which has since forgotten more would decide differently. The leader checks, and the op is unconditional. |
+| One shared hold for all callers | Simpler, but two callers would both report every row as paid by them. Each takes over the hold instead, and waits while another's is moving. |
+| Keeping the old code until version 19 is finalized | It would keep every bug. The command refuses, and the old release's command still works. |
+
+## The retention
+
+The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries each half step, at most nine. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice.
+
+## What is left
+
+A payroll of an earlier release has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers cannot be told from a new payroll.
