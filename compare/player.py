@@ -129,7 +129,9 @@ def command(binary: str, op: str, call: Result) -> list[Result]:
                 rows.writeheader()
                 rows.writerows(call["transfers"])
                 file.flush()
-                return lines("transfer", "--csv", file.name, "--key", call["transfers"][0]["key"], "--again")
+                return lines(
+                    "transfer", "--csv", file.name, "--key", call["transfers"][0]["key"], "--again"
+                )
         case "export":
             with tempfile.TemporaryDirectory() as dir:
                 lines("export", dir)

@@ -66,6 +66,34 @@ export function isTerminal({ status }: Outcome): boolean {
   return status !== "tentative" && status !== "debited";
 }
 
+const rowOutcome = z.object({
+  /** The ID of its latest attempt. */
+  id: text,
+  from: exact,
+  to: exact,
+  amount: exact,
+  reference: text.optional(),
+  /** A transfer's status, or `unpaid`, `unknown`, `conflict` or `repeat`. */
+  status: text,
+  reason: text.nullable(),
+  /** Whether it was paid before the request that gave this answer. */
+  earlier: z.boolean(),
+});
+export type RowOutcome = z.infer<typeof rowOutcome>;
+
+export const run = z.object({
+  name: text,
+  owner: exact.nullable(),
+  /** What an amendment must name. It is 0 if the run is not recorded. */
+  revision: count,
+  status: z.enum(["completed", "ready", "incomplete", "declined", "conflict"]),
+  detail: text.nullable(),
+  rows: z.array(rowOutcome),
+  /** The recorded rows that the request lacks. */
+  missing: z.array(rowOutcome),
+});
+export type Run = z.infer<typeof run>;
+
 export const problem = z.object({
   status: count,
   code: text,
@@ -75,6 +103,7 @@ export const problem = z.object({
   cap: text.nullish(),
   shard: count.nullish(),
   existing: outcome.nullish(),
+  run: run.nullish(),
   close_version: count.nullish(),
 });
 export type Problem = z.infer<typeof problem>;

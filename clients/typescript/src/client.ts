@@ -11,6 +11,7 @@ import type {
   Outcome,
   PastBalance,
   Readiness,
+  Run,
   StreamEvent,
   Tier,
   TransferEvent,
@@ -34,6 +35,7 @@ import {
   type Whole,
 } from "./requests.js";
 import { type Call, Router } from "./router.js";
+import * as runs from "./runs.js";
 
 const OPEN_CHUNK = 100_000;
 /** A gateway takes 1,000. These fit in the 8 KiB that proxies commonly allow a URL. */
@@ -347,6 +349,22 @@ export class Client {
     const read = aboutHold(id);
     const matches = (hold: Hold): boolean => hold.id === id && hold.status !== "active";
     return this.#call({ ...read, method: "POST", path: `${read.path}/void`, matches }, options);
+  }
+
+  /**
+   * Pays the unpaid rows of a named run, such as a payroll. Check that it is `completed`. After an
+   * error, call it again: no row is paid twice. The `run` of a `conflict` says what differs.
+   */
+  async payRun(run: runs.RunRequest, options?: CallOptions): Promise<Run> {
+    return this.#call(runs.paying(run), options);
+  }
+
+  /** What has become of each row of a run. */
+  run(name: string, options: CallOptions & { owner?: Whole | undefined } = {}): Promise<Run> {
+    return aboutAnEarlierCall(() => {
+      const deadline = this.#deadline(options, runs.runOptions);
+      return this.#router.call(runs.reading(name, options.owner?.toString()), deadline);
+    });
   }
 
   /**

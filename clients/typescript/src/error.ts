@@ -1,4 +1,4 @@
-import type { Outcome, Problem } from "./answers.js";
+import type { Outcome, Problem, Run } from "./answers.js";
 
 type Effect = "none" | "unknown";
 type Fields = Omit<Problem, "status"> & { status?: number | null };
@@ -21,6 +21,8 @@ export class TollgateError extends Error {
   readonly shard: number | null;
   /** With `conflict`: the transfer that has the key, if the token may read it. */
   readonly existing: Outcome | null;
+  /** With the `conflict` of a run: its rows, which say what differs. */
+  readonly run: Run | null;
   /** With the `conflict` of a closing: the number to send with it. */
   readonly close_version: number | null;
 
@@ -34,6 +36,7 @@ export class TollgateError extends Error {
     this.cap = fields.cap ?? null;
     this.shard = fields.shard ?? null;
     this.existing = fields.existing ?? null;
+    this.run = fields.run ?? null;
     this.close_version = fields.close_version ?? null;
   }
 

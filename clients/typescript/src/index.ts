@@ -9,6 +9,8 @@ export type {
   Outcome,
   PastBalance,
   Readiness,
+  RowOutcome,
+  Run,
   Status,
   StreamEvent,
   Tier,
@@ -36,6 +38,7 @@ export type {
   Split,
   Whole,
 } from "./requests.js";
+export type { Row, RunRequest } from "./runs.js";
 
 /** A fresh UUIDv7. Store it before you send it, so that a restart sends the same one. */
 export function newKey(): string {

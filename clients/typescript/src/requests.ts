@@ -84,8 +84,8 @@ export const wholes = z.array(whole);
 export const transferId = z
   .string()
   .regex(/^[1-9]\d*:[\w.-]{1,64}(~\d{1,2})?$/, "must be WALLET:KEY");
-const key = z.string().regex(/^[\w.-]{1,64}$/, "must be 1 to 64 of A-Z a-z 0-9 _ . -");
-const reference = z
+export const key = z.string().regex(/^[\w.-]{1,64}$/, "must be 1 to 64 of A-Z a-z 0-9 _ . -");
+export const reference = z
   .string()
   .refine((text) => !/\p{Surrogate}/u.test(text), "must not hold half of a character")
   .refine((text) => Buffer.byteLength(text) <= 128, "must be at most 128 bytes of UTF-8")

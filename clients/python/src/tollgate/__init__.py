@@ -1,6 +1,7 @@
 """A client of the Tollgate ledger that retries safely and follows tickets."""
 
 from ._client import AsyncClient, Client
+from ._runs import Row, RowOutcome, Run
 from ._types import (
     Event,
     Hold,
@@ -28,6 +29,9 @@ __all__ = [
     "Outcome",
     "PastBalance",
     "Payment",
+    "Row",
+    "RowOutcome",
+    "Run",
     "Status",
     "Tier",
     "TollgateError",

@@ -14,6 +14,7 @@ from urllib.parse import quote
 from . import _matching as matching
 from ._batch import UNCOMMITTED, Batch
 from ._deadline import Deadline, is_sure_refusal, time_to_repeat_s
+from ._runs import Row, Run, is_for_run
 from ._sender import Request, Sender, encode, wallet_path, with_query
 from ._types import (
     MISDIRECTED,
@@ -292,6 +293,38 @@ class Calls:
         """Releases what a hold has left. If it has ended already, `status` says how."""
         request = Request("POST", f"{_hold_path(id)}/void", partial(matching.is_for_void, id), {})
         return Hold.from_json(await self._sender.call(request))
+
+    async def pay_run(
+        self,
+        name: str,
+        rows: Iterable[Row],
+        *,
+        owner: int | None = None,
+        tier: Tier = "safe",
+        hold_for_ms: int | None = None,
+        count: int | None = None,
+        total: int | None = None,
+        dry_run: bool = False,
+        amend: int | None = None,
+        again: bool = False,
+    ) -> Run:
+        """Pays the unpaid rows of a named run, such as a payroll. Check that it is `completed`.
+
+        After an error, call it again: no row is paid twice. It raises `conflict` for other rows
+        unless `amend` is the run's revision, and for rows that another run of the `owner` has had
+        unless `again` is true. `Run.of_conflict` then says what differs.
+        """
+        body: Json = {"name": name, "owner": owner, "rows": [row.to_json() for row in rows]}
+        body |= {"tier": tier, "hold_for_ms": hold_for_ms, "count": count, "total": total}
+        body |= {"dry_run": dry_run, "amend": amend, "again": again}
+        return Run.from_json(await self._sender.call(Request("POST", "runs", is_for_run, body)))
+
+    async def run(self, name: str, *, owner: int | None = None) -> Run:
+        """What has become of each row of a run."""
+        path = with_query(f"runs/{quote(name, safe='')}", owner=owner)
+        request = Request("GET", path, is_for_run, {"name": name, "owner": owner})
+        with _about_an_earlier_call():
+            return Run.from_json(await self._sender.call(request))
 
     async def set_frozen(self, id: int, frozen: bool) -> Wallet:
         """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope.

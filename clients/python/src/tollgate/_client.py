@@ -124,6 +124,8 @@ class Client(_Base[httpx.BaseTransport]):
     authorize = _blocking(Calls.authorize)
     hold = _blocking(Calls.hold)
     void = _blocking(Calls.void)
+    pay_run = _blocking(Calls.pay_run, is_bulk=True)
+    run = _blocking(Calls.run, is_bulk=True)
     set_frozen = _blocking(Calls.set_frozen)
     status = _blocking(Calls.status)
     audit = _blocking(Calls.audit)
