@@ -4,7 +4,6 @@ use std::{
     fs::{self, File},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU32, Ordering},
-    time::Duration,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -86,20 +85,6 @@ impl Daemon {
     pub fn signal(&self, signal: Signal) {
         let pid = Pid::from_raw(self.child.id().unwrap().cast_signed()).unwrap();
         kill_process(pid, signal).unwrap();
-    }
-
-    /// Lets it run for an instant at a time, and leaves it paused once `is_there`.
-    pub async fn step_until(&self, settle: Duration, is_there: impl AsyncFn() -> bool) {
-        self.signal(Signal::STOP);
-        patiently(async {
-            while !is_there().await {
-                self.signal(Signal::CONT);
-                std::thread::sleep(settle / 20);
-                self.signal(Signal::STOP);
-                tokio::time::sleep(settle).await;
-            }
-        })
-        .await;
     }
 
     /// Sends it a signal, and gives its exit code.

@@ -62,7 +62,7 @@ async fn every_operation_refuses_a_parameter_or_a_field_that_it_does_not_know() 
             assert_refused(&http, &format!("{line}?{query}"), &text).await;
         }
         let mut body = body.unwrap_or_default();
-        body["dry_run"] = true.into();
+        body[if line == "POST /v1/runs" { "dryrun" } else { "dry_run" }] = true.into();
         assert_refused(&http, &line, &body.to_string()).await;
     }
     assert_refused(&http, "GET /openapi.json?dry_run", "").await;
