@@ -41,10 +41,14 @@ def write_payroll(writer: Writer, payer: int, name: str | None, kills: int) -> J
     def spent() -> int:
         return int(FUNDS - writer.call("GET", f"/v1/wallets/{payer}")["final"])
 
+    def pay_some() -> None:
+        before = spent()
+        writer.cluster.kill_command(arguments, once=lambda: spent() > before)
+
     writer.call("POST", "/v1/wallets", {"id": payer})
     writer.call("POST", "/v1/issues", {"key": new_key(), "to": payer, "amount": FUNDS})
     for _ in range(kills):
-        writer.cluster.kill_command(arguments, once=lambda before=spent(): spent() > before)
+        pay_some()
     if not kills:
         writer.cluster.run(*arguments)
     wait_until("no row is under way", lambda: not writer.call("POST", "/v1/checkpoints")["escrow"])
