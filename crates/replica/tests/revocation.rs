@@ -211,6 +211,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Close(_)
         | Request::CloseAfter(..)
         | Request::Void(_)
+        | Request::Run(_)
         | Request::Freeze(..)
         | Request::Balances(_)
         | Request::History { .. }
@@ -253,6 +254,10 @@ fn requests() -> Vec<Request> {
         Request::Close(wallet(3)),
         Request::CloseAfter(wallet(3), 0),
         Request::Void(id("cart")),
+        Request::Run(Box::new(tollgate_wire::RunRequest {
+            run: tollgate_ledger::RunId { owner: None, name: id("jan").key },
+            action: tollgate_wire::RunAction::Read(tollgate_ledger::RunSlot::Revision(1)),
+        })),
         Request::Freeze(wallet(1), tollgate_wire::Freeze { frozen: true, version: 0 }),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
