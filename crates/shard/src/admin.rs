@@ -60,9 +60,10 @@ impl Admin {
     ) -> Result<(), Refusal> {
         let permit = commons.budgets.admit(caller, Class::Wallets, ids.len() * OPENING_BYTES)?;
         check_assets(cx.books, &commons.speculation, &ids, asset)?;
-        let created = commons.speculation.open(cx.books, ids.clone(), asset, wallets_max);
+        let created =
+            commons.speculate(cx.now, |it, _| it.open(cx.books, ids.clone(), asset, wallets_max));
         let created = created.ok_or(Refusal::WalletLimit(wallets_max))?;
-        commons.collect_urgent(cx.now);
+        commons.proposer.mark_urgent();
         self.begin(permit, Some(Opening { ids, created }));
         Ok(())
     }
@@ -74,10 +75,10 @@ impl Admin {
         permit: Permit,
         id: WalletId,
     ) -> Result<(), Refusal> {
-        if !commons.speculation.close(cx.books, &commons.peers, id) {
+        if !commons.speculate(cx.now, |it, peers| it.close(cx.books, peers, id)) {
             return Err(Refusal::NotEmpty);
         }
-        commons.collect_urgent(cx.now);
+        commons.proposer.mark_urgent();
         self.begin(permit, None);
         Ok(())
     }

@@ -11,12 +11,13 @@ use crate::{
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
     speculating,
+    speculator::Speculator,
     tokens::Tokens,
 };
 
 /// What any request may need: the ways to the log, to other shards and to a majority, and its limits.
 pub(crate) struct Commons {
-    pub speculation: Speculation,
+    pub speculation: Speculator,
     pub peers: Peers,
     pub proposer: Proposer,
     pub read_index: ReadIndex,
@@ -25,24 +26,19 @@ pub(crate) struct Commons {
 }
 
 impl Commons {
-    /// Passes on what speculation has just done. It must follow each call that can propose an op.
-    pub fn collect(&mut self, now: Instant) {
-        self.proposer.take_from(&mut self.speculation);
-        for (peer, update) in self.speculation.drain_peer_updates() {
-            self.peers.get_mut(peer).update(now, update);
-        }
-    }
-
-    /// The same, if somebody is waiting for it to commit.
-    pub fn collect_urgent(&mut self, now: Instant) {
-        self.collect(now);
-        self.proposer.mark_urgent();
+    /// Changes speculation in a way that may propose ops, and passes those on.
+    #[inline(always)]
+    pub fn speculate<T>(
+        &mut self,
+        now: Instant,
+        work: impl FnOnce(&mut Speculation, &Peers) -> T,
+    ) -> T {
+        self.speculation.speculate(now, (&mut self.proposer, &mut self.peers), work)
     }
 
     /// Has the books attribute the next op to the caller's token.
     pub fn act_for(&mut self, now: Instant, caller: Caller) {
-        self.speculation.act_for(caller.token);
-        self.collect(now);
+        self.speculate(now, |speculation, _| speculation.act_for(caller.token));
     }
 
     /// Proposes a rejection that speculation has not decided, in the name of the caller's token.
@@ -60,9 +56,7 @@ impl Commons {
 
     /// Takes one step of expiring lots and reverting what spent them. Says how many lots expired.
     pub fn unwind(&mut self, cx: &mut Context) -> u64 {
-        let expired = speculating::unwind(cx, &mut self.speculation);
-        self.collect(cx.now);
-        expired
+        self.speculate(cx.now, |speculation, _| speculating::unwind(cx, speculation))
     }
 
     /// The two ends of a channel disagree. A deposed leader sees the same, so make sure first.

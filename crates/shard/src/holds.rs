@@ -41,7 +41,7 @@ impl HoldRequests {
             return Err(Refusal::Undecided);
         }
         commons.act_for(cx.now, permit.caller);
-        if !commons.speculation.void(cx.books, &id) {
+        if !commons.speculate(cx.now, |it, _| it.void(cx.books, &id)) {
             return match answer_idle_void(cx, transfers, &id) {
                 Err(Refusal::Expired) => {
                     self.find_late_end(cx, &id).ok_or(Refusal::Expired).map(Some)
@@ -54,7 +54,7 @@ impl HoldRequests {
             };
         }
         self.voids.entry(id).or_default().push(permit);
-        commons.collect_urgent(cx.now);
+        commons.proposer.mark_urgent();
         Ok(None)
     }
 
@@ -107,9 +107,9 @@ impl HoldRequests {
         wallet: WalletId,
         frozen: bool,
     ) {
-        commons.speculation.freeze(wallet, frozen, permit.caller.token);
+        commons.speculate(now, |it, _| it.freeze(wallet, frozen, permit.caller.token));
         self.freezes.insert(wallet, permit);
-        commons.collect_urgent(now);
+        commons.proposer.mark_urgent();
     }
 
     /// The wallet's freeze, or the end of it, has committed.

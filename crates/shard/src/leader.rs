@@ -40,6 +40,7 @@ use crate::{
     runs::Runs,
     scheduler::{BULK_COST, Cost, LOOKUP_COST},
     speculating::{self, limits},
+    speculator::Speculator,
     subscriptions::Subscriptions,
     tokens::Tokens,
     transfers::Transfers,
@@ -90,7 +91,7 @@ impl Leader {
     ) -> Self {
         let (now, books) = (cx.now, cx.books);
         let mut commons = Commons {
-            speculation: Speculation::new(term, limits(settings)),
+            speculation: Speculator::new(Speculation::new(term, limits(settings))),
             peers: Peers::new(now, term, seats, books, settings),
             proposer: Proposer::new(now, settings),
             read_index: ReadIndex::default(),
@@ -589,13 +590,7 @@ impl Leader {
                 if let OfferItem::Fresh(offer) | OfferItem::Stale(offer) = &item {
                     self.transfers.note_offer(now, offer);
                 }
-                speculating::take_offer_item(
-                    cx,
-                    &mut self.commons.speculation,
-                    &mut self.commons.peers,
-                    peer,
-                    item,
-                );
+                self.commons.speculation.take_offer_item(cx, &mut self.commons.peers, peer, item);
             }
             Item::Control(item) => {
                 if let Some(receipts) = self.commons.peers.take_control_item(cx, from, item) {
@@ -911,7 +906,8 @@ impl Leader {
                 if reply.is_some() {
                     return Ok(reply);
                 }
-                holds::prepare_freeze(cx, &mut self.commons.speculation, id, freeze)?;
+                self.commons
+                    .speculate(cx.now, |it, _| holds::prepare_freeze(cx, it, id, freeze))?;
                 if books.version() < VERSION_18 {
                     self.admit_change(permit.caller, request)?;
                 }
@@ -943,9 +939,10 @@ impl Leader {
         self.transfers.set_clock(wall_ms);
         self.commons.unwind(cx);
         self.commons.speculation.set_clock(cx.now, wall_ms);
-        self.commons.speculation.expire_holds(cx.now, cx.books);
-        self.commons.speculation.end_abandoned_drains(cx.now);
-        self.commons.collect(cx.now);
+        self.commons.speculate(cx.now, |speculation, _| {
+            speculation.expire_holds(cx.now, cx.books);
+            speculation.end_abandoned_drains(cx.now);
+        });
         self.transfers.review_waiting(cx, &mut self.commons, &mut self.roll, &self.settings);
         if planted::bug("read-without-barrier") {
             self.handle_read_index(cx, u64::MAX);

@@ -51,6 +51,7 @@ mod runs;
 mod scheduler;
 mod sharing;
 mod speculating;
+mod speculator;
 mod split;
 mod strain;
 mod subscriptions;

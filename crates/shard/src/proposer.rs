@@ -94,12 +94,7 @@ impl Proposer {
         self.queued.extend(ops);
     }
 
-    /// Queues the ops that speculation has just proposed.
-    pub fn take_from(&mut self, speculation: &mut Speculation) {
-        speculation.drain_ops(&mut self.queued);
-    }
-
-    /// The same for those that it proposes during `work`.
+    /// Queues the ops that speculation proposes during `work`.
     #[inline(always)]
     pub fn take_during<T>(
         &mut self,

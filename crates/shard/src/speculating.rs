@@ -46,7 +46,6 @@ pub fn take_offer_item(
 
 /// Takes one step of expiring lots and reverting what spent them, and counts the lots.
 pub fn unwind(cx: &mut Context, speculation: &mut Speculation) -> u64 {
-    assert!(speculation.is_drained(), "an op was left behind later ones");
     let expired = speculation.unwind(cx.now, cx.books) as u64;
     cx.counters.lots_expired += expired;
     cx.counters.lots_withdrawn += expired;

@@ -251,19 +251,14 @@ impl Transfers {
         if transfer.drawn_hold().is_some_and(|hold| self.awaits_resend_of(cx, &hold)) {
             return Ok(Decision::Refused(Refusal::FundsPending(None)));
         }
-        let decision = commons.proposer.take_during(&mut commons.speculation, |speculation| {
-            let decision =
-                self.admission.decide(cx, speculation, &commons.peers, submission, cutoff)?;
+        commons.speculate(cx.now, |speculation, peers| {
+            let decision = self.admission.decide(cx, speculation, peers, submission, cutoff)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
                 speculation.count_refund(tally, self.refunds.voucher(cx, &submission.transfer));
                 self.refunds.accept(&submission.transfer, tally);
             }
             Ok(decision)
-        })?;
-        if !commons.speculation.is_drained() {
-            commons.collect(cx.now);
-        }
-        Ok(decision)
+        })
     }
 
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
@@ -531,8 +526,7 @@ impl Transfers {
                     .channel
                     .take_receipt(books, peer, &receipt, is_awaited)?
                 {
-                    commons.speculation.credit(now, books, from, receipt);
-                    commons.collect(now);
+                    commons.speculate(now, |it, _| it.credit(now, books, from, receipt));
                 }
             }
             ChannelItem::Report(report) => {
