@@ -14,7 +14,7 @@ def a_narrow_token_reads_only_its_wallets_and_expires_under_a_later_leader(it):
     received = it.pay(other, own, 1)["id"]
     words = ["shop", "--scopes=read,transfer", f"--wallets={own}", f"--expires={LIFETIME_S}s", "--json"]
     token, made = json.loads(it.cluster.operate("token", "create", *words).stdout)["token"], time.monotonic()
-    reads = ["/v1/wallets/{}", "/v1/wallets/{}?at_ms=1", "/v1/wallets/{}/history", "/v1/events?wallet={}"]
+    reads = ["/v1/wallets/{}", "/v1/wallets/{}?at_ms=0", "/v1/wallets/{}/history", "/v1/events?wallet={}"]
     reads.append(f"/v1/wallets?ids={own},{{}}")
 
     def codes(wallet):
