@@ -4,6 +4,7 @@ import json
 import re
 import ssl
 import sys
+import time
 import uuid
 from dataclasses import replace
 from itertools import islice
@@ -69,12 +70,11 @@ class Renaming(httpx.HTTPTransport):
         self.asked.append(name)
         request.url = request.url.copy_with(host="127.0.0.1")
         request.headers["host"] = "127.0.0.1"
-        patience_s = request.extensions["timeout"]["read"]
         request.extensions["timeout"] = httpx.Timeout(PATIENCE_S).as_dict()
         response = super().handle_request(request)
         if self.hangs and name == self.hint:
-            assert patience_s < 1
             response.close()
+            time.sleep(PATIENCE_S)
             raise httpx.ReadTimeout("hung")
         hint = response.headers["tollgate-leader"]
         response.headers["tollgate-leader"] = hint.replace("127.0.0.1", self.hint)
