@@ -16,6 +16,7 @@ test("a hold is captured in parts, and the rest is voided", async () => {
   const voided = await ledger.void(hold);
   assert.deepEqual([voided.status, voided.captured, voided.released], ["voided", 25n, 35n]);
   assert.deepEqual(await ledger.hold(hold), voided);
+  assert.equal((await ledger.lookup(hold)).hold_status, "voided");
   const events = (await take(ledger.history(from))).filter((it) => it.kind === "hold");
   assert.deepEqual(
     events.map((it) => it.released),
