@@ -115,7 +115,8 @@ fn by_name<S: Serializer>(kind: &Kind, serializer: S) -> Result<S::Ok, S::Error>
 pub struct Reverts {
     /// Newest first.
     pub events: Vec<Event>,
-    /// Whether earlier ones may be missing, since there were too many or the replicas have restarted.
+    /// Whether earlier ones may be missing, since there were too many, the replicas have restarted, or
+    /// the retention has passed.
     pub truncated: bool,
     /// The shards that have reverts which cannot be read now.
     pub unreachable: Vec<u16>,

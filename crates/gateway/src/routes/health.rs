@@ -13,6 +13,7 @@ use crate::{
     api::{Event, Machines, Place, Problem, Reverts},
     extract::Caller,
     json::Json,
+    survey::Survey,
     tokens,
 };
 
@@ -50,16 +51,16 @@ pub async fn reverts(
     let survey = gateway.everywhere.survey(&client).await?;
     let mut truncated = false;
     let reads = (0..client.shard_count()).map(|shard| {
-        let counters = || survey.of_shard(shard).map(|it| &it.counters);
-        let runs = RevertRuns::latest(counters().map(|it| &it.reverts));
-        truncated |= runs.len() == RevertRuns::MAX || !counters().any(|it| it.has_applied_all);
+        let runs = RevertRuns::latest(survey.of_shard(shard).map(|it| &it.counters.reverts));
+        truncated |= runs.len() == RevertRuns::MAX || !has_witness(&survey, shard);
         read(&client, shard, runs)
     });
     let (mut events, mut unreachable) = (Vec::new(), Vec::new());
     for (shard, found) in (0..).zip(join_all(reads).await) {
         match found.map_err(Problem::from) {
-            Ok(found) => {
+            Ok(Found { events: found, is_whole }) => {
                 events.extend(found);
+                truncated |= !is_whole;
                 // Without a leader, the replicas that answered may have missed any number of reverts.
                 unreachable.extend(survey.leader(shard).is_none().then_some(shard));
             }
@@ -73,12 +74,23 @@ pub async fn reverts(
     Ok(Json(Reverts { events, truncated, unreachable }))
 }
 
+/// Whether some replica has applied the shard's whole history. One that is behind has yet to.
+fn has_witness(survey: &Survey, shard: ShardId) -> bool {
+    survey.of_shard(shard).any(|it| it.counters.has_applied_all && it.trouble.is_none())
+}
+
+struct Found {
+    events: Vec<Event>,
+    /// False if the shard no longer has some of them.
+    is_whole: bool,
+}
+
 async fn read(
     client: &Client,
     shard: ShardId,
     runs: Vec<RangeInclusive<u64>>,
-) -> Result<Vec<Event>, Error> {
-    let mut found = Vec::new();
+) -> Result<Found, Error> {
+    let (mut found, mut is_whole) = (Vec::new(), true);
     for run in runs {
         // Past every notice, since those could fill a page.
         let notice = (u64::MAX, 0);
@@ -102,9 +114,10 @@ async fn read(
             }
             cursor.event = feed.cursor.event;
         }
+        is_whole &= cursor.event >= *run.end();
         if found.len() > REVERTS_MAX {
             break;
         }
     }
-    Ok(found)
+    Ok(Found { events: found, is_whole })
 }
