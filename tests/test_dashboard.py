@@ -11,6 +11,8 @@ from conftest import BINARY, PATIENCE_S, dev_cluster
 from playwright.sync_api import expect, sync_playwright
 from released.fleet import SUBNET, Fleet
 
+from tollgate import Payment
+
 expect.set_options(timeout=PATIENCE_S * 1000)
 
 
@@ -343,3 +345,42 @@ def test_a_token_that_is_refused_is_told_why_and_can_be_replaced(page):
             page.get_by_label("API token").fill(token)
             page.get_by_role("button", name="Sign in").click()
             expect(page.locator("#health")).to_contain_text(words)
+
+
+def test_escrow_is_not_shown_as_nothing_while_its_shard_has_no_leader(dev, page):
+    page.goto(dev.url)
+    expect(page.locator("#escrow .big")).to_have_text("0 in 0 receipts")
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    dev.fault("lose-majority", 1)
+    dev.client().transfer(key="k", payer=alice, payee=bob, amount=70, tier="fast")
+    expect(page.locator("#escrow .big")).to_have_text("≥ 70")
+    dev.fault("lose-majority", 0)
+    for card in ["#escrow", "#exposure"]:
+        expect(page.locator(f"{card} .big")).to_have_text("unknown")
+        expect(page.locator(f"{card} .unsure")).to_contain_text("2 shards without a leader")
+
+
+def test_refunds_and_captures_behind_many_later_events_are_not_hidden(dev, page):
+    alice, bob, carol, ledger = dev.wallet(0, 100), dev.wallet(1), dev.wallet(1, 2000), dev.client()
+    order = ledger.transfer(key="order", payer=alice, payee=bob, amount=100)
+    ledger.transfer(key="back", payer=bob, refund_of=order.id, amount=30)
+    hold = ledger.authorize(key="cart", payer=bob, amount=60)
+    ledger.transfer(key="parcel", payer=bob, payee=carol, amount=25, hold=hold.id)
+    ledger.batch([Payment(key=f"k{n}", payer=carol, payee=bob, amount=1) for n in range(1100)])
+    for id, found in [(order.id, "70 left"), (hold.id, ":parcel")]:
+        page.goto(f"{dev.url}/#{id}")
+        expect(page.locator("#found .unsure")).to_contain_text(f"1,000 events of wallet {bob}")
+        page.get_by_role("button", name="Search further back").click()
+        expect(page.locator("#found")).to_contain_text(found)
+        expect(page.locator("#found .unsure")).to_have_count(0)
+
+
+def test_a_split_shows_its_newest_refund_whichever_payee_made_it(dev, page):
+    alice, bob, carol, ledger = dev.wallet(0, 100), dev.wallet(1), dev.wallet(2), dev.client()
+    order = ledger.transfer(key="order", payer=alice, legs=[(bob, 50), (carol, 50)])
+    for number in range(9):
+        ledger.transfer(key=f"old{number}", payer=carol, refund_of=order.id, leg=1, amount=1)
+    newest = ledger.transfer(key="new", payer=bob, refund_of=order.id, leg=0, amount=1)
+    page.goto(f"{dev.url}/#{order.id}")
+    expect(page.locator("#found tr", has_text="left").last).to_contain_text(newest.id)
+    expect(page.locator("#found h3", has_text="Latest refunds")).to_contain_text("8 of 10")

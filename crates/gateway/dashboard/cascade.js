@@ -27,7 +27,7 @@ export async function recallReverts(isAfterGap) {
   const why = found.error?.message ?? (found.unreachable.length > 0 && `${count(found.unreachable.length, "shard")} cannot be read`);
   if (why) recallAt = performance.now() + RETRY_MS;
   byId("cascade-note").textContent =
-    why ? `Earlier ones may be missing: ${why}.` : found.truncated ? "Only the latest are counted." : "";
+    why ? `Earlier ones may be missing: ${why}.` : found.truncated ? "Earlier ones may be missing. A stream of events from the start has all that are kept." : "";
   if (!why) draw();
 }
 

@@ -1,11 +1,12 @@
 // A wallet or a transfer, named in the address after "#", and kept fresh.
 
 import { get } from "./api.js";
-import { byId, clock, fill, h, link, pill, table, whole, words } from "./dom.js";
+import { byId, clock, fill, h, link, pill, table, total, whole, words } from "./dom.js";
 
 const HISTORY_SHOWN = 8;
-/** How far back in each wallet's history a transfer's steps are looked for. */
-const HISTORY_SEARCHED = 1000;
+const PAGE_EVENTS = 1000;
+/** How much further each click on "Search further back" looks. */
+const SEARCH_GROWTH = 10;
 /** What has ended is read less often. It can still be refunded. */
 const SETTLED_PERIOD_MS = 5000;
 const SLOW_MS = 2000;
@@ -13,6 +14,8 @@ const SLOW_MS = 2000;
 /** Tickets of the payments sent from this page, without which a lost one is only "not found". */
 export const tickets = new Map();
 let settled = null;
+/** How many pages of each wallet's history are searched for a transfer's steps. */
+let pagesSearched = 1;
 const noteSettled = (name) => (settled = { name, until: performance.now() + SETTLED_PERIOD_MS });
 /** Readings are numbered, so that a slow one does not replace a later one. */
 let [readings, drawn] = [0, 0];
@@ -28,8 +31,13 @@ export function startLookup() {
     startAfresh();
   };
   const startAfresh = () => {
-    [input.value, settled] = [wanted(), null];
+    [input.value, settled, pagesSearched] = [wanted(), null, 1];
     fill(byId("found"));
+    refreshLookup();
+  };
+  byId("found").onclick = ({ target }) => {
+    if (!target.matches("button")) return;
+    [settled, pagesSearched] = [null, pagesSearched * SEARCH_GROWTH];
     refreshLookup();
   };
   window.onhashchange = startAfresh;
@@ -53,8 +61,7 @@ export async function refreshLookup() {
   draw(content);
 }
 
-const history = async (id, limit) =>
-  (await get(`wallets/${encodeURIComponent(id)}/history?limit=${limit}`)).events;
+const history = (id, query) => get(`wallets/${encodeURIComponent(id)}/history?${new URLSearchParams(query)}`);
 
 const dependencies = (ids) => ids.length > 0 && [
   h("h3", "Depends on"), ids.slice(0, 20).map((id) => h("div", link(id))),
@@ -65,7 +72,7 @@ const dependencies = (ids) => ids.length > 0 && [
 const reference = (transfer) => transfer.reference && h("bdi.reference", transfer.reference);
 
 async function wallet(id) {
-  const [found, events] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, HISTORY_SHOWN)]);
+  const [found, { events }] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, { limit: HISTORY_SHOWN })]);
   const change = ({ debit, credit, amount }) =>
     debit === found.id ? `−${whole(amount)}` : credit === found.id ? `+${whole(amount)}` : "";
   return [
@@ -89,12 +96,15 @@ async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
   if (found.kind === "hold") return hold(id);
-  const { events, failure } = await recentEvents([found.from, ...partsOf(found).map((part) => part.to)]);
+  // A payee has an event, and can refund, only once it has been paid.
+  const walletsOf = ({ status, to }) => (status === "tentative" ? [] : [found.from, status === "completed" && to]);
+  const { events, gap } = await eventsSince(partsOf(found).flatMap(walletsOf), (wallet, seen) =>
+    partsOf(found).every((part) => !walletsOf(part).includes(wallet) || seen.some((each) => begins(each, part, wallet))));
   const steps = timeline(found, events);
   const isRefund = (each) => each.refund_of === (found.part_of ?? found.id) && (!found.part_of || (each.leg ?? 0) === found.leg);
   // A refund that has come back is counted twice.
   const counts = new Map(events.filter((each) => each.type === "counted" && isRefund(each)).map((each) => [each.id, each]));
-  const refunds = [...counts.values()].slice(0, HISTORY_SHOWN).reverse();
+  const refunds = [...counts.values()].sort(byTime);
   // A safe transfer is answered a moment before its last step is committed.
   const lastStep = (part) => steps.findLast((step) => step.id === part.id)?.type ?? part.status;
   const hasEnded = partsOf(found).every((part) => lastStep(part) === part.status);
@@ -117,25 +127,23 @@ async function transfer(id) {
       h("h3", "Legs"),
       table(null, found.legs.map((leg) => [link(leg.id), link(leg.to), whole(leg.amount), pill(leg.status), words(leg.reason ?? "")])),
     ],
-    refunds.length > 0 && [
-      h("h3", "Latest refunds"),
-      table(null, refunds.map((each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each, events) ? "came back" : `${whole(each.refundable)} left`])),
-    ],
+    latest("refunds", refunds, (each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each, events) ? "came back" : `${whole(each.refundable)} left`]),
     dependencies(found.depends_on),
     h("h3", "Timeline"),
-    failure && h("p.unsure", `Steps and refunds may be missing: ${failure.message}`),
+    gap && h("p.unsure", "Steps and refunds may be missing: ", gap),
     steps.length > 0
       ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`, found.legs && `leg ${step.leg}`]))
-      : !failure && h("p.quiet", found.status === "tentative"
-        ? "Acknowledged, and not committed yet."
-        : `Its steps are not among its wallets' last ${whole(HISTORY_SEARCHED)} events.`),
+      : !gap && h("p.quiet", found.status === "tentative" ? "Acknowledged, and not committed yet." : "Its wallets' histories have none of its steps."),
   ];
 }
 
 async function hold(id) {
   const found = await get(`holds/${encodeURIComponent(id)}`);
-  const { events, failure } = await recentEvents([found.from]);
-  const captures = events.filter((each) => each.hold === found.id && each.debit).reverse();
+  const isCapture = (each) => each.hold === found.id && each.debit;
+  const hasAll = (_, seen) => total(seen.filter(isCapture).map((each) => each.amount)) >= BigInt(found.captured);
+  const { events, gap } = await eventsSince([found.from], hasAll);
+  const captures = events.filter(isCapture).sort(byTime);
+  const missing = gap ?? (!hasAll(found.from, events) && "they are older than the retention.");
   if (found.status !== "active") noteSettled(id);
   return [
     h("h3", `Hold ${found.id} `, pill(found.status)),
@@ -150,24 +158,45 @@ async function hold(id) {
       ["Released", whole(found.released)],
       found.status === "active" && ["Expires", new Date(found.expires_at_ms).toLocaleString()],
     ].filter(Boolean)),
-    failure && h("p.unsure", `Captures may be missing: ${failure.message}`),
-    captures.length > 0 && [
-      h("h3", "Latest captures"),
-      table(null, captures.slice(-HISTORY_SHOWN).map((each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"])),
-    ],
+    missing && h("p.unsure", "Captures may be missing: ", missing),
+    latest("captures", captures, (each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"]),
   ];
 }
+
+/** The last few of `events`, which are oldest first, and how many there are. */
+const latest = (what, events, cells) => events.length > 0 && [
+  h("h3", `Latest ${what} `, events.length > HISTORY_SHOWN && h("span.quiet", `${HISTORY_SHOWN} of ${whole(events.length)}`)),
+  table(null, events.slice(-HISTORY_SHOWN).map(cells)),
+];
+
+const byTime = (a, b) => a.at_ms - b.at_ms || a.number - b.number;
+
+/** Whether an event is the first that a part of a transfer has in this wallet's history. */
+const begins = ({ id, type, debit, credit }, part, wallet) =>
+  id === part.id && type !== "refunded" && ([debit, credit].includes(wallet) || ["rejected", "reverted"].includes(type));
 
 const cameBack = ({ id }, events) => events.some((each) => each.type === "refunded" && each.id === id);
 
 /** What events are about: each leg of a payment that has legs, or else the transfer itself. */
 const partsOf = (transfer) => transfer.legs ?? [transfer];
 
-/** The latest events of these wallets, each once, and why some could not be read. */
-async function recentEvents(wallets) {
-  const pages = await Promise.allSettled([...new Set(wallets)].filter(Boolean).map((each) => history(each, HISTORY_SEARCHED)));
-  const byNumber = new Map(pages.reverse().flatMap((page) => page.value ?? []).map((each) => [`${each.shard}.${each.number}`, each]));
-  return { events: [...byNumber.values()], failure: pages.find((page) => page.reason)?.reason };
+/** These wallets' events, each once, back to where `isEnough`. `gap` says why some may be missing. */
+async function eventsSince(wallets, isEnough) {
+  const search = async (wallet) => {
+    const events = [];
+    for (let pages = 0, query = { limit: PAGE_EVENTS }; pages < pagesSearched; pages++) {
+      const page = await history(wallet, query).catch((error) => ({ error }));
+      if (page.error) return { events, gap: page.error.message };
+      events.push(...page.events);
+      if (page.next === null || isEnough(wallet, events)) return { events };
+      query.cursor = page.next;
+    }
+    const gap = `only the last ${whole(events.length)} events of wallet ${wallet} were searched. `;
+    return { events, gap: [gap, h("button.link", "Search further back")] };
+  };
+  const found = await Promise.all([...new Set(wallets)].filter(Boolean).map(search));
+  const byNumber = new Map(found.reverse().flatMap(({ events }) => events).map((each) => [`${each.shard}.${each.number}`, each]));
+  return { events: [...byNumber.values()], gap: found.find(({ gap }) => gap)?.gap };
 }
 
 /** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */

@@ -80,7 +80,7 @@ function showHeader({ id, dev, healthy, advice, shards }) {
     `${dev ? "dev cluster" : "cluster"} ${id.slice(0, 8)}`,
     count(shards.length, "shard"),
     `${replicas.filter((replica) => replica.up).length} of ${count(replicas.length, "replica")} up`,
-    count(total(shards.map((shard) => shard.wallets)), "wallet"),
+    `${leaderless ? "at least " : ""}${count(total(shards.map((shard) => shard.wallets)), "wallet")}`,
   ].join(" · ");
   byId("dev").hidden = !dev;
 }

@@ -62,7 +62,7 @@ function detail(shard, caps) {
     ["Channels halted", peers(shard.halted)],
   ];
   return [
-    h("h3", `Shard ${shard.shard} `, h("span.quiet", `term ${shard.term} · ${count(shard.wallets, "wallet")}`)),
+    h("h3", `Shard ${shard.shard} `, shard.leader !== null && h("span.quiet", `term ${shard.term} · ${count(shard.wallets, "wallet")}`)),
     table(["Replica", "Machine", "Role", "Entries behind"], replicas),
     shard.leader === null ? h("p.bad", "It has no leader. What touches it waits or is refused.") : table(null, figures),
     h("div.reasons", [...Map.groupBy(shard.replicas, ({ trouble }) => trouble?.reason)].map(([reason, troubled]) =>

@@ -9,6 +9,7 @@ const SAMPLES_FOR_LATENCY = 10;
 
 const samples = [];
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+const areLed = (shards) => shards.every((shard) => shard.leader !== null);
 
 /** What each shard did between two statuses. A replica that restarted or was away counts nothing. */
 export function difference(before, now) {
@@ -60,30 +61,43 @@ function percentile(buckets, bounds_us, share) {
   return at < bounds_us.length ? `≤ ${bounds_us[at] / 1000} ms` : `> ${bounds_us.at(-1) / 1000} ms`;
 }
 
+/** A sum that only leaders know. A shard without one reports 0, which is not what it has. */
+function leadersSum(shards, name) {
+  const sum = total(shards.map((shard) => shard[name]));
+  if (areLed(shards)) return whole(sum);
+  return sum > 0 ? `≥ ${whole(sum)}` : "unknown";
+}
+
+/** A card of such sums. */
+function leadersCard(shards, name, noun, details) {
+  const leaderless = shards.filter((shard) => shard.leader === null).length;
+  const number = count(total(shards.map((shard) => shard[`${name}_count`])), noun);
+  return [
+    h("div.big", leadersSum(shards, name), !leaderless && h("small", ` in ${number}`)),
+    leaderless > 0 && h("p.unsure", `not known for ${count(leaderless, "shard")} without a leader`),
+    details,
+  ];
+}
+
 function exposure({ shards, caps }, change) {
   const fullest = Math.max(...shards.map((shard) => Number(shard.exposure)));
   const downgraded = Math.round(sum(change?.shards.map((shard) => shard.downgraded) ?? []));
-  const transfers = total(shards.map((shard) => shard.exposure_count));
-  return [
-    h("div.big", whole(total(shards.map((shard) => shard.exposure))), h("small", ` in ${count(transfers, "transfer")}`)),
-    h("p.quiet", `fullest: ${whole(fullest)} of ${whole(caps.total)}`),
-    bar(fullest, caps.total),
+  return leadersCard(shards, "exposure", "transfer", [
+    areLed(shards) && [h("p.quiet", `fullest: ${whole(fullest)} of ${whole(caps.total)}`), bar(fullest, caps.total)],
     h(downgraded ? "p.quiet.unsure" : "p.quiet", `${whole(downgraded)} downgraded /s`),
-  ];
+  ]);
 }
 
 function escrow(shards) {
-  const receipts = total(shards.map((shard) => shard.escrow_count));
   const age_ms = Math.max(...shards.map((shard) => shard.escrow_age_ms));
-  return [
-    h("div.big", whole(total(shards.map((shard) => shard.escrow))), h("small", ` in ${count(receipts, "receipt")}`)),
-    h(age_ms > 10_000 ? "p.quiet.bad" : "p.quiet", `oldest: ${whole(age_ms)} ms`),
-    h("p.quiet", `pending value: ${whole(total(shards.map((shard) => shard.pending)))}`),
-  ];
+  return leadersCard(shards, "escrow", "receipt", [
+    (age_ms > 0 || areLed(shards)) && h(age_ms > 10_000 ? "p.quiet.bad" : "p.quiet", `oldest: ${areLed(shards) ? "" : "≥ "}${whole(age_ms)} ms`),
+    h("p.quiet", `pending value: ${leadersSum(shards, "pending")}`),
+  ]);
 }
 
 function checkpoint({ checkpoint: last, shards }) {
-  const isLed = shards.every((shard) => shard.leader !== null);
+  const isLed = areLed(shards);
   if (!last && !isLed) return h("p.quiet", "It cannot be read while a shard has no leader.");
   if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
   const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
