@@ -45,9 +45,13 @@ const legOutcome = z.object({
 /** How far one leg of a payment has got. Its events have its `id`. */
 export type LegOutcome = z.infer<typeof legOutcome>;
 
+const holdStatus = z.enum(["active", "captured", "voided", "expired", "rejected"]);
+
 export const outcome = z.object({
   ...movement,
   status,
+  /** For a hold: what has become of it. Its `status` says only whether it was granted. */
+  hold_status: holdStatus.optional(),
   tier,
   downgraded: text.nullable(),
   reason: text.nullable(),
@@ -145,7 +149,7 @@ export const hold = z.object({
   amount: exact,
   asset: text.optional(),
   reference: text.optional(),
-  status: z.enum(["active", "captured", "voided", "expired", "rejected"]),
+  status: holdStatus,
   reason: text.nullable(),
   remaining: exact,
   captured: exact,

@@ -72,18 +72,21 @@ pub fn report(error: &anyhow::Error) -> Exit {
         Some(Refusal::Unauthenticated) => "; set TOLLGATE_TOKEN",
         _ => "",
     };
-    note(format_args!("{RED}error:{RED:#} {error:#}{remedy}"));
+    // A refusal by itself reads as if nothing had been done.
+    let doubt = match cause.map(|cause| (&cause.kind, cause.effect)) {
+        Some((ErrorKind::Refused(_), Effect::Unknown)) => {
+            "; the outcome is unknown, since an earlier try or another part may have been carried out"
+        }
+        _ => "",
+    };
+    note(format_args!("{RED}error:{RED:#} {error:#}{remedy}{doubt}"));
     if error.is::<Declined>() {
         return Exit::No;
     }
     let Some(cause) = cause else { return Exit::Failed };
-    let is_about_token = matches!(
-        cause.refusal(),
-        Some(Refusal::Unauthenticated | Refusal::Forbidden(_) | Refusal::OutOfRange(_))
-    );
     match (&cause.kind, cause.effect) {
         (_, Effect::Unknown) => Exit::Unknown,
-        (_, Effect::None) if is_about_token => Exit::Failed,
+        (_, Effect::None) if cause.is_about_token() => Exit::Failed,
         (ErrorKind::Refused(_), Effect::None) if cause.retry_after().is_some() => Exit::NotNow,
         (ErrorKind::Refused(_), Effect::None) if !error.is::<NoVerdict>() => Exit::No,
         (_, Effect::None) => Exit::Failed,

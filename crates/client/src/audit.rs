@@ -31,11 +31,16 @@ pub struct Audit {
     pub torn: Option<Torn>,
     /// Halted channels: the shard that says so, and its peer.
     pub halted: Vec<(ShardId, ShardId)>,
-    /// The shards that did not answer, and why.
+    /// The shards that gave no figures, and why. See [`Self::refused_token`].
     pub unreachable: Vec<(ShardId, Error)>,
 }
 
 impl Audit {
+    /// Why there was no audit, if that is the caller's token and not a shard.
+    pub fn refused_token(&self) -> Option<&Error> {
+        self.unreachable.iter().map(|(_, error)| error).find(|error| error.is_about_token())
+    }
+
     /// The sums that it found.
     pub fn totals(&self) -> Totals {
         let &Self { issued, r#final: balances, escrow, receipts, .. } = self;
@@ -44,8 +49,7 @@ impl Audit {
 }
 
 impl Client {
-    /// Takes a checkpoint and checks it. It needs the admin and read scopes; without them every
-    /// shard counts as unreachable.
+    /// Takes a checkpoint and checks it. It needs the admin scope.
     pub async fn audit(&self) -> Audit {
         let mut audit = Audit::default();
         if let Err(Missing(unreachable)) = self.examine(&mut audit).await {

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use tollgate_ledger::{Kind, Tier, TransferId};
+use tollgate_ledger::{HoldEnd, Kind, Tier, TransferId};
 use tollgate_wire::{Refusal, Reply, Request};
 
 use crate::{Client, Error, Outcome};
@@ -35,7 +35,11 @@ impl Client {
 
 impl fmt::Display for Conflict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Outcome { transfer, asset, status, .. } = &self.existing;
+        let Outcome { transfer, asset, status, hold, .. } = &self.existing;
+        let status: &dyn fmt::Display = match hold {
+            Some(hold) => &hold.end.map_or("active", HoldEnd::name),
+            None => status,
+        };
         let amount = asset.with_amount(transfer.amount);
         let what = match transfer.kind {
             Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),

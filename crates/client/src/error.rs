@@ -67,6 +67,18 @@ impl Error {
         matches!(&self.kind, ErrorKind::Mismatch(why) if why.ends_with(advice))
     }
 
+    /// Whether the token is unknown, or may not do this.
+    pub fn is_about_token(&self) -> bool {
+        matches!(
+            self.refusal(),
+            Some(Refusal::Unauthenticated | Refusal::Forbidden(_) | Refusal::OutOfRange(_))
+        )
+    }
+
+    pub(crate) fn refused(refusal: Refusal) -> Self {
+        Self { kind: ErrorKind::Refused(refusal), effect: Effect::None }
+    }
+
     pub(crate) fn unknown(kind: ErrorKind) -> Self {
         Self { kind, effect: Effect::Unknown }
     }

@@ -29,7 +29,9 @@ impl Client {
     /// Reads a hold, linearizably. An ID that is no authorisation's is refused as `NotFound`.
     pub async fn hold(&self, id: TransferId) -> Result<Outcome, Error> {
         let outcome = Some(self.lookup(id, None, Tier::Instant).await?);
-        outcome.filter(|outcome| outcome.transfer.is_hold()).ok_or(refused(Refusal::NotFound))
+        outcome
+            .filter(|outcome| outcome.transfer.is_hold())
+            .ok_or(Error::refused(Refusal::NotFound))
     }
 
     /// Ends a hold, and releases what it has left. If it has ended already, the outcome says how.
@@ -39,7 +41,7 @@ impl Client {
             Ok(_) => Err(Error::wrong_reply()),
             // This is a verdict on the earlier tries too.
             Err(error) if error.refusal() == Some(&Refusal::NotFound) => {
-                Err(refused(Refusal::NotFound))
+                Err(Error::refused(Refusal::NotFound))
             }
             Err(error) => Err(error),
         }
@@ -73,7 +75,7 @@ impl Client {
         if version > 0 {
             let present = self.freeze_version(wallet).await?;
             if version > present {
-                return Err(refused(Refusal::StaleFreeze(present)));
+                return Err(Error::refused(Refusal::StaleFreeze(present)));
             }
         }
         self.send_freeze(wallet, Freeze { frozen, version }).await
@@ -91,8 +93,4 @@ impl Client {
             _ => Err(Error::wrong_reply()),
         }
     }
-}
-
-fn refused(refusal: Refusal) -> Error {
-    Error { kind: ErrorKind::Refused(refusal), effect: Effect::None }
 }

@@ -14,7 +14,7 @@ pub struct Outcome {
     pub transfer: Transfer,
     /// The asset that it moves. A payment or a hold is in that of its payer.
     pub asset: Asset,
-    /// Its status.
+    /// Its status. A hold that was granted stays `Completed`, and [`Self::hold`] says how it stands.
     pub status: Status,
     /// The tier that it was acknowledged at. For a lookup, the highest that its status satisfies,
     /// but instant if it was reverted.

@@ -51,7 +51,8 @@ impl Client {
     }
 
     /// The same with any asset. If one of them is open with another, this is refused as
-    /// [`OtherAsset`](tollgate_wire::Refusal::OtherAsset), and only some of the rest may be open.
+    /// [`OtherAsset`](tollgate_wire::Refusal::OtherAsset), and some of the rest may be open unless
+    /// the error's effect is none.
     pub async fn open_as(
         &self,
         wallets: impl IntoIterator<Item = WalletId>,
@@ -101,14 +102,21 @@ impl Client {
         named: Option<u64>,
     ) -> Result<(), Error> {
         let ask = |request| self.exchange(self.shard_of(wallet), route, request);
-        match ask(Request::Close(wallet)).await {
+        let answer = match ask(Request::Close(wallet)).await {
             Err(Error { kind: ErrorKind::Refused(Refusal::StaleClose(present)), .. })
                 if named.is_none_or(|it| it == present) =>
             {
-                ask(Request::CloseAfter(wallet, present)).await.map(drop)
+                ask(Request::CloseAfter(wallet, present)).await
             }
-            answer => answer.map(drop),
-        }
+            answer => answer,
+        };
+        // The shard has counted such a refusal, so no earlier sending can close the wallet either.
+        answer.map(drop).map_err(|error| match error.refusal() {
+            Some(Refusal::NotEmpty | Refusal::NotFound | Refusal::StaleClose(_)) => {
+                Error { effect: Effect::None, ..error }
+            }
+            _ => error,
+        })
     }
 
     /// A wallet's balance, read linearizably. None if it was never opened.

@@ -536,3 +536,15 @@ async fn a_freeze_outlives_the_upgrade_unless_it_could_undo_an_unfreeze() {
         assert_eq!(result.err().map(|it| it.kind), refusal);
     }
 }
+
+/// The shard counts such a refusal, which rules out every earlier sending.
+#[tokio::test]
+async fn a_refused_closing_is_sure_although_an_earlier_sending_was_in_doubt() {
+    for refusal in [Refusal::NotEmpty, Refusal::NotFound] {
+        let first = OnceLock::new();
+        let script = move |_| Err(first.set(()).map_or(refusal.clone(), |()| Refusal::Undecided));
+        let client = client(&[&[replica(Ok(1), 0, script).await]]);
+        let error = client.close("1".parse().unwrap()).await.unwrap_err();
+        assert_eq!(error.effect, tollgate_client::Effect::None, "{error}");
+    }
+}

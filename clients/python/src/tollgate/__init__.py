@@ -5,6 +5,8 @@ from ._runs import Row, RowOutcome, Run
 from ._types import (
     Event,
     Hold,
+    HoldStatus,
+    Kind,
     Leg,
     LegOutcome,
     Order,
@@ -23,6 +25,8 @@ __all__ = [
     "Client",
     "Event",
     "Hold",
+    "HoldStatus",
+    "Kind",
     "Leg",
     "LegOutcome",
     "Order",

@@ -17,6 +17,8 @@ Order = Literal["newest", "oldest"]
 Status = Literal[
     "tentative", "debited", "completed", "refunded", "partly_refunded", "reverted", "rejected"
 ]
+Kind = Literal["payment", "issue", "redemption", "hold"]
+HoldStatus = Literal["active", "captured", "voided", "expired", "rejected"]
 # The client's own codes for a URL at which no request can succeed.
 MISDIRECTED = ("tls_failed", "not_a_gateway")
 
@@ -191,6 +193,11 @@ class Outcome:
     """If it has any, `payee` is None and `amount` is their sum."""
     asset: str | None = None
     """What it moves. None is the default asset."""
+    kind: Kind = "payment"
+    hold_status: HoldStatus | None = None
+    """For a hold: what has become of it. Its `status` says only whether it was granted."""
+    part_of: str | None = None
+    """If this is one leg, the ID of the whole payment."""
 
     @property
     def terminal(self) -> bool:
@@ -213,7 +220,12 @@ class Outcome:
             "ticket": json["ticket"],
             "depends_on": tuple(json["depends_on"]),
             "reference": json.get("reference"),
+            "kind": json.get("kind", "payment"),
         }
+        if "hold_status" in json:
+            fields["hold_status"] = json["hold_status"]
+        if "part_of" in json:
+            fields["part_of"] = json["part_of"]
         if "hold" in json:
             fields.update(hold=json["hold"], keep=json["keep"])
         if "refund_of" in json:
@@ -286,7 +298,7 @@ class Hold:
     payer: int
     amount: int
     reference: str | None
-    status: Literal["active", "captured", "voided", "expired", "rejected"]
+    status: HoldStatus
     reason: str | None
     remaining: int
     captured: int
@@ -328,6 +340,7 @@ class Event:
     asset: str | None = None
     balance_after: int | None = None
     """In a history: the wallet's final balance after this event."""
+    kind: Kind | None = None
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
@@ -346,6 +359,7 @@ class Event:
             "hold": get("hold"),
             "refund_of": get("refund_of"),
             "part_of": get("part_of"),
+            "kind": get("kind"),
             "by": get("by"),
             "by_id": get("by_id"),
             "asset": get("asset"),

@@ -1,8 +1,12 @@
 //! `tollgate audit`: does the money add up?
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde_json::json;
+use tollgate_client::{Effect, Error};
 use tollgate_gateway::api;
+use tollgate_ledger::ShardId;
 use tollgate_local::Remote;
+use tollgate_wire::Refusal;
 
 use crate::{
     exit::Exit,
@@ -19,22 +23,34 @@ pub struct Args {
 
 pub async fn run(Args { format, remote }: Args) -> Result<Exit> {
     let audit = remote.connect().await?.audit().await;
-    let mut report = api::Audit::from(audit.clone());
-    let missing = audit.unreachable.iter();
-    report
-        .findings
-        .extend(missing.map(|(shard, why)| format!("shard {shard} is unreachable: {why}")));
-
-    let is_whole = audit.unreachable.is_empty();
-    let mut lines = if is_whole { figures(&audit) } else { Vec::new() };
-    lines.push(match (audit.balanced, is_whole) {
-        (true, _) => format!("{GREEN}balanced{GREEN:#}"),
-        (false, true) => format!("{RED}NOT BALANCED{RED:#}"),
-        (false, false) => format!("{RED}NOT AUDITED{RED:#}: it needs every shard"),
+    if let Some(error) = audit.refused_token() {
+        return Err(Error { effect: Effect::None, ..error.clone() }).context("cannot audit");
+    }
+    if !audit.unreachable.is_empty() {
+        report_no_audit(&audit.unreachable, format);
+        return Ok(Exit::Failed);
+    }
+    let (report, mut lines) = (api::Audit::from(audit.clone()), figures(&audit));
+    lines.push(match audit.balanced {
+        true => format!("{GREEN}balanced{GREEN:#}"),
+        false => format!("{RED}NOT BALANCED{RED:#}"),
     });
     lines.extend(report.findings.iter().map(|finding| format!("  {finding}")));
     format.report(&report, lines.join("\n"));
-    Ok(if is_whole { Exit::unless(audit.balanced) } else { Exit::Failed })
+    Ok(Exit::unless(audit.balanced))
+}
+
+/// It gives no sums, since they are unknown and not zero.
+fn report_no_audit(missing: &[(ShardId, Error)], format: Format) {
+    let findings = Vec::from_iter(missing.iter().map(|(shard, why)| match why.refusal() {
+        Some(Refusal::Overloaded | Refusal::CheckpointGone(_)) => {
+            format!("shard {shard} is busy: {why}")
+        }
+        _ => format!("shard {shard} is unreachable: {why}"),
+    }));
+    let text =
+        format!("{RED}NOT AUDITED{RED:#}: it needs every shard\n  {}", findings.join("\n  "));
+    format.report(&json!({"balanced": false, "findings": findings}), text);
 }
 
 fn figures(audit: &tollgate_client::Audit) -> Vec<String> {

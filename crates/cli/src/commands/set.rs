@@ -48,6 +48,9 @@ pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
     let changes: Vec<_> = reset.into_iter().map(|name| (name, None)).chain(values).collect();
     if !changes.is_empty() {
         let replies = client.ask_all(Request::Set(changes.clone())).await;
+        if replies.iter().all(|it| it.as_ref().is_err_and(Error::is_about_token)) {
+            check_all(&replies).context("cannot change the settings")?;
+        }
         check_all(&replies).context("the change is not in force everywhere; run this again")?;
     }
     let statuses = client.ask_all(Request::Status).await;

@@ -96,7 +96,8 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
 async fn open(client: &Client, wallets: Wallets, asset: Asset, format: Format) -> Result<Exit> {
     let (mut count, mut created, mut id, mut exit) = (0, 0, None, Exit::Done);
     for chunk in wallets.chunks(CHUNK) {
-        let opened = client.open_as(chunk.iter().copied(), asset).await?;
+        let opened = client.open_as(chunk.iter().copied(), asset).await;
+        let opened = opened.map_err(|error| not_opened(error, created > 0))?;
         for wallet in &opened.closed {
             warn(format_args!("wallet {wallet} was closed, which is for good"));
             exit = Exit::No;
@@ -108,6 +109,17 @@ async fn open(client: &Client, wallets: Wallets, asset: Asset, format: Format) -
     let text = format!("{} open", counted(count as u64, "wallet"));
     format.report(&api::Opened::new(id, count, created), text);
     Ok(exit)
+}
+
+fn not_opened(error: Error, has_opened_some: bool) -> anyhow::Error {
+    const PARTLY: &str = "some of the wallets may be open, but not all";
+    if error.effect == Effect::None && !has_opened_some {
+        return error.into();
+    }
+    // To send it again would not get all of them open, so the answer is no.
+    let is_lasting = error.refusal().is_some() && error.retry_after().is_none();
+    let effect = if is_lasting { Effect::None } else { Effect::Unknown };
+    anyhow::Error::new(Error { effect, ..error }).context(PARTLY)
 }
 
 async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {

@@ -57,6 +57,23 @@ pub enum HoldStatus {
     Rejected,
 }
 
+impl HoldStatus {
+    /// None unless the outcome is that of a hold's authorisation.
+    pub(super) fn of(outcome: &tollgate_client::Outcome) -> Option<Self> {
+        outcome.transfer.is_hold().then(|| Self::of_state(outcome.hold.as_deref()))
+    }
+
+    fn of_state(hold: Option<&HoldState>) -> Self {
+        match hold.map(|it| it.end) {
+            None => Self::Rejected,
+            Some(None) => Self::Active,
+            Some(Some(HoldEnd::Captured)) => Self::Captured,
+            Some(Some(HoldEnd::Voided)) => Self::Voided,
+            Some(Some(HoldEnd::Expired)) => Self::Expired,
+        }
+    }
+}
+
 /// A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Hold {
@@ -104,13 +121,7 @@ impl From<tollgate_client::Outcome> for Hold {
             amount: transfer.amount.into(),
             asset: asset.named().map(Text),
             reference: transfer.reference().cloned().map(Text),
-            status: match hold.map(|it| it.end) {
-                None => HoldStatus::Rejected,
-                Some(None) => HoldStatus::Active,
-                Some(Some(HoldEnd::Captured)) => HoldStatus::Captured,
-                Some(Some(HoldEnd::Voided)) => HoldStatus::Voided,
-                Some(Some(HoldEnd::Expired)) => HoldStatus::Expired,
-            },
+            status: HoldStatus::of_state(hold),
             reason: status.reason().map(|reason| reason.name().into()),
             remaining: sum(&|it| it.remaining),
             captured: sum(&|it| transfer.amount.beyond(it.remaining).beyond(it.released)),

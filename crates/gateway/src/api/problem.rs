@@ -138,7 +138,8 @@ pub struct Problem {
     pub code: Code,
     /// What went wrong and what to do about it, for people.
     pub detail: String,
-    /// Present whenever the request was meant to move money.
+    /// Present whenever the request was meant to move money. For an opening, `none` means that it
+    /// opened no wallet.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub effect: Option<Effect>,
     /// The transfer, if the request could be read.

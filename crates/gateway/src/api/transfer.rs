@@ -13,7 +13,8 @@ use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
 use super::{
-    Code, Object, Positive, Problem, Sum, Text, TierName, TransferIdText, asset_or_default,
+    Code, HoldStatus, Object, Positive, Problem, Sum, Text, TierName, TransferIdText,
+    asset_or_default,
 };
 use crate::idempotency::IdempotencyKey;
 
@@ -346,8 +347,11 @@ pub struct Outcome {
     /// What it is.
     #[serde(flatten)]
     pub transfer: Movement,
-    /// How far it has got.
+    /// How far it has got. For a hold, `completed` means only that it was granted.
     pub status: Status,
+    /// Present if `kind` is `hold`: what has become of that hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_status: Option<HoldStatus>,
     /// The tier given.
     #[schema(value_type = TierName)]
     pub tier: Tier,
@@ -404,6 +408,7 @@ impl From<tollgate_client::Outcome> for Outcome {
         });
         Self {
             legs: legs.collect(),
+            hold_status: HoldStatus::of(&outcome),
             transfer: Movement::new(outcome.transfer, outcome.asset),
             status: (&outcome.status).into(),
             tier: outcome.tier,

@@ -128,7 +128,7 @@ impl PastBalance {
     }
 }
 
-/// A `Wallet`, unless `at_ms` was given.
+/// The fields of a `Wallet`, or those of a `PastBalance` if `at_ms` was given.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum WalletRead {

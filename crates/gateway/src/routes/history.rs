@@ -87,9 +87,9 @@ pub struct Paging {
     /// The most events in the page: 100 unless given.
     #[param(minimum = 1, maximum = 1_000)]
     limit: Option<u16>,
-    /// Only the events from this Unix time on.
+    /// Only the events from this Unix millisecond on.
     from_ms: Option<u64>,
-    /// Only the events before this Unix time.
+    /// Only the events before this Unix millisecond.
     to_ms: Option<u64>,
     /// Which events come first: `newest` unless given, or `oldest`.
     #[param(value_type = Option<String>, pattern = "^(newest|oldest)$")]

@@ -33,8 +33,8 @@ const BALANCE_BYTES: usize = 256;
 ///
 /// Opening one that is open changes nothing. One that was closed stays closed: the answer is then
 /// `wallet_closed`, and the others are open. If a shard would have too many wallets, the answer is
-/// `wallet_limit`, and if one is open with another asset it is `asset_mismatch`. Only some may then be
-/// open, as after a `forbidden` whose `effect` is `unknown`. Needs the `transfer` scope.
+/// `wallet_limit`, and if one is open with another asset it is `asset_mismatch`. Each shard decides by
+/// itself, so after any error some may be open, unless its `effect` is `none`. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(
@@ -56,20 +56,21 @@ pub async fn open(
         closed => {
             let some: Vec<_> = closed.iter().take(10).map(WalletId::to_string).collect();
             let (count, some) = (closed.len(), some.join(", "));
-            let detail = format_args!("a closed wallet cannot reopen; {count} closed: {some}");
+            let detail = format_args!(
+                "a closed wallet cannot reopen; {count} closed: {some}; any others are open"
+            );
             Err(Problem::new(Code::WalletClosed, detail))
         }
     }
 }
 
-/// Each shard checks the token against its own wallets only, so the others may have opened theirs.
+/// Each shard decides about its own wallets only, so the others may have opened theirs.
 fn not_opened(error: tollgate_client::Error) -> Problem {
-    let may_be_partial = error.effect == tollgate_client::Effect::Unknown;
-    let mut problem = Problem::from(error);
-    if may_be_partial && problem.refuses_token() {
-        problem.effect = Some(Effect::Unknown);
-        problem.detail += "; some of the other wallets may be open";
+    if error.effect == tollgate_client::Effect::None {
+        return Problem::from(error).without_effect();
     }
+    let mut problem = Problem { effect: Some(Effect::Unknown), ..error.into() };
+    problem.detail += "; some of the other wallets may be open";
     problem
 }
 
@@ -94,7 +95,8 @@ pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Moment {
-    /// Gives only the final balance, as it was at the end of this Unix millisecond.
+    /// Gives only the final balance, as it was at the end of this Unix millisecond. A time in
+    /// seconds is refused.
     at_ms: Option<u64>,
 }
 
