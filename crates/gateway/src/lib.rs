@@ -30,6 +30,7 @@ mod metrics;
 mod middleware;
 mod newcomers;
 mod origin;
+mod portable;
 mod read_quota;
 mod routes;
 mod selection;

@@ -30,6 +30,7 @@ use crate::{
     Gateway,
     api::{Code, Problem},
     contract::{Contract, operations},
+    portable::portable,
 };
 
 #[derive(OpenApi)]
@@ -143,5 +144,6 @@ fn finish(mut document: openapi::OpenApi) -> Bytes {
             operation.responses.responses.insert(status.into(), response.into());
         }
     }
-    document.to_pretty_json().expect("the document is JSON").into()
+    let json = serde_json::to_value(document).expect("the document is JSON");
+    format!("{:#}", portable(json)).into()
 }
