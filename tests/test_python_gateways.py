@@ -3,10 +3,12 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import islice
 
 import pytest
+from conftest import PATIENCE_S
 from python_stubs import ORDER, both_clients, outcome, reply, response, stub_gateway
 
 from tollgate import Client, Payment, TollgateError
@@ -217,3 +219,63 @@ def test_a_silent_gateway_leaves_the_next_half_of_the_deadline(connect):
         urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", second.url]
         assert connect(urls, deadline_s=4).transfer(**ORDER).status == "completed"
         assert connect(urls, deadline_s=4).batch([Payment(**ORDER)])[0].status == "completed"
+
+
+def slow(seconds):
+    """A healthy gateway that takes this long over each payment, and names itself in a hint."""
+
+    def answer(request):
+        time.sleep(seconds if request.json else 0)
+        hint = f"\r\nTollgate-Leader: {request.headers['host']}; shard=0; shards=1\r\n"
+        return healthy(request).replace(b"\r\n", hint.encode(), 1)
+
+    return answer
+
+
+def mute(_):
+    time.sleep(PATIENCE_S)
+    return b""
+
+
+@both_clients
+@pytest.mark.parametrize(
+    "second",
+    [
+        slow(4),
+        mute,
+        lambda _: response(404, "text/html", ""),
+        lambda it: cut_off(it) if "batch" in it.path else reply(UNAVAILABLE),
+    ],
+    ids=["slow", "silent", "wrong", "cut_off"],
+)
+def test_a_second_url_takes_no_time_from_a_slow_gateway(connect, second):
+    with (
+        stub_gateway(slow(4)) as first,
+        stub_gateway(second) as other,
+        ThreadPoolExecutor() as pool,
+    ):
+        clients = [connect([first.url, other.url], deadline_s=7) for _ in range(2)]
+        batch = pool.submit(clients[0].batch, [Payment(**ORDER)])
+        assert clients[1].transfer(**ORDER).status == batch.result()[0].status == "completed"
+    assert len(first.requests) == 2
+
+
+@both_clients
+@pytest.mark.parametrize("deadline_s", [0, 30])
+def test_nor_does_a_hint(connect, deadline_s):
+    with stub_gateway(slow(1)) as first, stub_gateway(mute) as other:
+        ledger = connect([first.url, other.url], deadline_s=deadline_s)
+        assert [ledger.transfer(**ORDER).status for _ in range(2)] == ["completed"] * 2
+    assert len(first.requests) == 2
+
+
+@both_clients
+def test_a_refusal_is_not_sure_while_another_gateway_has_the_request(connect):
+    refusal = UNAVAILABLE | {"code": "forbidden", "status": 403}
+    with (
+        stub_gateway(mute) as first,
+        stub_gateway(lambda _: reply(refusal)) as second,
+        pytest.raises(TollgateError, match="forbidden") as error,
+    ):
+        connect([first.url, second.url], deadline_s=4).transfer(**ORDER)
+    assert error.value.may_have_happened

@@ -77,10 +77,11 @@ export async function sendBatch(
       const sent = select(chunk, waitingPayers);
       const gateway = router.usual;
       try {
-        const answers = sent.length
-          ? (await router.send(gateway, request(sent), deadline)).results
-          : [];
-        answers.forEach((answer, at) => sent[at]?.answer(answer));
+        if (sent.length > 0) {
+          const { answer, isInDoubt } = await router.send(gateway, request(sent), deadline);
+          if (isInDoubt) for (const row of sent) row.fail(uncommitted());
+          answer.results.forEach((result, at) => sent[at]?.answer(result));
+        }
       } catch (thrown) {
         // The request failed as a whole, so it decides no row, and no later row may overtake these.
         const error = caught(thrown);
@@ -155,5 +156,6 @@ function request(rows: readonly Row[]): Request<{ results: (Outcome | Problem)[]
     body: JSON.stringify({ transfers: rows.map((row) => row.body) }),
     answer: batchResults,
     matches: ({ results }) => rows.every((row, at) => isAnswerOf(row, results[at])),
+    putsOff: ({ results }) => results.every(({ status }) => status === 429 || status === 503),
   };
 }

@@ -109,14 +109,16 @@ export class Client {
   /**
    * Opens those that are not open yet, and says how many it made. No wallet is counted twice, and one
    * whose answer was lost is not counted at all. After `wallet_closed`, all the others are open.
+   * After any other error some may be, unless its `effect` is `none`.
    */
   async openWallets(wallets: Iterable<Whole>, options?: OpenOptions): Promise<number> {
     const ids = encode(requests.wholes, [...wallets], "wallets");
-    const deadline = this.#deadline(options, requests.openOptions);
+    const { asset, ...limits } = snapshot(options, requests.openOptions);
+    const deadline = this.#deadline(limits);
     let closed: TollgateError | undefined;
     let created = 0;
     for (let at = 0; at < ids.length; at += OPEN_CHUNK) {
-      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK), asset: options?.asset });
+      const body = JSON.stringify({ ids: ids.slice(at, at + OPEN_CHUNK), asset });
       try {
         const opened = await this.#router.call(
           { method: "POST", path: "/v1/wallets", body, answer: answers.opened },
@@ -124,7 +126,9 @@ export class Client {
         );
         created += opened.created_count;
       } catch (error) {
-        if (caught(error).code !== "wallet_closed") throw error;
+        if (caught(error).code !== "wallet_closed") {
+          throw at > 0 ? withEffect(caught(error), "unknown") : error;
+        }
         closed ??= caught(error);
       }
     }
@@ -184,7 +188,11 @@ export class Client {
   }
 
   /** A wallet's committed events, with the balance after each. Each page has its own deadline. */
-  async *history(id: Whole, options: HistoryOptions = {}): AsyncGenerator<TransferEvent, void> {
+  history(id: Whole, options?: HistoryOptions): AsyncGenerator<TransferEvent, void> {
+    return beginNow(() => this.#history(id, snapshot(options, requests.historyOptions)));
+  }
+
+  async *#history(id: Whole, options: HistoryOptions): AsyncGenerator<TransferEvent, void> {
     const path = `${aboutWallet(id).path}/history`;
     const query: Record<string, string | number | undefined> = {
       limit: 100,
@@ -249,15 +257,16 @@ export class Client {
     options?: CallOptions,
   ): Promise<(Outcome | TollgateError)[]> {
     const bodies = encode(requests.payments, payments, "payments");
-    return sendBatch(this.#router, bodies, () => this.#deadline(options));
+    const limits = snapshot(options, requests.callOptions);
+    return sendBatch(this.#router, bodies, () => this.#deadline(limits));
   }
 
   /** A transfer's status once it satisfies `wait`, or as it was last seen before the deadline. */
   lookup(id: string, options: LookupOptions = {}): Promise<Outcome> {
     return aboutAnEarlierCall(async () => {
-      const { wait = "instant" } = options;
+      const { wait = "instant", ticket, ...limits } = snapshot(options, requests.lookupOptions);
       const path = `/v1/transfers/${encode(requests.transferId, id, "id")}`;
-      const deadline = this.#deadline(options, requests.lookupOptions);
+      const deadline = this.#deadline(limits);
       const matches = (outcome: Outcome): boolean => outcome.id === id;
       let last: Outcome | undefined;
       let adopted: string | null | undefined;
@@ -265,7 +274,7 @@ export class Client {
         const timeout_ms = Math.ceil(
           Math.min(LOOKUP_WAIT_MAX_MS, Math.max(1, deadline.leftMs / 3)),
         );
-        const query = { wait, timeout_ms, ticket: options.ticket ?? adopted ?? undefined };
+        const query = { wait, timeout_ms, ticket: ticket ?? adopted ?? undefined };
         try {
           last = await this.#router.call(
             {
@@ -292,10 +301,11 @@ export class Client {
   }
 
   /** Follows a payment until it is terminal. If that throws, call it again. */
-  settle(outcome: Outcome, options?: CallOptions): Promise<Outcome> {
+  settle(payment: Outcome, limits?: CallOptions): Promise<Outcome> {
     return aboutAnEarlierCall(async () => {
+      const [outcome, options] = [structuredClone(payment), snapshot(limits, requests.callOptions)];
       const { id, ticket } = outcome;
-      if (answers.isTerminal(outcome)) return outcome;
+      if (answers.isTerminal(outcome)) return payment;
       // To send a tentative payment again would be a new attempt after a failover. Once its debit is
       // committed a resend only waits, and unlike a lookup it needs no scope that paying did not.
       const resend = outcome.status === "debited" && paymentOf(outcome);
@@ -397,7 +407,11 @@ export class Client {
    * and must come within the deadline. After that it reconnects for ever. Every `pending` is followed
    * by its end, which is `withdrawn` if the connection breaks first.
    */
-  async *events(options: EventOptions = {}): AsyncGenerator<StreamEvent, void> {
+  events(options?: EventOptions): AsyncGenerator<StreamEvent, void> {
+    return beginNow(() => this.#events(snapshot(options, requests.eventOptions)));
+  }
+
+  async *#events(options: EventOptions): AsyncGenerator<StreamEvent, void> {
     yield* follow(this.#router, options, this.#deadline(options, requests.eventOptions));
   }
 
@@ -440,6 +454,22 @@ export class Client {
   #deadline(options: CallOptions = {}, known: z.ZodType = requests.callOptions): Deadline {
     encode(known, options, "options");
     return new Deadline(options.deadlineMs ?? this.#deadlineMs, options.signal);
+  }
+}
+
+/** A checked copy. A caller may change its options, or use them again, once the call has returned. */
+function snapshot<T extends object>(options: T | undefined, known: z.ZodType): Partial<T> {
+  return encode(known, options === undefined ? {} : options, "options") as Partial<T>;
+}
+
+/** A generator's own code runs only once it is read. This runs `start` now, and keeps its error for then. */
+function beginNow<T>(start: () => AsyncGenerator<T, void>): AsyncGenerator<T, void> {
+  try {
+    return start();
+  } catch (error) {
+    return (async function* () {
+      yield await Promise.reject<T>(caught(error));
+    })();
   }
 }
 

@@ -53,6 +53,11 @@ export function withEffect(error: TollgateError, effect: Effect): TollgateError 
   return new TollgateError({ ...fields, effect }, { cause: error.cause });
 }
 
+/** Whether another gateway might have done better. */
+export function isGatewaysFault({ code, status }: TollgateError): boolean {
+  return code === "unreachable" || code === "bad_gateway" || (status ?? 0) >= 500;
+}
+
 export function invalidInput(detail: string): TollgateError {
   return new TollgateError({ code: "invalid_input", detail, effect: "none" });
 }

@@ -6,8 +6,8 @@ import * as answers from "./answers.js";
 import type { StreamEvent, TransferEvent } from "./answers.js";
 import { Deadline } from "./deadline.js";
 import { caught, TollgateError } from "./error.js";
-import type { Gateway } from "./gateway.js";
-import { encode, whole, type Whole } from "./requests.js";
+import type { Gateway, Rivals } from "./gateway.js";
+import type { Whole } from "./requests.js";
 import { type Router, SEARCH_MS } from "./router.js";
 
 export interface EventOptions {
@@ -40,8 +40,7 @@ export async function* follow(
   options: EventOptions,
   deadline: Deadline,
 ): AsyncGenerator<StreamEvent, void> {
-  const { shard, types, signal } = options;
-  const wallet = encode(whole.optional(), options.wallet, "wallet");
+  const { wallet, shard, types, signal } = options;
   // To tell what a broken connection withdraws, this must see every beginning and every end.
   const asked = types?.includes("withdrawn") ? [...types, "pending", ...ENDS_OF_PENDING] : types;
   const isWanted = (type: NonNullable<typeof types>[number]): boolean =>
@@ -55,11 +54,16 @@ export async function* follow(
   let last: StreamEvent | undefined;
 
   for (;;) {
-    const gateway = router.usual;
-    const query = { wallet, shard, types: asked?.join(), cursor: last?.cursor ?? options.cursor };
+    const source = { gateway: router.usual };
+    const query = {
+      wallet: wallet?.toString(),
+      shard,
+      types: asked?.join(),
+      cursor: last?.cursor ?? options.cursor,
+    };
     const before = last;
     try {
-      for await (last of read(gateway, query, deadline, router)) {
+      for await (last of read(source, query, deadline, router)) {
         if ("id" in last) {
           const payment = `${last.id} ${String(last.to)} ${last.amount}`;
           if (last.type === "pending" && isWanted("withdrawn")) pending.set(payment, last);
@@ -83,6 +87,7 @@ export async function* follow(
         }
       }
       pending.clear();
+      const { gateway } = source;
       // Each gateway has its own limit on streams.
       if (error.code === "overloaded") await router.leaveForOneThatAnswers(gateway, deadline);
       const mayPass = await router.noteFailure(gateway, error, misconfigured, deadline);
@@ -91,9 +96,32 @@ export async function* follow(
   }
 }
 
+/** The bytes of the first stream that sends any. `source` is then its gateway. */
+async function* connect(
+  source: { gateway: Gateway },
+  query: { cursor: string | undefined },
+  deadline: Deadline,
+  router: Router,
+  signal: AbortSignal,
+): AsyncGenerator<Buffer> {
+  const ask = async (gateway: Gateway, { lost, onSlow }: Rivals) => {
+    const rest = gateway.stream(query, AbortSignal.any([signal, lost]));
+    const timer = deadline.leftMs < Infinity ? setTimeout(onSlow, deadline.leftMs / 2) : undefined;
+    try {
+      return { gateway, first: await rest.next(), rest };
+    } finally {
+      clearTimeout(timer);
+    }
+  };
+  const { answer } = await router.race({ gateway: source.gateway, ask }, deadline);
+  source.gateway = answer.gateway;
+  if (!answer.first.done) yield answer.first.value;
+  yield* answer.rest;
+}
+
 /** One connection's events. It always ends with an error, since a stream has no last event. */
 async function* read(
-  gateway: Gateway,
+  source: { gateway: Gateway },
   query: { cursor: string | undefined },
   deadline: Deadline,
   router: Router,
@@ -109,13 +137,13 @@ async function* read(
   };
   if (deadline.signal?.aborted) abort();
   deadline.signal?.addEventListener("abort", abort);
-  const patienceMs = Math.min(deadline.leftMs, router.shareMs(deadline));
-  const timer = patienceMs < Infinity ? setTimeout(abort, patienceMs) : undefined;
+  const timer = deadline.leftMs < Infinity ? setTimeout(abort, deadline.leftMs) : undefined;
   let cursor = query.cursor ?? "";
   const stalled = new Set<number>();
   let searchAt = Infinity;
   try {
-    for await (const chunk of gateway.stream(query, connection.signal)) {
+    for await (const chunk of connect(source, query, deadline, router, connection.signal)) {
+      const { gateway } = source;
       parser.feed(decoder.decode(chunk, { stream: true }));
       for (const { event = "message", id, data } of messages.splice(0)) {
         clearTimeout(timer);
@@ -136,10 +164,13 @@ async function* read(
       }
     }
   } finally {
-    // This ends a search that is under way.
-    if (searchAt < Infinity) abort();
+    // This ends the stream, and any search that is under way.
+    abort();
     clearTimeout(timer);
     deadline.signal?.removeEventListener("abort", abort);
   }
-  throw new TollgateError({ code: "unreachable", detail: `${gateway.address} ended the stream` });
+  throw new TollgateError({
+    code: "unreachable",
+    detail: `${source.gateway.address} ended the stream`,
+  });
 }

@@ -26,6 +26,16 @@ export interface Request<T> {
   waits?: boolean;
   /** Whether the answer is for this request. */
   matches?: (answer: T) => boolean;
+  /** Whether the answer only says to ask again. */
+  putsOff?: (answer: T) => boolean;
+}
+
+/** What ties one try to the others of its request. */
+export interface Rivals {
+  /** Fires once another has been answered. */
+  lost: AbortSignal;
+  /** Call it once if this try is slow, and go on waiting. */
+  onSlow: () => void;
 }
 
 /** How far a request had come when it failed. */
@@ -70,13 +80,17 @@ export class Gateway {
     this.#pool = new Pool(parsed.origin, options);
   }
 
-  /** Gives up at the deadline, or once the gateway has answered nobody for `patienceMs`. */
+  /**
+   * Gives up at the deadline. Once the gateway has answered nobody for `patienceMs`, it tells its
+   * `rivals`, or gives up if it has none.
+   */
   async send<T>(
     request: Request<T>,
     deadline: Deadline,
     patienceMs: number,
+    rivals?: Rivals,
   ): Promise<{ answer: T; hint: string }> {
-    const response = await this.#exchange(request, deadline, patienceMs);
+    const response = await this.#exchange(request, deadline, patienceMs, rivals);
     if (response.status !== 200) throw this.#refusal(response);
     const answer = this.decode(request.answer, Buffer.concat(response.chunks).toString());
     if (request.matches?.(answer) === false) throw this.#foreign("the answer to another request");
@@ -113,7 +127,12 @@ export class Gateway {
   }
 
   // This uses the dispatch API, since only that says whether a failed request was ever written.
-  #exchange<T>(request: Request<T>, deadline: Deadline, patienceMs: number): Promise<Response> {
+  #exchange<T>(
+    request: Request<T>,
+    deadline: Deadline,
+    patienceMs: number,
+    rivals: Rivals | undefined,
+  ): Promise<Response> {
     return new Promise((resolve, reject) => {
       const { signal } = deadline;
       const [turns, queuedAt] = [
@@ -123,6 +142,7 @@ export class Gateway {
       const response: Response = { status: 0, headers: {}, chunks: [] };
       let written: Dispatcher.DispatchController | undefined;
       let failure: Error | undefined;
+      let onSlow = patienceMs < SILENCE_MAX_MS ? rivals?.onSlow : undefined;
 
       const release = (): void => {
         clearTimeout(timer);
@@ -143,7 +163,12 @@ export class Gateway {
       const checkTime = (): void => {
         const leftMs = Math.min(deadline.leftMs, this.#answeredAt + patienceMs - performance.now());
         if (leftMs > 0) timer = setTimeout(checkTime, leftMs);
-        else fail(new Error("there was no answer in time"));
+        else if (onSlow && deadline.leftMs > 0) {
+          onSlow();
+          onSlow = undefined;
+          timer = setTimeout(checkTime, Math.min(deadline.leftMs, SILENCE_MAX_MS - patienceMs));
+          patienceMs = SILENCE_MAX_MS;
+        } else fail(new Error("there was no answer in time"));
       };
       const start = (turn: Turn): void => {
         // A call that ends in flight costs a connection. Behind a long queue every call would.
@@ -180,12 +205,15 @@ export class Gateway {
       };
       let timer = setTimeout(checkTime, Math.max(0, Math.min(deadline.leftMs, patienceMs)));
       const listener = signal && addAbortListener(signal, abort);
+      rivals?.lost.addEventListener("abort", abort);
       if (signal?.aborted) abort();
       else turns.enqueue(start);
     });
   }
 
-  #options(request: Omit<Request<unknown>, "answer" | "matches">): Dispatcher.DispatchOptions {
+  #options(
+    request: Pick<Request<unknown>, "method" | "path" | "query" | "body">,
+  ): Dispatcher.DispatchOptions {
     const { method, path, query, body = null } = request;
     const given = query && Object.entries(query).filter(([, value]) => value !== undefined);
     return {

@@ -155,7 +155,7 @@ export const lookupOptions = callOptions
   .extend({ ticket: z.string().nullable(), wait: z.enum(["instant", "fast", "safe"]) })
   .partial();
 export const eventOptions = callOptions
-  .extend({ wallet: whole, shard: z.int(), types: z.array(z.string()), cursor: z.string() })
+  .extend({ wallet: whole.in, shard: z.int(), types: z.array(z.string()), cursor: z.string() })
   .partial();
 
 /** Any request that moves money, as it is sent. */

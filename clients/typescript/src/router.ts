@@ -4,8 +4,9 @@
 
 import { readiness } from "./answers.js";
 import { Deadline } from "./deadline.js";
-import { caught, type TollgateError, uncommitted, withEffect } from "./error.js";
-import { type Gateway, type Request, SILENCE_MAX_MS } from "./gateway.js";
+import { caught, isGatewaysFault, type TollgateError, uncommitted, withEffect } from "./error.js";
+import { type Gateway, type Request, type Rivals, SILENCE_MAX_MS } from "./gateway.js";
+import { type Contest, race, type Won } from "./race.js";
 
 const HINT = /^(?<address>\S+); shard=(?<shard>\d{1,4}); shards=(?<shards>[1-9]\d{0,3})$/;
 const REACH = {
@@ -16,19 +17,16 @@ const REACH = {
 /** How long a gateway has to say which shards it reaches, and how often a stalled stream asks. */
 export const SEARCH_MS = 3000;
 const AVOID_MS = 10_000;
-/** For a gateway that was chosen only to save time. The next try is patient. */
-const HINTED_PATIENCE_MS = 500;
+/** How long a gateway that was chosen only to save time is asked alone. */
+const HINTED_HEAD_START_MS = 500;
+/** The most of a call's remaining time that it spends on asking whether another gateway is better. */
+const SEARCH_SHARE = 0.25;
 
 export interface Call<T> extends Request<T> {
   /** The wallet whose leader answers. The gateway beside that leader is tried first. */
   wallet?: string;
   /** Whether the answer is one that an earlier try, still on its way, could make untrue. */
   isTentative?: (answer: T) => boolean;
-}
-
-/** Whether another gateway might have done better. */
-function isGatewaysFault({ code, status }: TollgateError): boolean {
-  return code === "unreachable" || code === "bad_gateway" || (status ?? 0) >= 500;
 }
 
 export class Router {
@@ -59,7 +57,8 @@ export class Router {
     let inDoubt = false;
     for (;;) {
       try {
-        const answer = await this.send(gateway, call, deadline);
+        const { answer, isInDoubt } = await this.send(gateway, call, deadline);
+        inDoubt ||= isInDoubt;
         if (inDoubt && call.isTentative?.(answer)) throw uncommitted();
         return answer;
       } catch (thrown) {
@@ -76,21 +75,38 @@ export class Router {
     }
   }
 
-  /** If there is another gateway, a silent one leaves it half of the deadline. */
-  shareMs(deadline: Deadline): number {
-    return this.hasChoice ? deadline.totalMs / 2 : Infinity;
+  /** Makes one try, which other gateways join if this one is silent for half of the time left. */
+  async send<T>(gateway: Gateway, request: Request<T>, deadline: Deadline): Promise<Won<T>> {
+    if (!this.hasChoice) {
+      const { answer } = await gateway.send(request, deadline, SILENCE_MAX_MS);
+      return { answer, isInDoubt: false };
+    }
+    const hinted = gateway === this.#usual ? undefined : gateway;
+    const ask = async (asked: Gateway, rivals: Rivals): Promise<T> => {
+      const longestMs = asked === hinted ? HINTED_HEAD_START_MS : SILENCE_MAX_MS;
+      const headStartMs = Math.min(longestMs, deadline.leftMs / 2);
+      const { answer, hint } = await asked.send(request, deadline, headStartMs, rivals);
+      this.#learn(hint);
+      return answer;
+    };
+    return this.race({ gateway, ask, putsOff: request.putsOff }, deadline);
   }
 
-  /** Makes one try. */
-  async send<T>(gateway: Gateway, request: Request<T>, deadline: Deadline): Promise<T> {
-    const { hasChoice } = this;
-    const patienceMs = Math.min(
-      gateway === this.#usual ? SILENCE_MAX_MS : HINTED_PATIENCE_MS,
-      this.shareMs(deadline),
-    );
-    const { answer, hint } = await gateway.send(request, deadline, patienceMs);
-    if (hasChoice) this.#learn(hint);
-    return answer;
+  /** Asks one gateway, and the others beside it once it is slow. */
+  race<T>(
+    contest: Pick<Contest<T>, "gateway" | "ask" | "putsOff">,
+    deadline: Deadline,
+  ): Promise<Won<T>> {
+    const { gateway: slow } = contest;
+    const standIns = (): Gateway[] => {
+      this.#avoidedUntil.set(slow, performance.now() + AVOID_MS);
+      const [all, at] = [this.#gateways, this.#gateways.indexOf(this.#usual)];
+      return [...all.slice(at), ...all.slice(0, at)].filter((each) => each !== slow);
+    };
+    const onReplaced = (by: Gateway): void => {
+      if (this.#usual === slow) this.#usual = by;
+    };
+    return race({ ...contest, standIns, onReplaced }, deadline);
   }
 
   /**
@@ -133,7 +149,7 @@ export class Router {
   async findBetterFor(wallets: string[], { leftMs, signal }: Deadline): Promise<void> {
     const wanted = (shards: number): number[] =>
       wallets.map((wallet) => Number(BigInt(wallet) % BigInt(shards)));
-    const search = new Deadline(Math.min(SEARCH_MS, leftMs / 2), signal);
+    const search = new Deadline(Math.min(SEARCH_MS, leftMs * SEARCH_SHARE), signal);
     await this.findBetter(this.#usual, wanted, search).catch(() => undefined);
   }
 
@@ -147,7 +163,7 @@ export class Router {
     for (const other of [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, at)]) {
       if (this.#usual !== current) return;
       const hasAnswered = await other
-        .send(REACH, deadline, Math.min(SEARCH_MS, deadline.leftMs / 2))
+        .send(REACH, deadline, Math.min(SEARCH_MS, deadline.leftMs * SEARCH_SHARE))
         .then(
           () => true,
           (error: unknown) => caught(error).status !== null,

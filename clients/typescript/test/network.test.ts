@@ -9,6 +9,8 @@ import { Worker } from "node:worker_threads";
 import { Client, type ClientOptions } from "../src/index.js";
 import { connect, deadUrl, serve, take } from "./cluster.js";
 
+const PROBLEM = { "content-type": "application/problem+json" };
+const REFUSAL = { code: "forbidden", detail: "", status: 403, effect: "none" };
 const PAYMENT = { key: "k", from: 1, to: 2, amount: 5 };
 const WALLET =
   '{"id":1,"final":7,"reserved":0,"pending":0,"depends_on":[],"closed":false,"held":0,"frozen":false,"asset":null}';
@@ -223,4 +225,47 @@ test("a new stream leaves a silent gateway after half of its deadline", async ()
   const events = connect({ url: [silent, good], deadlineMs: 4000 }).events();
   assert.equal((await events.next()).value?.type, "credited");
   await events.return();
+});
+
+test("a second URL takes no time from a slow gateway", async () => {
+  const slow = await serve(({ url }, response) =>
+    setTimeout(() => {
+      if (url?.includes("events"))
+        response.writeHead(200, STREAM).end(message("credited", "k", "c"));
+      else response.end(url?.includes("batch") ? JSON.stringify({ results: [REFUSAL] }) : WALLET);
+    }, 4000),
+  );
+  const cutOff = await serve(({ url }, response) => {
+    const problem = { ...REFUSAL, code: "unavailable", status: 503 };
+    if (url?.includes("batch")) response.end(JSON.stringify({ results: [problem] }));
+    else response.writeHead(503, PROBLEM).end(JSON.stringify(problem));
+  });
+  const calls = [`${slow}/too`, await serve(() => undefined), await deadUrl(), cutOff].flatMap(
+    (other) => {
+      const client = (): Client => connect({ url: [slow, other], deadlineMs: 7000 });
+      return [
+        client()
+          .wallet(1)
+          .then((wallet) => wallet.final),
+        client()
+          .batch([PAYMENT])
+          .then(([row]) => row?.status),
+        take(client().events(), 1).then(([event]) => event?.type),
+      ];
+    },
+  );
+  assert.deepEqual(await Promise.all(calls), Array(4).fill([7n, 403, "credited"]).flat());
+});
+
+test("a refusal is not sure while another gateway has the request", async () => {
+  const refusing = await serve(({ url }, response) => {
+    if (url?.includes("batch")) response.end(JSON.stringify({ results: [REFUSAL] }));
+    else response.writeHead(403, PROBLEM).end(JSON.stringify(REFUSAL));
+  });
+  const options = { url: [await serve(() => undefined), refusing], deadlineMs: 4000 };
+  const [[row]] = await Promise.all([
+    connect(options).batch([PAYMENT]),
+    assert.rejects(connect(options).transfer(PAYMENT), { code: "forbidden", effect: "unknown" }),
+  ]);
+  assert.deepEqual([row?.status, row && "effect" in row && row.effect], [403, "unknown"]);
 });

@@ -79,6 +79,7 @@ class Calls:
         `wallet_closed`, all the others are open.
 
         They hold `asset` for life, such as "EUR". One that holds another raises `asset_mismatch`.
+        After any error some may be open, unless its `may_have_happened` is false.
         """
         ids, closed, created = listed(ids, "ids"), None, 0
         for at in range(0, len(ids), _OPEN_SIZE):
@@ -87,6 +88,7 @@ class Calls:
             try:
                 created += (await self._sender.call(request))["created_count"]
             except TollgateError as error:
+                error.may_have_happened |= at > 0
                 if error.code != "wallet_closed":
                     raise
                 closed = closed or error
@@ -214,6 +216,8 @@ class Calls:
         Every row is tried once before any is tried again, so rows for a dead shard do not hold up
         the others. It gives up once `deadline_s` has passed in which no row was decided.
         """
+        # The caller may change its list while this waits.
+        payments = list(payments)
         # It must not raise once it has paid some of its rows.
         for payment in islice(payments, _BATCH_SIZE, None):
             encode(payment.to_json())
@@ -235,7 +239,7 @@ class Calls:
         """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
         deadline, adopts_ticket = Deadline(self._sender.deadline_s), not ticket
         while True:
-            path = partial(_lookup_path, id, ticket, wait, deadline, self._sender.patience_s)
+            path = partial(_lookup_path, id, ticket, wait, deadline)
             try:
                 with _about_an_earlier_call():
                     request = Request("GET", path, matching.is_for_lookup, id)
@@ -434,12 +438,9 @@ def _content(it: Outcome) -> tuple[object, ...]:
     return it.payer, it.payee, it.amount, legs, it.reference, it.hold, it.keep, it.refund_of
 
 
-def _lookup_path(
-    id: str, ticket: str | None, wait: Tier, deadline: Deadline, patience_s: float
-) -> str:
+def _lookup_path(id: str, ticket: str | None, wait: Tier, deadline: Deadline) -> str:
     left_s = deadline.end - monotonic()
-    # A gateway that waits as it was told must not be taken for a silent one.
-    wait_s = min(max(left_s / 2, left_s - _ANSWER_S), patience_s * 2 / 3)
+    wait_s = max(left_s / 2, left_s - _ANSWER_S)
     timeout_ms = max(1, int(1000 * wait_s)) if wait_s < _LOOKUP_WAIT_S else None
     path = f"transfers/{quote(id, safe='')}"
     return with_query(path, wait=wait, ticket=ticket or None, timeout_ms=timeout_ms)

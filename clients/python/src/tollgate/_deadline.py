@@ -26,6 +26,11 @@ class Deadline:
     def allows_try(self) -> bool:
         return monotonic() < self._last_start
 
+    def after_share(self, share: float) -> float:
+        """When this share of the time that is left will have passed."""
+        now = monotonic()
+        return now + share * (self.end - now)
+
     def has_cut_off(self, error: TollgateError) -> bool:
         return error.code == "unreachable" and monotonic() >= self.end
 

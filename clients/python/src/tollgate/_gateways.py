@@ -52,6 +52,15 @@ class Gateways:
                 self._turn = other + 1
                 yield other
 
+    def stand_ins(self, slow: int) -> list[int]:
+        """The others, in the order in which to ask them beside a slow one."""
+        others = ((self.usual + step) % self.count for step in range(self.count))
+        return [other for other in others if other != slow]
+
+    def replace(self, slow: int, quicker: int) -> None:
+        if slow == self.usual:
+            self.usual = quicker
+
     def shun(self, gateway: int) -> None:
         """Notes that one has failed."""
         self.ignore_hints_of(gateway)

@@ -11,12 +11,14 @@ import asyncio
 import os
 from collections import deque
 from collections.abc import Callable, Collection
+from functools import partial
 from math import ceil, inf
 from socket import socket
 from time import monotonic
 from typing import Any
 from weakref import WeakKeyDictionary
 
+from ._race import LoopRace, Race
 from ._threads import start_thread
 from ._waiting import READ_BYTES, WOULD_BLOCK, Belongings, T
 
@@ -91,6 +93,9 @@ class LoopWaiter:
 
     async def in_thread(self, work: Callable[[], T], end: float) -> T:
         return await self._until(asyncio.wrap_future(start_thread(work)), end)
+
+    def race(self) -> Race[Any]:
+        return LoopRace(partial(self._until, grace_s=inf))
 
     def close(self, sock: socket) -> None:
         # A forked child shares the loop's registrations with its parent, and must leave them.

@@ -26,13 +26,19 @@ from ._direct import DirectRoute
 from ._gateways import Gateways
 from ._httpx import HttpxRoute, needs_httpx
 from ._pools import separate_pools
+from ._race import Race
 from ._route import NETWORK_ERRORS, READY_PATH, Response, Route, failure, media_type, unreachable
 from ._settings import Settings
 from ._types import MISDIRECTED, Json, TollgateError
 from ._waiting import Belongings, Waiter
 
-# For a gateway that was chosen only to save time. The next try is patient.
-_HINTED_PATIENCE_S = 0.5
+# How long a gateway that was chosen only to save time is asked alone. Any other has half of the
+# time that is left.
+_HINTED_HEAD_START_S = 0.5
+_STAND_INS_MAX = 3
+_STAND_IN_PAUSE_S = 0.05
+# The most of a call's remaining time that it spends on looking for a better gateway.
+_SEARCH_SHARE = 0.25
 # How long a gateway has to say which shards it reaches. After that long no other is asked.
 _SEARCH_S = 2.0
 # Unlike orjson, this passes a number that is too large on to the gateway, which refuses that row.
@@ -52,6 +58,7 @@ class Request:
     """The first try goes to the gateway beside this wallet's leader, if that is known."""
     is_in_doubt: bool = False
     """Whether a try that failed may have had an effect. No later refusal rules that out."""
+    tries_under_way: int = 0
 
 
 class Network(NamedTuple):
@@ -67,9 +74,6 @@ class Sender:
         self._settings = settings
         self._waiter_type = waiter_type
         self._gateways = Gateways(settings.urls)
-        share_s = self.deadline_s / 2 if self.deadline_s and self._gateways.count > 1 else inf
-        self.patience_s = min(PATIENCE_S, share_s)
-        """If there is another gateway, a silent one leaves it half of the deadline."""
         self._owners: WeakValueDictionary[int, Belongings] = WeakValueDictionary()
         self._is_closed = False
         separate_pools(settings.transport)
@@ -113,29 +117,27 @@ class Sender:
 
     async def send(self, request: Request, deadline: Deadline) -> Json:
         """One try. It passes over a hinted gateway that fails, and any URL that cannot work."""
-        gateways, (waiter, routes) = self._gateways, self.network()
+        gateways, waiter = self._gateways, self.network().waiter
         body = encode(request.subject).encode() if request.method in ("POST", "PATCH") else b""
         try:
             await waiter.enter(deadline.end)
         except TimeoutError:
             raise _too_late() from None
         try:
-            hinted = gateways.hinted(request.wallet) if request.wallet else None
+            hinted = gateways.hinted(request.wallet) if request.wallet and self.deadline_s else None
             request.wallet = None
             if hinted is not None:
                 try:
-                    return await self._ask(
-                        routes, hinted, request, body, _HINTED_PATIENCE_S, deadline
-                    )
+                    slow_at = min(monotonic() + _HINTED_HEAD_START_S, deadline.after_share(0.5))
+                    return await self._ask(hinted, request, body, deadline, slow_at)
                 except TollgateError as error:
                     if error.code not in ("unreachable", *MISDIRECTED) or not deadline.allows_try():
                         raise
             gateway = first = gateways.usual
             while True:
                 try:
-                    return await self._ask(
-                        routes, gateway, request, body, self.patience_s, deadline
-                    )
+                    slow_at = deadline.after_share(0.5)
+                    return await self._ask(gateway, request, body, deadline, slow_at)
                 except TollgateError as error:
                     gateway = self._next_or_raise(gateway, first, error)
         finally:
@@ -166,7 +168,7 @@ class Sender:
     async def find_better_for(self, wallets: set[int], deadline: Deadline) -> None:
         """Likewise leaves the usual gateway, for one that reaches the shard of one of `wallets`."""
         is_better = partial(_reaches, lambda it: {wallet % it["shards"] for wallet in wallets})
-        await self._search(self._gateways.usual, is_better, deadline.end)
+        await self._search(self._gateways.usual, is_better, deadline.after_share(_SEARCH_SHARE))
 
     async def _leave(self, gateway: int, limit: float) -> None:
         """Moves on in any case. If there is a choice, it goes to a gateway that answers."""
@@ -199,35 +201,82 @@ class Sender:
         return False
 
     async def _ask(
-        self,
-        routes: list[Route],
-        gateway: int,
-        request: Request,
-        body: bytes,
-        patience_s: float,
-        deadline: Deadline,
+        self, gateway: int, request: Request, body: bytes, deadline: Deadline, slow_at: float
     ) -> Json:
+        """Asks one gateway, and from `slow_at` on the others too."""
+        try:
+            if self._gateways.count > 1 and self.deadline_s:
+                answer = await self._race(gateway, request, body, deadline, slow_at)
+            else:
+                answer = await self._exchange(gateway, request, body, deadline)
+        except TollgateError as error:
+            error.may_have_happened = request.is_in_doubt
+            if error.code == "unavailable":
+                await self._leave_for_one_that_answers(gateway, deadline.after_share(_SEARCH_SHARE))
+            elif _is_gateways_fault(error):
+                await self._leave(gateway, deadline.after_share(_SEARCH_SHARE))
+            raise
+        if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
+            raise TollgateError.from_json(UNCOMMITTED)
+        return answer
+
+    async def _race(
+        self, gateway: int, request: Request, body: bytes, deadline: Deadline, slow_at: float
+    ) -> Json:
+        """Nothing tells a slow gateway from a silent one, so it is never given up for another."""
+        race: Race[Json] = self.network().waiter.race()
+        try:
+            race.add(self._exchange(gateway, request, body, deadline))
+            if (answer := await race.first(slow_at)) is None:
+                self._gateways.ignore_hints_of(gateway)
+                for other in self._gateways.stand_ins(gateway)[:_STAND_INS_MAX]:
+                    race.add(self._stand_in(other, gateway, request, body, deadline))
+                    if (answer := await race.first(deadline.after_share(0.5))) is not None:
+                        break
+            # The first try ends at the deadline.
+            while answer is None:
+                answer = await race.first(monotonic() + PATIENCE_S)
+            return answer
+        finally:
+            request.is_in_doubt |= request.tries_under_way > 0
+            race.close()
+
+    async def _stand_in(
+        self, gateway: int, slow: int, request: Request, body: bytes, deadline: Deadline
+    ) -> Json:
+        """Ends only with an answer or a refusal that the slow gateway could not improve on."""
+        pause_s = _STAND_IN_PAUSE_S
+        while True:
+            try:
+                answer = await self._exchange(gateway, request, body, deadline)
+                if not _puts_off_every_row(answer):
+                    self._gateways.replace(slow, gateway)
+                    return answer
+                request.is_in_doubt = True
+            except TollgateError as error:
+                if not error.transient and not _is_gateways_fault(error):
+                    self._gateways.replace(slow, gateway)
+                    raise
+            await self.network().waiter.sleep(pause_s)
+            pause_s = min(1.0, 2 * pause_s)
+
+    async def _exchange(
+        self, gateway: int, request: Request, body: bytes, deadline: Deadline
+    ) -> Json:
+        request.tries_under_way += 1
         try:
             if monotonic() >= deadline.end:
                 raise _too_late()
             path = request.path if isinstance(request.path, str) else request.path()
-            exchange = routes[gateway].exchange
-            response = await exchange(request.method, path, body, patience_s, deadline.end)
+            exchange = self.network().routes[gateway].exchange
+            response = await exchange(request.method, path, body, PATIENCE_S, deadline.end)
             answer = _read(response, request.is_answered_by, request.subject)
         except TollgateError as error:
-            request.is_in_doubt = error.may_have_happened = (
-                request.is_in_doubt or error.may_have_happened
-            )
-            # A hinted gateway may only have been waiting for the payee's shard.
-            was_hurried = error.code == "unreachable" and patience_s == _HINTED_PATIENCE_S
-            if error.code == "unavailable" or was_hurried:
-                await self._leave_for_one_that_answers(gateway, deadline.end)
-            elif _is_gateways_fault(error):
-                await self._leave(gateway, deadline.end)
+            request.tries_under_way -= 1
+            request.is_in_doubt |= error.may_have_happened
             raise
+        request.tries_under_way -= 1
         self._gateways.learn(response.leader)
-        if request.is_in_doubt and request.method == "POST" and answer.get("status") == "tentative":
-            raise TollgateError.from_json(UNCOMMITTED)
         return answer
 
     async def _open_stream(self, gateway: int, path: str) -> httpx.Response:
@@ -303,6 +352,10 @@ def _read(response: Response, is_answer: Callable[[Any, Json], bool], subject: A
 def _is_gateways_fault(error: TollgateError) -> bool:
     is_refusal = error.code == "unavailable" or 400 <= (error.status or 0) < 500
     return error.code == "unreachable" or not is_refusal
+
+
+def _puts_off_every_row(answer: Json) -> bool:
+    return "results" in answer and all(row["status"] in (429, 503) for row in answer["results"])
 
 
 def _reaches(wanted: Callable[[Json], set[int]], readiness: Response) -> bool:

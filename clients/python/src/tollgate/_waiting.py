@@ -15,10 +15,13 @@ import time
 import types
 from collections.abc import Callable, Collection, Coroutine, Generator
 from concurrent import futures
+from contextlib import suppress
+from functools import partial
 from socket import socket
 from typing import Any, Protocol, TypeVar
 from weakref import WeakKeyDictionary
 
+from ._race import BlockingRace, Race
 from ._threads import start_thread
 
 T = TypeVar("T")
@@ -57,6 +60,9 @@ class Waiter(Protocol):
     async def in_thread(self, work: Callable[[], T], end: float) -> T:
         """The result of work that blocks and cannot be cut off. At `end` it is left running."""
 
+    def race(self) -> Race[Any]:
+        """A new race, for coroutines that wait through this waiter."""
+
     def close(self, sock: socket) -> None:
         """Any thread may call this, and so may a finalizer."""
 
@@ -82,29 +88,29 @@ class BlockingWaiter:
         pass
 
     async def sleep(self, seconds: float) -> None:
-        await _about_to_block()
-        time.sleep(seconds)
+        with suppress(TimeoutError):
+            await _block(_sleep_until, time.monotonic() + seconds)
 
     async def ready(self, sockets: Collection[socket], end: float, *, to_write: bool) -> socket:
-        await _about_to_block()
-        descriptor = _poll(sockets, select.POLLOUT if to_write else select.POLLIN, end)
+        event = select.POLLOUT if to_write else select.POLLIN
+        descriptor = await _block(partial(_poll, sockets, event), end)
         return next(sock for sock in sockets if sock.fileno() == descriptor)
 
     async def receive(self, sock: socket, end: float) -> bytes:
         while True:
-            if not await _about_to_block(sock):
-                _poll((sock,), select.POLLIN, end)
+            await _block(partial(_poll, (sock,), select.POLLIN), end, sock)
             try:
                 return sock.recv(READ_BYTES)
             except WOULD_BLOCK:
                 pass
 
     async def in_thread(self, work: Callable[[], T], end: float) -> T:
-        await _about_to_block()
         result = start_thread(work)
-        if not futures.wait([result], end - time.monotonic()).done:
-            raise TimeoutError
+        await _block(partial(_await_future, result), end)
         return result.result()
+
+    def race(self) -> Race[Any]:
+        return BlockingRace()
 
     def close(self, sock: socket) -> None:
         sock.close()
@@ -121,11 +127,30 @@ def finish(call: Coroutine[Any, Any, T]) -> T:
 
 
 @types.coroutine
-def _about_to_block(
-    to_read: socket | None = None,
-) -> Generator[socket | None, bool | None, bool | None]:
-    """Lets `_combiner` wait for the socket instead. Gives True if it has found that readable."""
-    return (yield to_read)
+def _block(
+    wait: Callable[[float], T], end: float, to_read: socket | None = None
+) -> Generator[socket | None, bool | float | None, T | None]:
+    """Calls `wait(end)`, but first asks whoever runs the coroutine.
+
+    `_combiner` answers True if it has waited for the socket instead. A race answers with the time
+    at which to ask again.
+    """
+    while (answer := (yield to_read)) is not True:
+        if not answer or answer >= end:
+            return wait(end)
+        with suppress(TimeoutError):
+            return wait(answer)
+    return None
+
+
+def _sleep_until(end: float) -> None:
+    time.sleep(max(0.0, end - time.monotonic()))
+    raise TimeoutError
+
+
+def _await_future(result: futures.Future[Any], end: float) -> None:
+    if not futures.wait([result], end - time.monotonic()).done:
+        raise TimeoutError
 
 
 def _poll(sockets: Collection[socket], event: int, end: float) -> int:
