@@ -616,4 +616,9 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [469](bugs/bug-469-ignored-edit-was-kept.md) | An ignored edit was kept |
 | [467](bugs/bug-467-new-payer-and-kind-of-key.md) | A row with a new payer and a new kind of key is paid again |
 | [468](bugs/bug-468-payroll-paused-between-holds.md) | A paused payroll paid a moved row twice |
+| [475](bugs/bug-475-exchange-gave-money-away.md) | The guide's exchange gave money away |
+| [476](bugs/bug-476-generated-clients-failed.md) | Generated clients failed on payments that had succeeded |
+| [477](bugs/bug-477-misleading-answers.md) | Answers that were true, and misled |
+| [478](bugs/bug-478-unknown-shown-as-nothing.md) | What was unknown was shown as nothing |
+| [479](bugs/bug-479-second-url-failed-a-call.md) | A second URL made a call fail |
 | [471](bugs/bug-471-malformed-payroll-paid.md) | A malformed payroll was paid |

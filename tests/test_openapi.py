@@ -41,6 +41,10 @@ def resolved(document, schema):
     return document["components"]["schemas"].get(schema.get("$ref", "").split("/")[-1], schema)
 
 
+def forms_of(document, union):
+    return [resolved(document, it) for it in union.get("anyOf", union.get("oneOf", ()))]
+
+
 # Each rule below is one that a client of tests/generated/run has failed without.
 
 
@@ -59,7 +63,7 @@ def test_every_object_says_whether_it_may_gain_fields(document):
 def test_every_parameter_has_one_type(document):
     parameters = [it for it in objects_in(document["paths"]) if "in" in it and "schema" in it]
     assert parameters
-    assert [it for it in parameters if "anyOf" in resolved(document, it["schema"])] == []
+    assert [it for it in parameters if forms_of(document, resolved(document, it["schema"]))] == []
 
 
 def test_no_two_enums_name_a_value_alike(document):
@@ -74,8 +78,10 @@ def test_no_union_fails_because_two_forms_fit(document):
 
 def test_a_union_that_may_be_null_says_so_itself(document):
     for union in objects_in(document):
-        forms = [resolved(document, it) for it in union.get("anyOf", ())]
-        assert {"type": "null"} not in forms or not any("anyOf" in it for it in forms), union
+        forms = forms_of(document, union)
+        assert {"type": "null"} not in forms or not any(forms_of(document, it) for it in forms), (
+            union
+        )
 
 
 def test_the_objects_of_a_union_differ_in_the_type_of_a_field(document):
@@ -83,7 +89,7 @@ def test_the_objects_of_a_union_differ_in_the_type_of_a_field(document):
         return [field.get(it) for it in ("$ref", "type", "enum")]
 
     for union in objects_in(document):
-        forms = [resolved(document, it).get("properties") for it in union.get("anyOf", ())]
+        forms = [it.get("properties") for it in forms_of(document, union)]
         if forms and all(forms):
             kinds = {(name, str(kind(field))) for it in forms for name, field in it.items()}
             assert len(kinds) > len({name for name, _ in kinds}), union
