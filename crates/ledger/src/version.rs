@@ -13,7 +13,7 @@ use crate::{Books, Breach};
 /// Numbers the forms of all that is stored or sent, together with the rules of the books.
 pub type Version = u32;
 
-/// That of books which name none, such as those of `d3b4137`.
+/// That of books which name none. No leader serves at it any more, but old logs are replayed by its rules.
 pub const FIRST_VERSION: Version = 17;
 /// The first that `288e0d4b` does not speak. `docs/formats.md` lists what it changes.
 pub const VERSION_18: Version = 18;
@@ -34,7 +34,7 @@ pub struct Versions {
 impl Versions {
     /// Those of this program. The made-up successor, which only tests build, speaks one more.
     pub const OURS: Self =
-        Self { oldest: FIRST_VERSION, newest: NEWEST + cfg!(feature = "successor") as Version };
+        Self { oldest: VERSION_18, newest: NEWEST + cfg!(feature = "successor") as Version };
 
     /// Whether such a program can serve books at this stage.
     pub fn fit(self, stage: Stage) -> bool {
@@ -47,7 +47,7 @@ impl Versions {
     }
 }
 
-/// `versions 17 to 18`, or with `{:#}` only `17 to 18`.
+/// `versions 18 to 19`, or with `{:#}` only `18 to 19`.
 impl fmt::Display for Versions {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { oldest, newest } = *self;

@@ -501,6 +501,7 @@ mod tests {
             dir: dir.into(),
             secrets: None,
             insecure: true,
+            leaves_version_17: false,
             memory_bytes: MEMORY_BYTES_MIN,
             loops: Some(loops),
         };

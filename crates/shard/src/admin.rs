@@ -156,7 +156,6 @@ impl Admin {
     ) -> Result<(), Refusal> {
         self.begin(commons.budgets.admit(caller, Class::Admin, 0)?, None);
         self.record(cx.now, commons, caller, describe_upgrade(stage));
-        cx.books.align_setbacks(stage).into_iter().for_each(|op| commons.proposer.push_urgent(op));
         commons.proposer.push_urgent(Op::Upgrade(stage));
         Ok(())
     }

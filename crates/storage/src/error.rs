@@ -23,6 +23,12 @@ pub enum Error {
         readable.end()
     )]
     Format { found: String, readable: RangeInclusive<u32> },
+    #[error(
+        "the data folder is at version 17, and this release cannot run beside the programs of that \
+         version; nothing was changed. Either finalize version 18 with release f6c168bc first, or stop \
+         every machine and start each with --leave-version-17, which cannot be undone"
+    )]
+    Unfinalized,
     #[error("the data folder already holds a replica; a new cluster needs an empty one")]
     AlreadyFounded,
     #[error("the cluster has no replica {0}")]

@@ -291,7 +291,7 @@ fn read_log(files: &dyn Files, identity: &Identity) -> Result<Contents> {
         Some(Err(refusal)) => return Err(refusal),
     }
     match files.read(SERVER)? {
-        Some(bytes) => identity.check_server(&bytes)?,
+        Some(bytes) => identity.check(&bytes)?,
         None if files.list()?.iter().any(|name| is_of_log(name)) => {
             return damaged("nothing says whose log it holds");
         }

@@ -55,7 +55,17 @@ struct Common {
     #[arg(long)]
     insecure: bool,
     #[command(flatten)]
+    old_folder: OldFolder,
+    #[command(flatten)]
     logging: Logging,
+}
+
+#[derive(clap::Args)]
+pub struct OldFolder {
+    /// Open a folder whose upgrade to version 18 was never finalized. Stop all machines first, and start
+    /// each with this. There is no way back
+    #[arg(long, env = "TOLLGATE_LEAVE_VERSION_17")]
+    pub leave_version_17: bool,
 }
 
 pub fn run_server(ServerArgs { machine, memory, loops, common }: ServerArgs) -> Result<Exit> {
@@ -71,7 +81,7 @@ fn run(
     machine: Option<String>,
     memory_bytes: Option<u64>,
     loops: Option<u8>,
-    Common { cluster, dir, secrets, insecure, logging }: Common,
+    Common { cluster, dir, secrets, insecure, old_folder, logging }: Common,
 ) -> Result<Exit> {
     logging.start();
     let (watch, cluster) = (Some(cluster.clone()), read_cluster(&cluster)?);
@@ -86,6 +96,7 @@ fn run(
         dir,
         secrets,
         insecure,
+        leaves_version_17: old_folder.leave_version_17,
         memory_bytes,
         loops,
     })?;

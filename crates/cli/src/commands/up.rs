@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tollgate_local::{Folder, Launch, Layout, Supervisor};
+use tollgate_storage::{check_finalized, check_format};
 use tollgate_wire::tcp;
 
 use super::place::Place;
@@ -15,9 +16,8 @@ pub struct Args {
     place: Place,
     #[command(flatten)]
     company: super::gateway::CompanyFiles,
-    /// Only so that the boot scripts of version 17 still start their machines.
-    #[arg(long, hide = true, conflicts_with = "found")]
-    found_if_new: bool,
+    #[command(flatten)]
+    old_folder: super::server::OldFolder,
     /// Do `tollgate found` first. It fails on a folder that has been used, so it is not for boot scripts
     #[arg(long)]
     found: bool,
@@ -37,11 +37,16 @@ pub async fn run(args: Args) -> Result<Exit> {
         args.logging.start();
     }
     let stop = signals::stop()?;
-    check_formats(&args.place.dir)?;
+    check_folders(&args.place.dir, check_format)?;
     let (launch, cluster) = args.place.read()?;
+    let leaves_version_17 = args.old_folder.leave_version_17;
+    if !leaves_version_17 {
+        check_folders(&args.place.dir, |dir| check_finalized(dir, &cluster))?;
+    }
     let launch = Launch {
         gateway_arguments: args.company.arguments(&cluster)?,
         memory_bytes: args.memory.memory,
+        leaves_version_17,
         json_logs: args.logging.json_logs,
         log_to_stdout: args.log_to_stdout,
         ..launch
@@ -53,9 +58,6 @@ pub async fn run(args: Args) -> Result<Exit> {
             "on this kernel a lost packet can cost 200 ms; use Linux 6.15 or later, or give the \
              routes to other machines `rto_min 5ms quickack 1` (see docs/operations.md)"
         );
-    }
-    if args.found_if_new {
-        tracing::warn!("--found-if-new founds nothing any more; take it out");
     }
     if args.found {
         supervisor.found().await?;
@@ -86,9 +88,9 @@ pub async fn run(args: Args) -> Result<Exit> {
 }
 
 /// Its servers would refuse such folders too, but only after it had rewritten the cluster file.
-fn check_formats(dir: &Path) -> Result<()> {
+fn check_folders(dir: &Path, check: impl Fn(&Path) -> Result<(), tollgate_storage::Error>) -> Result<()> {
     let servers = Folder::new(dir).server_folders().unwrap_or_default();
     servers.iter().try_for_each(|it| {
-        tollgate_storage::check_format(it).with_context(|| format!("cannot run {}", it.display()))
+        check(it).with_context(|| format!("cannot run {}", it.display()))
     })
 }

@@ -1,6 +1,6 @@
 //! What a replica does about [versions](tollgate_wire::upgrade).
 
-use tollgate_ledger::{Archive, Books, FIRST_VERSION, Op, Stage, VERSION_18, Versions};
+use tollgate_ledger::{Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, Versions};
 use tollgate_wire::{Refusal, Trouble, upgrade::VersionStatus};
 
 use super::Replica;
@@ -12,11 +12,20 @@ pub(super) struct Versioning {
     announced: Stage,
     /// The stage at which it has stopped, if it has.
     misfit: Option<Stage>,
+    /// Whether it may upgrade books that are older than any version that it speaks.
+    may_lift: bool,
+    /// The last term in which it has proposed that.
+    lifted_in: Term,
 }
 
 impl Versioning {
-    pub const NEW: Self =
-        Self { speaks: Versions::OURS, announced: Stage::at(FIRST_VERSION), misfit: None };
+    pub const NEW: Self = Self {
+        speaks: Versions::OURS,
+        announced: Stage::at(FIRST_VERSION),
+        misfit: None,
+        may_lift: false,
+        lifted_in: 0,
+    };
 
     /// The stage that keeps it from applying `ops`. Later rules may differ although the bytes do not.
     pub fn stage_beyond(self, books: &Books, ops: &[Op]) -> Option<Stage> {
@@ -38,6 +47,12 @@ impl<A: Archive> Replica<A> {
         self
     }
 
+    /// Lets it [lift](Self::propose_lift) its shard out of version 17, which cannot be undone. Its server
+    /// must talk to no program that would serve at that version.
+    pub fn allow_leaving_version_17(&mut self) {
+        self.versioning.may_lift = true;
+    }
+
     /// That of its books, or the one that its shard's first leader will give them.
     fn stage(&self) -> Stage {
         self.books().stage().max(self.cluster().first_stage())
@@ -50,8 +65,38 @@ impl<A: Archive> Replica<A> {
 
     /// The op with which the first leader of a new or restored shard begins. No shard has to wait for
     /// another, since a program that does not speak that version stops at once.
-    pub(super) fn first_upgrade(&self) -> Option<Op> {
-        (self.stage() != self.books().stage()).then(|| Op::Upgrade(self.stage()))
+    pub(super) fn first_upgrade(&self, is_log_empty: bool) -> Option<Op> {
+        let least = is_log_empty.then_some(Stage::at(self.versioning.speaks.oldest));
+        let stage = self.stage().max(least.unwrap_or_default());
+        (stage != self.books().stage()).then_some(Op::Upgrade(stage))
+    }
+
+    /// Whether its books are at a version that it can replay, and cannot serve at.
+    pub(super) fn needs_lift(&self) -> bool {
+        self.books().version() < self.versioning.speaks.oldest
+    }
+
+    /// Has a new leader bring such books to the oldest version that it speaks. Says whether that was due.
+    ///
+    /// It waits until the term's first entry is applied. Until then, the books may only be behind a log
+    /// that has the upgrade, and their record of the clock's steps back may be out of date.
+    pub(super) fn propose_lift(&mut self) -> bool {
+        let term = self.consensus.term();
+        let is_due = self.needs_lift()
+            && self.is_reconciling()
+            && self.consensus.may_serve()
+            && self.versioning.lifted_in < term;
+        if is_due && !self.versioning.may_lift {
+            self.stop_at(self.books().stage());
+        } else if is_due {
+            let (books, to) = (self.books(), Stage::at(self.versioning.speaks.oldest));
+            let ops = books.align_setbacks(to).into_iter().chain([Op::Upgrade(to)]).collect();
+            let lift = Batch { at_ms: books.clock_ms(), ops };
+            if self.consensus.propose(lift.encode().into()).is_some() {
+                self.versioning.lifted_in = term;
+            }
+        }
+        is_due
     }
 
     pub(crate) fn check_upgrade(&self, to: Stage) -> Result<(), Refusal> {
@@ -66,24 +111,14 @@ impl<A: Archive> Replica<A> {
         Err(Refusal::Invalid(why))
     }
 
-    /// Tells its server of a newly accepted version, and stops if it does not fit its books.
+    /// Tells its server of a newly accepted version, and stops if it is too old for that.
     pub(super) fn follow_stage(&mut self) {
-        let (stage, speaks) = (self.stage(), self.versioning.speaks);
-        // Books that are behind may have yet to come to an upgrade.
-        let is_up_to_date = || {
-            !self.is_rejoining()
-                && self.applied.index == self.consensus.last_index()
-                && self.applied.term == self.consensus.term()
-        };
-        if stage.accepted > speaks.newest || (stage.active < speaks.oldest && is_up_to_date()) {
+        let stage = self.stage();
+        if stage.accepted > self.versioning.speaks.newest {
             self.stop_at(stage);
         } else if stage != self.versioning.announced {
             self.versioning.announced = stage;
             self.state.out.accepted = Some(stage.accepted);
-            if stage.accepted >= VERSION_18 {
-                self.consensus.begin_stating_lease();
-                self.consensus.begin_thinning_lineage();
-            }
         }
     }
 

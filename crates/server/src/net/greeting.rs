@@ -65,7 +65,8 @@ impl<M: Message> Network<M> {
         let limit = GREETING_BYTES_MAX + if may_be_server { SEAT_BYTES_MAX * seats } else { 0 };
         let input = &mut self.connection(id).input;
         let (versions, hello) = (frame::versions(input.bytes()), input.pop_frame::<Hello>(limit));
-        let hello = match (hello, versions.and_then(|it| self.callers.refusal(it))) {
+        let is_server = matches!(&hello, Ok(Some(Hello { from: Some(_), .. })));
+        let hello = match (hello, versions.and_then(|it| self.callers.refusal(it, is_server))) {
             (Ok(None), _) => return Ok(()),
             (Ok(Some(hello)), None) => hello,
             (Ok(_) | Err(BadFrame::Malformed), Some(why)) => {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, net::IpAddr, time::Instant};
 
-use tollgate_ledger::{Version, Versions};
+use tollgate_ledger::{VERSION_19, Version, Versions};
 use tollgate_wire::upgrade::GREETING_ADVICE;
 
 use super::{Hangup, Id, Message, Network, connection::Party};
@@ -12,16 +12,18 @@ const CLIENTS_NAMED_MAX: usize = 16;
 pub struct Callers {
     /// Those of our versions that no books here have left behind.
     welcome: Versions,
+    /// Those that it names to other servers, of which they must speak one.
+    pub among_servers: Versions,
     /// The callers whose newest version is older than ours.
     older: BTreeMap<Id, Versions>,
 }
 
 impl Callers {
-    pub const NONE: Self = Self { welcome: Versions::OURS, older: BTreeMap::new() };
+    pub const NONE: Self = Self { welcome: Versions::OURS, among_servers: Versions::OURS, older: BTreeMap::new() };
 
     /// Why a caller that `speaks` those versions is turned away, if it is.
-    pub fn refusal(&self, speaks: Versions) -> Option<String> {
-        let ours = self.welcome;
+    pub fn refusal(&self, speaks: Versions, is_server: bool) -> Option<String> {
+        let ours = if is_server { self.welcome.max(self.among_servers) } else { self.welcome };
         (!ours.overlap(speaks)).then(|| {
             format!("this replica speaks {ours} of the protocol, not {speaks:#}; {GREETING_ADVICE}")
         })
@@ -37,12 +39,17 @@ impl Callers {
 }
 
 impl<M: Message> Network<M> {
+    /// Keeps away from every server that could run at version 17. None of those speaks version 19.
+    pub fn shun_servers_of_version_17(&mut self) {
+        self.callers.among_servers.oldest = VERSION_19;
+    }
+
     /// Turns away all who do not speak `version`, from now on.
     pub fn require(&mut self, now: Instant, version: Version) {
         self.callers.welcome.oldest = self.callers.welcome.oldest.max(version);
         for (id, speaks) in self.callers.older.clone() {
             // A spare is closed together with its client.
-            if let Some(why) = self.callers.refusal(speaks)
+            if let Some(why) = self.callers.refusal(speaks, false)
                 && self.connections.contains_key(&id)
             {
                 self.close(now, id, Hangup::TurnedAway(why));
