@@ -41,8 +41,6 @@ const OPEN_CHUNK = 100_000;
 /** A gateway takes 1,000. These fit in the 8 KiB that proxies commonly allow a URL. */
 const READ_CHUNK = 350;
 const LOOKUP_WAIT_MAX_MS = 8000;
-/** The `freeze_version` that the upgrade to version 18 gives. */
-const UPGRADED_FREEZE_VERSION = 1_000_000_000;
 
 export interface ClientOptions {
   /** One gateway, or several. The default is TOLLGATE_URL, and then http://127.0.0.1:7400. */
@@ -384,22 +382,14 @@ export class Client {
   async setFrozen(id: Whole, frozen: boolean, options?: CallOptions): Promise<Wallet> {
     const deadline = this.#deadline(options);
     const read: Call<Wallet> = { ...aboutWallet(id), method: "GET", answer: answers.wallet };
-    const before = await this.#router.call(read, deadline);
-    const naming = (freeze_version: number): Call<Wallet> => ({
+    const { freeze_version } = await this.#router.call(read, deadline);
+    const change: Call<Wallet> = {
       ...read,
       method: "PATCH",
       body: JSON.stringify(freeze_version ? { frozen, freeze_version } : { frozen }),
       matches: (wallet) => wallet.id === BigInt(id) && wallet.frozen === frozen,
-    });
-    try {
-      return await this.#router.call(naming(before.freeze_version), deadline);
-    } catch (thrown) {
-      const { code, effect } = caught(thrown);
-      const isSureConflict = code === "conflict" && effect === "none";
-      if (!isSureConflict || before.freeze_version || before.frozen === frozen) throw thrown;
-    }
-    // This is a conflict too, unless it was the upgrade that raised the number.
-    return this.#router.call(naming(UPGRADED_FREEZE_VERSION), deadline);
+    };
+    return this.#router.call(change, deadline);
   }
 
   /**

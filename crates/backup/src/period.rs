@@ -7,7 +7,7 @@ use std::{fmt, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use tollgate_client::Client;
-use tollgate_ledger::{Books, Event, Period, ShardId, Span, VERSION_18};
+use tollgate_ledger::{Books, Event, Period, ShardId, Span};
 use tollgate_wire::{Refusal, Reply, Request, durable};
 
 use crate::{
@@ -30,22 +30,15 @@ pub struct ExportedPeriod {
 }
 
 /// Exports a period of a running cluster into `dir`.
-///
-/// Before version 18 only the books list all wallets, so bringing balances forward takes a backup into `scratch`.
-pub async fn export_period(
-    client: &Client,
-    period: Period,
-    dir: &Path,
-    scratch: &Path,
-) -> Result<ExportedPeriod> {
+pub async fn export_period(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
     // The horizon waits for a reader, but one of its steps may have been under way.
     for _ in 0..RESTARTS_MAX {
-        match try_export(client, period, dir, scratch).await {
+        match try_export(client, period, dir).await {
             Err(error) if period.from_ms.is_none() && error.is::<EventsGone>() => {}
             result => return result,
         }
     }
-    try_export(client, period, dir, scratch).await
+    try_export(client, period, dir).await
 }
 
 #[derive(Debug)]
@@ -57,29 +50,11 @@ impl fmt::Display for EventsGone {
     }
 }
 
-async fn try_export(
-    client: &Client,
-    period: Period,
-    dir: &Path,
-    scratch: &Path,
-) -> Result<ExportedPeriod> {
+async fn try_export(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
     let shards = client.shard_count();
     let failed = |shard: ShardId| move || format!("cannot export shard {shard}");
     let span = async |shard| client.span(shard, period).await.with_context(failed(shard));
     let spans = try_join_all((0..shards).map(span)).await?;
-    if period.from_ms.is_none()
-        && spans.iter().any(|span| span.after > 0)
-        && try_join_all((0..shards).map(|it| client.active_version(it)))
-            .await?
-            .iter()
-            .any(|&it| it < VERSION_18)
-    {
-        let taken = Backup::take(client, scratch).await;
-        let (backup, _) = taken.context(
-            "cannot bring forgotten history forward, which takes a backup; a period with --since needs none",
-        )?;
-        return backup.export_period(period, dir);
-    }
     let apart = client.apart()?;
     let remind = |(shard, span): (_, &Span)| Reminder::of_events(&apart, shard, after(span.after));
     let reminders = Vec::from_iter((0..).zip(&spans).map(remind));

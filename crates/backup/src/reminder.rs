@@ -11,10 +11,8 @@ use std::{
 use futures::future::join_all;
 use tokio::{sync::watch, task::JoinSet, time::sleep};
 use tollgate_client::Client;
-use tollgate_ledger::{Cut, PAGES, ShardId, VERSION_18};
+use tollgate_ledger::{PAGES, ShardId};
 use tollgate_wire::{Cursor, Refusal, Request};
-
-use crate::take::after;
 
 /// The pause between requests, and the longest wait for its answer.
 const GAP: Duration = Duration::from_secs(2);
@@ -71,10 +69,7 @@ pub(crate) struct Bookmark(Reminder);
 
 impl Bookmark {
     /// Keeps the events after this one.
-    pub fn new(client: &Client, shard: ShardId, cut: &Cut, event: u64) -> Self {
-        if cut.version < VERSION_18 {
-            return Self(Reminder::of_events(client, shard, after(event)));
-        }
+    pub fn new(client: &Client, shard: ShardId, event: u64) -> Self {
         let request = Request::Keep { backup: RandomState::new().hash_one(()), after: event };
         Self(Reminder::start(client, shard, request, GAP))
     }
@@ -90,8 +85,7 @@ impl Bookmark {
 
     /// Tells the shards at once. Gives false if any says that it is too late.
     pub async fn tell_all(all: &[Self]) -> bool {
-        let is_keep = |it: &&Self| matches!(*it.0.request.borrow(), Request::Keep { .. });
-        let answers = Vec::from_iter(all.iter().filter(is_keep).map(|it| it.0.ask()));
+        let answers = Vec::from_iter(all.iter().map(|it| it.0.ask()));
         !join_all(answers).await.contains(&false)
     }
 

@@ -112,7 +112,7 @@ async fn fetch(
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
         let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
         let place = |(shard, cut): (ShardId, &Cut)| {
-            Bookmark::new(&apart, shard, cut, starts[usize::from(shard)].event.max(cut.forgotten))
+            Bookmark::new(&apart, shard, starts[usize::from(shard)].event.max(cut.forgotten))
         };
         bookmarks.extend((0..).zip(&checkpoint.cuts).map(place));
         if !Bookmark::tell_all(bookmarks).await {

@@ -87,7 +87,7 @@ impl Shard {
         let port = scripted::listen(Ok(Accepted { epoch: 1, shared: None }), script).await;
         let client = Client::new(scripted::cluster(&[&[port]]), Options::default())?;
         let (all, out) = (Period { from_ms: None, to_ms: None }, dir.path());
-        export_period(&client, all, out, &dir.path().join("scratch")).await?;
+        export_period(&client, all, out).await?;
         let text = fs::read_to_string(out.join("history.csv"))?;
         let [_, row] = Vec::from_iter(text.lines())[..] else { panic!("{text}") };
         assert!(row.contains("brought_forward") && row.contains("4321"), "{row}");

@@ -4,9 +4,7 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{
-    Amount, Kind, Tier, Transfer, TransferId, UPGRADED_FREEZE_VERSION, WalletId,
-};
+use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Freeze, Refusal, Reply, Request};
 
 use crate::{Client, Effect, Error, ErrorKind, Outcome};
@@ -52,16 +50,7 @@ impl Client {
     /// It is refused as `StaleFreeze` if it would undo a change that was made during the call.
     pub async fn set_frozen(&self, wallet: WalletId, frozen: bool) -> Result<Balance, Error> {
         let read = self.balance(wallet).await?.unwrap_or_default();
-        match self.send_freeze(wallet, Freeze { frozen, version: read.freeze_version }).await {
-            // It was the upgrade that raised the number, and this call has yet to take effect.
-            Err(Error {
-                kind: ErrorKind::Refused(Refusal::StaleFreeze(version @ UPGRADED_FREEZE_VERSION)),
-                effect: Effect::None,
-            }) if read.freeze_version == 0 && read.frozen != frozen => {
-                self.send_freeze(wallet, Freeze { frozen, version }).await
-            }
-            result => result,
-        }
+        self.set_frozen_after(wallet, frozen, read.freeze_version).await
     }
 
     /// The same, for a caller that has read the wallet's [`freeze_version`](Balance::freeze_version).
@@ -71,21 +60,7 @@ impl Client {
         frozen: bool,
         version: u64,
     ) -> Result<Balance, Error> {
-        // A leader that speaks only version 17 would hang up on a number that it has not given out.
-        if version > 0 {
-            let present = self.freeze_version(wallet).await?;
-            if version > present {
-                return Err(Error::refused(Refusal::StaleFreeze(present)));
-            }
-        }
-        self.send_freeze(wallet, Freeze { frozen, version }).await
-    }
-
-    async fn freeze_version(&self, wallet: WalletId) -> Result<u64, Error> {
-        Ok(self.balance(wallet).await?.map_or(0, |balance| balance.freeze_version))
-    }
-
-    async fn send_freeze(&self, wallet: WalletId, freeze: Freeze) -> Result<Balance, Error> {
+        let freeze = Freeze { frozen, version };
         match self.ask(self.shard_of(wallet), Request::Freeze(wallet, freeze)).await? {
             Reply::Balances(mut balances) => {
                 balances.pop().flatten().ok_or_else(Error::wrong_reply)

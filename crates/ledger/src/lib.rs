@@ -77,7 +77,5 @@ pub use shard_map::ShardMap;
 pub use sums::Unsummed;
 pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
-pub use version::{
-    FIRST_VERSION, Stage, UPGRADED_FREEZE_VERSION, VERSION_18, VERSION_19, Version, Versions,
-};
+pub use version::{FIRST_VERSION, Stage, VERSION_18, VERSION_19, Version, Versions};
 pub use wallets::Wallet;

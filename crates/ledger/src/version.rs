@@ -20,9 +20,8 @@ pub const VERSION_18: Version = 18;
 /// The first that `f6c168bc` does not speak. `docs/formats.md` lists what it changes.
 pub const VERSION_19: Version = 19;
 const NEWEST: Version = VERSION_19;
-/// The [`Books::freeze_version`] that the upgrade to version 18 gives. It is far from 0, so that a client
-/// can tell the upgrade from another caller's request. The Python and TypeScript clients know it too.
-pub const UPGRADED_FREEZE_VERSION: u64 = 1_000_000_000;
+/// The [`Books::freeze_version`] that the upgrade to version 18 gives.
+pub(crate) const UPGRADED_FREEZE_VERSION: u64 = 1_000_000_000;
 
 /// The versions that a program speaks. Every greeting begins with them, so this form never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

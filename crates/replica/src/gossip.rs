@@ -10,7 +10,7 @@ use std::{
 };
 
 use tollgate_consensus::MAX_SEATS;
-use tollgate_ledger::{ShardId, VERSION_18, Version};
+use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
 use crate::{Output, message::Body};
@@ -23,8 +23,6 @@ const HALTED_PAUSE: Duration = Duration::from_millis(500);
 const SILENT_AFTER: Duration = Duration::from_secs(12);
 /// The least time between two rounds of digests that requests for the status bring about.
 const REMINDER_PAUSE: Duration = Duration::from_millis(500);
-/// Before version 18, one digest in so many covers the settings. `288e0d4b` answers each with its whole file.
-const FULL_DIGEST_TURNS: usize = 11;
 
 pub(crate) struct Gossip {
     pub cluster: Arc<Cluster>,
@@ -161,7 +159,6 @@ impl Gossip {
         &mut self,
         now: Instant,
         replaced: bool,
-        version: Version,
         neighbours: impl FnOnce() -> Vec<Node>,
         out: &mut Output,
     ) {
@@ -173,9 +170,7 @@ impl Gossip {
         self.turns += 1;
         let neighbours =
             if everyone { self.one_on_each_machine(neighbours()) } else { neighbours() };
-        let is_full = version >= VERSION_18 || self.turns % FULL_DIGEST_TURNS == 1;
-        let (digest, epoch) =
-            (self.digest ^ if is_full { self.settings_digest } else { 0 }, self.epoch);
+        let (digest, epoch) = (self.digest ^ self.settings_digest, self.epoch);
         for group in [self.own_shard().collect(), neighbours] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
             for place in (0..group.len()).filter(chosen) {

@@ -60,13 +60,13 @@ pub(crate) enum Body {
     FileCheckAnswer { number: u64, file: Option<Arc<Cluster>> },
     /// Between two hosts, whichever of their replicas it names.
     Echo(EchoMessage),
-    /// Within a shard, from version 18: the sender's server has room for no more than this.
+    /// Within a shard: the sender's server has room for no more than this.
     Full(Room),
-    /// To the leader, from version 18: its first entry with an op that the sender's books have refused.
+    /// To the leader: its first entry with an op that the sender's books have refused.
     Refused(Position),
-    /// Among the replicas of two shards, from version 18: a question or an answer that takes every route.
+    /// Among the replicas of two shards: a question or an answer that takes every route.
     Flood(Box<Flood>),
-    /// From a leader to a shard whose channel with it has halted, from version 18: the generations of
+    /// From a leader to a shard whose channel with it has halted: the generations of
     /// that shard's seats that it has heard of.
     HeardOf(Vec<u32>),
 }

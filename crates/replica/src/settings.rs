@@ -4,7 +4,7 @@
 //! A leader therefore logs each revision's settings as it takes them up, and the
 //! [rules](Settings::with_rules_of) come from the books unless the file has news.
 
-use tollgate_ledger::{Books, FileSettings, VERSION_18};
+use tollgate_ledger::{Books, FileSettings};
 use tollgate_wire::{Cluster, Settings};
 
 pub(crate) struct OwnSettings {
@@ -40,7 +40,7 @@ impl OwnSettings {
         let latest = latest(cluster, logged);
         let is_logged =
             logged.is_some_and(|it| it.revision >= cluster.revision && read(it) == latest);
-        if books.version() < VERSION_18 || is_logged {
+        if is_logged {
             return None;
         }
         self.proposed = Some(FileSettings { revision: cluster.revision, text: latest.to_stored() });

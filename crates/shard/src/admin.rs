@@ -3,9 +3,7 @@
 
 use std::{collections::VecDeque, time::Instant};
 
-use tollgate_ledger::{
-    Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, VERSION_18, WalletId,
-};
+use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request};
 
@@ -83,21 +81,16 @@ impl Admin {
         Ok(())
     }
 
-    /// Refuses a closing. From version 18 that is counted first, so that no other sending of it can follow.
+    /// Refuses a closing. That is counted first, so that no other sending of it can follow.
     pub fn refuse_close(
         &mut self,
-        cx: &Context,
         commons: &mut Commons,
         permit: Permit,
         id: WalletId,
         refusal: Refusal,
-    ) -> Result<(), Refusal> {
-        if cx.books.version() < VERSION_18 {
-            return Err(refusal);
-        }
+    ) {
         commons.proposer.push_urgent(Op::RefuseClose(id));
         self.refused_closings.push_back((permit, id, refusal));
-        Ok(())
     }
 
     pub fn finish_refusal(&mut self, cx: &mut Context) {

@@ -10,8 +10,7 @@ mod entry;
 use foldhash::HashSet;
 use tollgate_ledger::{
     ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, EPOCH_SHIFT, Op, Outcome, PartOutcome,
-    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, VERSION_18,
-    WalletId,
+    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, WalletId,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -134,7 +133,7 @@ impl InFlightTable {
         depends_on: Vec<TransferId>,
         opening: Option<Asset>,
     ) {
-        let seal = self.seal(cx, &sender, transfer, &depends_on);
+        let seal = self.seal(&sender, transfer, &depends_on);
         let slot = self.entries.slot_or_insert_with(transfer.id.clone(), || Entry::new(false));
         let entry = &mut self.entries[slot];
         entry.add(sender);
@@ -144,19 +143,13 @@ impl InFlightTable {
     }
 
     #[inline]
-    fn seal(
-        &self,
-        cx: &Context,
-        to: &Watcher,
-        transfer: &Transfer,
-        depends_on: &[TransferId],
-    ) -> Seal {
+    fn seal(&self, to: &Watcher, transfer: &Transfer, depends_on: &[TransferId]) -> Seal {
         // A leader's death takes the end of its log, so the last is the likeliest to be lost.
         // One that was never acknowledged is not reverted, but sent again, and so is no cause.
         let is_tentative = |id| self.entries.get(id).is_some_and(|it| it.is_tentative);
         let funder = depends_on.iter().rfind(|&id| is_tentative(id));
         let seal = Seal::new(&self.secret, self.term, transfer, funder);
-        if !to.caller.token.is_some() || cx.books.version() < VERSION_18 {
+        if !to.caller.token.is_some() {
             return seal;
         }
         let only_reads = matches!(to.interest(), Interest::None);
@@ -452,7 +445,7 @@ impl InFlightTable {
             return self.inquire_of_unknown(cx, keys, id, watcher);
         };
         if let Some(transfer) = entry.tentative(&id)
-            && let seal = self.seal(cx, &watcher, &transfer, entry.depends_on())
+            && let seal = self.seal(&watcher, &transfer, entry.depends_on())
             && let news = tentative(seal, entry.depends_on(), entry.opening())
             && watcher.tell(cx, &transfer, &news) == Wait::Done
         {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
     ANTICIPATED_MAX, Archive, Asset, Batch, Books, FileSettings, Grant, Op, ShardId, Term, Tier,
-    TokenHash, TokenLimits, Transfer, VERSION_18, WalletId,
+    TokenHash, TokenLimits, Transfer, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
@@ -846,10 +846,8 @@ impl Leader {
         *cost += admin::closing_cost(cx.books);
         if self.transfers.has_line(id) || !speculation.is_closable(cx.books, peers, id) {
             let refusal = if exists { Refusal::NotEmpty } else { Refusal::NotFound };
-            return self
-                .admin
-                .refuse_close(cx, &mut self.commons, permit, id, refusal)
-                .map(|()| None);
+            self.admin.refuse_close(&mut self.commons, permit, id, refusal);
+            return Ok(None);
         }
         self.admin.check_close_version(cx.books, id, version)?;
         self.admit_change(permit.caller, Request::Close(id))?;
@@ -908,9 +906,6 @@ impl Leader {
                 }
                 self.commons
                     .speculate(cx.now, |it, _| holds::prepare_freeze(cx, it, id, freeze))?;
-                if books.version() < VERSION_18 {
-                    self.admit_change(permit.caller, request)?;
-                }
                 self.holds.freeze(cx.now, &mut self.commons, permit, id, freeze.frozen);
             }
             read => return self.reads.begin(cx, &self.commons.speculation, permit, read, cost),

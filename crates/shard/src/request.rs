@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, VERSION_18, WalletId};
+use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletId};
 use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, after_flaw};
 
 use crate::{
@@ -84,9 +84,6 @@ pub fn check_transfer(
 ) -> Result<(), Refusal> {
     match transfer.flaw().or_else(|| after_flaw(after)) {
         Some(flaw) => Err(Refusal::Invalid(flaw.into())),
-        None if transfer.takeover().is_some() && books.version() < VERSION_18 => {
-            Err(Refusal::Invalid("taking over a hold needs version 18".into()))
-        }
         None => check_wallets(books, &[transfer.id.wallet]),
     }
 }

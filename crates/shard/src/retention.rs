@@ -22,7 +22,7 @@ use std::{
 
 use readers::Readers;
 use search::Search;
-use tollgate_ledger::{Archive, Books, Op, TransferId, VERSION_18};
+use tollgate_ledger::{Archive, Books, Op, TransferId};
 use tollgate_wire::{Refusal, Settings};
 
 /// A horizon that bars undated keys, and no date yet.
@@ -173,8 +173,8 @@ impl Retention {
     }
 
     /// The op that tells later leaders of the paced time, if that has moved.
-    pub fn record_pace(&mut self, books: &Books) -> Option<Op> {
-        if self.paced_ms <= self.proposed_pace_ms || books.version() < VERSION_18 {
+    pub fn record_pace(&mut self) -> Option<Op> {
+        if self.paced_ms <= self.proposed_pace_ms {
             return None;
         }
         self.proposed_pace_ms = self.paced_ms;
@@ -397,7 +397,7 @@ mod tests {
         let (now, settings) = (Instant::now(), Settings { retention_hours, ..Settings::default() });
         let mut retention = Retention::new(now, &settings, books);
         retention.step(now + STEP_MAX, wall_ms, books);
-        for op in retention.advance([]).into_iter().chain(retention.record_pace(books)) {
+        for op in retention.advance([]).into_iter().chain(retention.record_pace()) {
             books.apply(&op, wall_ms, &mut MemoryArchive::default()).unwrap();
         }
         books.horizon().at_ms()

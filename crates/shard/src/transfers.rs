@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, VERSION_18, WalletId,
+    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings};
@@ -137,7 +137,7 @@ impl Transfers {
         self.refused_holds.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
-        commons.proposer.extend(self.retention.record_pace(cx.books));
+        commons.proposer.extend(self.retention.record_pace());
         commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));
         commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
     }
@@ -240,7 +240,6 @@ impl Transfers {
             }
         }
         if cx.books.is_recovering()
-            && cx.books.version() >= VERSION_18
             && !self
                 .payees
                 .are_opened(cx, commons, transfer, sender.since)
@@ -254,7 +253,7 @@ impl Transfers {
         commons.speculate(cx.now, |speculation, peers| {
             let decision = self.admission.decide(cx, speculation, peers, submission, cutoff)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
-                speculation.count_refund(tally, self.refunds.voucher(cx, &submission.transfer));
+                speculation.count_refund(tally, self.refunds.voucher(&submission.transfer));
                 self.refunds.accept(&submission.transfer, tally);
             }
             Ok(decision)
@@ -385,9 +384,6 @@ impl Transfers {
         caller: Caller,
         id: TransferId,
     ) -> Result<(), Refusal> {
-        if cx.books.version() < VERSION_18 {
-            return Ok(());
-        }
         self.use_up(cx, commons, caller, Transfer::unseen_hold(id))
     }
 
@@ -605,7 +601,7 @@ impl Transfers {
     }
 
     fn send_notices(&mut self, cx: &Context, commons: &mut Commons) {
-        for notice in self.admission.drain_notices().filter(|_| cx.books.version() >= VERSION_18) {
+        for notice in self.admission.drain_notices() {
             let link = &mut commons.peers.get_mut(cx.books.shard_map().shard_of(notice.payee)).link;
             link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
         }

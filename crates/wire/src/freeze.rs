@@ -1,4 +1,4 @@
-//! A freeze and its version, in a form that programs of version 17 read while that version is 0.
+//! A freeze and its version, in the form in which they travel.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -6,7 +6,7 @@ use crate::Balance;
 
 /// Whether a wallet is frozen, or is to be, and the [`Balance::freeze_version`] that was read.
 ///
-/// It travels as one number, whose lowest bit is `frozen`. With version 0 that is how a `bool` travels.
+/// It travels as one number, whose lowest bit is `frozen`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u128", into = "u128")]
 pub struct Freeze {

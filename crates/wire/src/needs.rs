@@ -119,7 +119,7 @@ impl Request {
             }
             Self::Freeze(wallet, _) => {
                 let reach = Reach::change(from_ref(wallet));
-                Needs::new(Some(Scope::Admin), reach, ReadIndex(Budget::Wallets)).asked_twice()
+                Needs::new(Some(Scope::Admin), reach, ReadIndex(Budget::Wallets))
             }
             Self::Run(request) => {
                 let (scope, reach) = request.rights();

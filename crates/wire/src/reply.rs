@@ -360,8 +360,7 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// The refusal of a `Ready`. Peers compare it, so its words never change. A variant would not do, since
-    /// `288e0d4b` asks too.
+    /// The refusal of a `Ready`. Peers compare it, so its words never change.
     pub fn not_ready(has_intact_disk: bool) -> Self {
         let disk = if has_intact_disk { ", although its disk is intact" } else { "" };
         Self::Invalid(format!("it does not serve{disk}; `tollgate status` says why"))

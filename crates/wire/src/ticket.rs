@@ -53,7 +53,7 @@ impl Seal {
         Self { term, funder: funder.cloned().map(Box::new), tag }
     }
 
-    /// The same new seal, but naming the token that gets it. Only version 18 knows this form.
+    /// The same new seal, but naming the token that gets it.
     #[must_use]
     pub fn given_to(self, secret: &[u8; 32], token: TokenId) -> Self {
         let id = token.to_bytes();

@@ -75,7 +75,7 @@ pub enum Trouble {
     WrongVersion { speaks: Versions, stage: Stage },
     /// It answers, but has refused its status to the caller. Only a survey can tell this.
     Refused,
-    /// Its volume has no room left, so it stops whenever it must extend a file. Since version 18.
+    /// Its volume has no room left, so it stops whenever it must extend a file.
     DiskFull,
 }
 

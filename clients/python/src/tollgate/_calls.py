@@ -43,8 +43,6 @@ _READ_SIZE = 350
 _LOOKUP_WAIT_S = 8.0
 # The time that is kept for a lookup's answer to arrive, after its wait has run out.
 _ANSWER_S = 0.5
-# The `freeze_version` that the upgrade to version 18 gives.
-_UPGRADED_FREEZE_VERSION = 1_000_000_000
 _TOO_EARLY = {"instant": (), "fast": ("tentative",), "safe": ("tentative", "debited")}
 
 
@@ -337,19 +335,9 @@ class Calls:
         """
         deadline = Deadline(self._sender.deadline_s)
         read = await self._wallet(id, deadline)
-        try:
-            return await self._send_freeze(id, frozen, read.freeze_version, deadline)
-        except TollgateError as error:
-            is_sure_conflict = error.code == "conflict" and not error.may_have_happened
-            if not is_sure_conflict or read.freeze_version or read.frozen == frozen:
-                raise
-        # This is a conflict too, unless it was the upgrade that raised the number.
-        return await self._send_freeze(id, frozen, _UPGRADED_FREEZE_VERSION, deadline)
-
-    async def _send_freeze(self, id: int, frozen: bool, version: int, deadline: Deadline) -> Wallet:
         body: Json = {"frozen": frozen}
-        if version:
-            body["freeze_version"] = version
+        if read.freeze_version:
+            body["freeze_version"] = read.freeze_version
         request = Request("PATCH", wallet_path(id), partial(matching.is_for_freeze, id), body, id)
         return Wallet.from_json(await self._sender.call(request, deadline))
 

@@ -36,9 +36,7 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
     if period != Period::default() {
         let ExportedPeriod { rows, is_complete } = match from {
             Some(from) => Backup::open(&from)?.export_period(period, &dir)?,
-            None => {
-                export_period(&remote.connect().await?, period, &dir, &folder.scratch()).await?
-            }
+            None => export_period(&remote.connect().await?, period, &dir).await?,
         };
         folder.finish()?;
         let report = json!({ "from_ms": period.from_ms, "to_ms": period.to_ms,

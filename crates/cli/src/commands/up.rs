@@ -88,9 +88,12 @@ pub async fn run(args: Args) -> Result<Exit> {
 }
 
 /// Its servers would refuse such folders too, but only after it had rewritten the cluster file.
-fn check_folders(dir: &Path, check: impl Fn(&Path) -> Result<(), tollgate_storage::Error>) -> Result<()> {
+fn check_folders(
+    dir: &Path,
+    check: impl Fn(&Path) -> Result<(), tollgate_storage::Error>,
+) -> Result<()> {
     let servers = Folder::new(dir).server_folders().unwrap_or_default();
-    servers.iter().try_for_each(|it| {
-        check(it).with_context(|| format!("cannot run {}", it.display()))
-    })
+    servers
+        .iter()
+        .try_for_each(|it| check(it).with_context(|| format!("cannot run {}", it.display())))
 }

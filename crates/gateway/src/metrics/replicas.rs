@@ -46,12 +46,10 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
 ];
 
 fn is_stalled(of: &ReplicaStatus) -> bool {
-    match of.trouble {
-        Some(Trouble::Stalled { .. } | Trouble::SlowDisk { .. }) => true,
-        // Version 17 also says this of a full disk that still serves.
-        Some(Trouble::ArchiveBehind) => !of.is_disk_full,
-        _ => false,
-    }
+    matches!(
+        of.trouble,
+        Some(Trouble::Stalled { .. } | Trouble::SlowDisk { .. } | Trouble::ArchiveBehind)
+    )
 }
 
 const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
@@ -239,20 +237,4 @@ fn gauge<'a>(
 
 fn labels(node: Node) -> [(&'static str, u16); 2] {
     [("shard", node.shard), ("seat", node.seat.into())]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::survey::idle_follower;
-
-    #[test]
-    fn under_version_17_a_stuck_archive_is_a_stall_and_a_full_disk_is_not() {
-        for is_disk_full in [false, true] {
-            let trouble = Some(Trouble::ArchiveBehind);
-            let mut status = ReplicaStatus { trouble, is_disk_full, ..idle_follower() };
-            status.versions.stage.active = 17;
-            assert_eq!(is_stalled(&status), !is_disk_full);
-        }
-    }
 }

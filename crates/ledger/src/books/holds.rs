@@ -80,8 +80,11 @@ impl Books {
     #[inline]
     pub fn freeze_version(&self, id: WalletId) -> u64 {
         // The requests from before version 18 all name 0.
-        let first =
-            if self.front.has_uncounted_freezes { crate::UPGRADED_FREEZE_VERSION } else { 0 };
+        let first = if self.front.has_uncounted_freezes {
+            crate::version::UPGRADED_FREEZE_VERSION
+        } else {
+            0
+        };
         self.restraints.count(Counted::Freezes, id).max(first)
     }
 

@@ -145,7 +145,7 @@ impl<A: Archive> Replica<A> {
             let tell = |seat| (Node { seat, ..self.node }, Body::Copy(report.clone()).into());
             work.peers.extend(others.map(tell));
         }
-        self.gossip.poll(now, false, books.version(), Vec::new, work);
+        self.gossip.poll(now, false, Vec::new, work);
         out.append(work);
     }
 

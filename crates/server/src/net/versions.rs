@@ -19,7 +19,8 @@ pub struct Callers {
 }
 
 impl Callers {
-    pub const NONE: Self = Self { welcome: Versions::OURS, among_servers: Versions::OURS, older: BTreeMap::new() };
+    pub const NONE: Self =
+        Self { welcome: Versions::OURS, among_servers: Versions::OURS, older: BTreeMap::new() };
 
     /// Why a caller that `speaks` those versions is turned away, if it is.
     pub fn refusal(&self, speaks: Versions, is_server: bool) -> Option<String> {

@@ -105,7 +105,6 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
-    /// From version 18.
     Delayed(DelayNotice),
 }
 
@@ -139,9 +138,9 @@ pub(crate) enum WitnessItem {
     /// A record of the sender's shard from before this term is due to be renewed. Every link opens
     /// with it, once that shard has had enough leaders.
     RenewBefore(Term),
-    /// From version 18, the answer to that: the term of the receiver's that the sender's books record.
+    /// The answer to that: the term of the receiver's that the sender's books record.
     Recorded(Term),
-    /// From version 18, just before `Sources`: the lineages of the leaders that it names.
+    /// Just before `Sources`: the lineages of the leaders that it names.
     Ancestry(Vec<(ShardId, Vec<Stretch>)>),
 }
 
@@ -162,11 +161,11 @@ pub(crate) enum RefundItem {
     Query(PaymentQuery),
     /// It says nothing of a payment that is still under way.
     Reply(PaymentQuery, Option<Paid>),
-    /// From version 18, a reply with an amount has its [voucher](PartId::voucher).
+    /// A reply with an amount has its [voucher](PartId::voucher).
     Vouched(PaymentQuery, tollgate_ledger::Amount, u64),
 }
 
-/// Whether a [payee](crate::payees) has ever been opened. These are from version 18.
+/// Whether a [payee](crate::payees) has ever been opened.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PayeeItem {
     Query(WalletId),

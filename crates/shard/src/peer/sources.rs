@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use tollgate_ledger::{Books, Commit, Op, ShardId, VERSION_18};
+use tollgate_ledger::{Books, Commit, Op, ShardId};
 
 use super::{commits::Commits, message::WitnessItem, record::Record};
 
@@ -24,7 +24,7 @@ const LINEAGES_MAX: usize = 64;
 pub(super) fn ancestry(books: &Books, item: &WitnessItem) -> Option<WitnessItem> {
     let WitnessItem::Sources(records) = item else { return None };
     let lineages = records.iter().map(|&(shard, _)| (shard, books.lineage_of(shard)));
-    let lineages = lineages.filter(|(_, it)| it.len() > 1 && books.version() >= VERSION_18);
+    let lineages = lineages.filter(|(_, it)| it.len() > 1);
     let lineages =
         Vec::from_iter(lineages.take(LINEAGES_MAX).map(|(shard, it)| (shard, it.to_vec())));
     (!lineages.is_empty()).then_some(WitnessItem::Ancestry(lineages))

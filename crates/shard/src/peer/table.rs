@@ -5,9 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{
-    Amount, Books, Head, Op, ShardId, ShardMap, Term, Transfer, VERSION_18, WalletId,
-};
+use tollgate_ledger::{Amount, Books, Head, Op, ShardId, ShardMap, Term, Transfer, WalletId};
 use tollgate_speculation::OtherShards;
 use tollgate_wire::{Cluster, LeaderStatus, Node, Seat, Settings};
 
@@ -205,10 +203,8 @@ impl Peers {
             WitnessItem::Lineage(lineage) => witness.take_lineage(lineage),
             WitnessItem::RenewBefore(term) => {
                 witness.renew_before(term);
-                if books.version() >= VERSION_18 {
-                    let recorded = WitnessItem::Recorded(books.channel(from).peer_term);
-                    self.get_mut(from).link.send(now, Priority::Awaited, recorded);
-                }
+                let recorded = WitnessItem::Recorded(books.channel(from).peer_term);
+                self.get_mut(from).link.send(now, Priority::Awaited, recorded);
             }
             WitnessItem::Recorded(term) => {
                 books.note_recorded_by(from, term).into_iter().for_each(propose)

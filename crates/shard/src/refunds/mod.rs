@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, Kind, PartId, Query, Reason, ShardId, Status, Tally, Term, Transfer, TransferId,
-    VERSION_18, WalletId,
+    WalletId,
 };
 
 use self::lookups::Lookups;
@@ -89,10 +89,10 @@ impl Refunds {
         }))
     }
 
-    /// The voucher of the amount by which a refund has just been [judged](Self::check), if the log may have one.
-    pub fn voucher(&self, cx: &Context, refund: &Transfer) -> Option<u64> {
+    /// The voucher of the amount by which a refund has just been [judged](Self::check).
+    pub fn voucher(&self, refund: &Transfer) -> Option<u64> {
         let question = self.questions.get(&(refund.refund_of()?.clone(), refund.id.wallet))?;
-        question.voucher.filter(|_| cx.books.version() >= VERSION_18)
+        question.voucher
     }
 
     /// The debit of a refund has been proposed, with this tally.
@@ -178,7 +178,7 @@ impl Refunds {
                         self.take_reply(query, paid, None);
                     } else {
                         let reply = match paid {
-                            Some(Ok(paid)) if cx.books.version() >= VERSION_18 => {
+                            Some(Ok(paid)) => {
                                 let voucher = query.payment.voucher(query.payee, paid);
                                 RefundItem::Vouched(query, paid, voucher)
                             }

@@ -82,7 +82,7 @@ impl Consensus {
         let met = self.roster.met()[usize::from(author)];
         // One that cannot hear us may have an empty disk, and then does not know that it may send a detour.
         let may_be_deaf = message.to == STRANGER
-            && self.may_begin_detour()
+            && !self.has_leader()
             && now >= self.recovery.started_at + self.config.election_timeout;
         let peer = &mut self.recovery.detours.peers[usize::from(author)];
         if succeeds.is_some() || may_be_deaf {
@@ -137,11 +137,7 @@ impl Consensus {
         let peer = self.recovery.detours.peers[usize::from(seat)];
         peer.is_hearsay
             || peer.detoured_at.is_some_and(|at| self.now < at + self.config.election_timeout)
-            || (self.may_begin_detour() && self.is_quiet(seat))
-    }
-
-    fn may_begin_detour(&self) -> bool {
-        self.config.states_lease && !self.has_leader()
+            || (!self.has_leader() && self.is_quiet(seat))
     }
 
     fn is_quiet(&self, seat: Seat) -> bool {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Archive, ShardId, VERSION_18};
+use tollgate_ledger::{Archive, ShardId};
 use tollgate_wire::{Node, Seat};
 
 use super::{
@@ -67,13 +67,6 @@ impl<A: Archive> Replica<A> {
     /// Sends those that its inquiries want.
     pub(super) fn begin_floods(&mut self) {
         while let Some(flood) = self.recovery.witnesses.take_flood() {
-            self.begin_flood(flood);
-        }
-    }
-
-    /// Does nothing unless every shard can read it.
-    pub(super) fn begin_flood(&mut self, flood: Flood) {
-        if self.books().stage().max(self.cluster().first_stage()).active >= VERSION_18 {
             self.handle_flood(self.node, flood);
         }
     }

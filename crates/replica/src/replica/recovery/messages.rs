@@ -38,7 +38,7 @@ pub(crate) struct Source {
 }
 
 impl Source {
-    /// Says that the log records no more than is listed. It names the asker's own shard, so version 17 ignores it.
+    /// Says that the log records no more than is listed. It names the asker's own shard, which no other does.
     pub(super) fn end(asker: ShardId) -> Self {
         Self { shard: asker, record: Record::default(), lineage: Vec::new() }
     }
@@ -140,7 +140,7 @@ pub(crate) struct Testimony {
 }
 
 impl Testimony {
-    /// Version 17 marks no end, and only its leaders name any.
+    /// Whether its list may be incomplete. A leader's never is.
     pub(super) fn omits_sources(&self) -> bool {
         !self.leads && self.sources.last().is_none_or(|it| it.shard != self.asker.shard)
     }

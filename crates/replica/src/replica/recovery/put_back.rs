@@ -69,12 +69,10 @@ impl<A: Archive> Replica<A> {
                 && repeats.is_multiple_of(REPEATS_PER_FLOOD)
                 && let Some((&shard, asked)) = put_back.unconfirmed.iter().nth(place)
             {
-                self.begin_flood(Flood::new(
+                self.handle_flood(
                     self.node,
-                    shard,
-                    repeats as u64,
-                    asked.question.clone(),
-                ));
+                    Flood::new(self.node, shard, repeats as u64, asked.question.clone()),
+                );
             }
             put_back.next = (repeats + 1, self.now + inquiry_pause(self.cluster()));
         }

@@ -493,7 +493,7 @@ mod tests {
         !witnesses.reconciliation.unwrap().unheard.contains(&1)
     }
 
-    /// Bug 438. Replicas of version 17 that do not lead send an empty list, whatever they record.
+    /// Bug 438. A replica without an account may record more than it lists.
     #[test]
     fn an_empty_list_of_sources_is_believed_only_from_a_leader_or_with_its_end() {
         assert!(!is_heard(&[], None));
