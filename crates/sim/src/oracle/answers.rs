@@ -159,9 +159,6 @@ impl Oracle {
             (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
             // The old release may have been put back since the operator looked.
             (Refusal::Invalid(_), Request::Upgrade(_)) => {}
-            (Refusal::Invalid(_), Request::Submit { transfer, .. } | Request::Cancel(transfer))
-                if transfer.takeover().is_some()
-                    && self.was_before_18(transfer.id.wallet, question.asked) => {}
             (&Refusal::OtherAsset(id, asset), _) => {
                 ensure!(self.asset_of(id) == Some(asset), "assets", "falsely refused: {refusal}");
             }

@@ -10,7 +10,7 @@
 use foldhash::HashMap;
 use tollgate_ledger::{
     Amount, HoldEnd, HoldState, Kind, Op, Reason, Restraint, ShardId, Status, Takeover, Transfer,
-    TransferId, UPGRADED_FREEZE_VERSION, VERSION_18, WalletId,
+    TransferId, WalletId,
 };
 use tollgate_wire::{Answer, Balance, Refusal, Reply, Request};
 
@@ -52,25 +52,13 @@ impl<T: Copy + PartialEq> Timeline<T> {
 pub struct Holds {
     holds: HashMap<TransferId, Timeline<Option<HoldState>>>,
     wallets: HashMap<WalletId, Timeline<Restraint>>,
-    /// Each wallet's count of freezes and unfreezes since version 18, and whether it is frozen.
+    /// Each wallet's count of freezes and unfreezes, and whether it is frozen.
     freezes: HashMap<WalletId, Timeline<(u64, bool)>>,
-    /// Since when each shard has gone by version 18.
-    upgraded: HashMap<ShardId, Tick>,
-    /// The same for those that had wallets by then. All of their counts begin at `UPGRADED_FREEZE_VERSION`.
-    upgraded_in_use: HashMap<ShardId, Tick>,
 }
 
 impl Holds {
-    fn freezes_of(&mut self, shard: ShardId, wallet: WalletId) -> &mut Timeline<(u64, bool)> {
-        self.freezes.entry(wallet).or_insert_with(|| {
-            let mut timeline = Timeline::default();
-            timeline.0.extend(
-                self.upgraded_in_use
-                    .get(&shard)
-                    .map(|&tick| (tick, (UPGRADED_FREEZE_VERSION, false))),
-            );
-            timeline
-        })
+    fn freezes_of(&mut self, wallet: WalletId) -> &mut Timeline<(u64, bool)> {
+        self.freezes.entry(wallet).or_default()
     }
 
     pub fn restraint(&self, wallet: WalletId) -> Restraint {
@@ -150,29 +138,9 @@ impl Oracle {
         }
     }
 
-    /// Whether a wallet's shard did not yet go by version 18 at that time.
-    pub(super) fn was_before_18(&self, wallet: WalletId, tick: Tick) -> bool {
-        let upgraded = self.truth.holds.upgraded.get(&self.truth.books_of(wallet).shard());
-        upgraded.is_none_or(|&it| it >= tick)
-    }
-
     /// Follows an op that the books have just applied.
     pub(super) fn follow_holds(&mut self, shard: ShardId, op: &Op) -> Check {
-        let books = self.truth.books(shard);
-        let (counts_freezes, map) = (books.version() >= VERSION_18, books.shard_map());
-        let books_are_in_use = books.wallet_count() > 0;
         let (tick, holds) = (self.tick, &mut self.truth.holds);
-        if counts_freezes && !holds.upgraded.contains_key(&shard) {
-            holds.upgraded.insert(shard, tick);
-            if books_are_in_use {
-                holds.upgraded_in_use.insert(shard, tick);
-                for (_, it) in
-                    holds.freezes.iter_mut().filter(|(id, _)| map.shard_of(**id) == shard)
-                {
-                    it.change(tick, |(count, _)| *count = UPGRADED_FREEZE_VERSION);
-                }
-            }
-        }
         match *op {
             Op::Post(ref transfer, _) => self.follow_debit(shard, transfer),
             Op::Release(ref id, end) => {
@@ -190,8 +158,8 @@ impl Oracle {
             }
             Op::Freeze(wallet, frozen) => {
                 holds.change_wallet(tick, wallet, |it| it.frozen = frozen);
-                let freezes = holds.freezes_of(shard, wallet);
-                freezes.change(tick, |it| *it = (it.0 + u64::from(counts_freezes), frozen));
+                let freezes = holds.freezes_of(wallet);
+                freezes.change(tick, |it| *it = (it.0 + 1, frozen));
                 self.compare_restraint(shard, wallet)
             }
             Op::Reject(_, reason, _) => {
@@ -276,11 +244,7 @@ impl Oracle {
             }
             (Request::Void(id), Err(Refusal::NotFound)) => {
                 let is_free = self.truth.fate(id).is_none();
-                ensure!(
-                    !is_free || self.was_before_18(id.wallet, asked),
-                    "hold",
-                    "{id} can be granted after its void"
-                );
+                ensure!(!is_free, "hold", "{id} can be granted after its void");
                 self.check_state(asked, id, None)
             }
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
@@ -288,12 +252,8 @@ impl Oracle {
                 pairs.try_for_each(|(&id, it)| self.check_restraint(asked, id, it.as_ref()))
             }
             (&Request::Freeze(id, freeze), &Err(Refusal::StaleFreeze(count))) => {
-                let shard = self.truth.books_of(id).shard();
-                let was_so = self
-                    .truth
-                    .holds
-                    .freezes_of(shard, id)
-                    .was_since(asked, (count, !freeze.frozen));
+                let was_so =
+                    self.truth.holds.freezes_of(id).was_since(asked, (count, !freeze.frozen));
                 ensure!(was_so && count != freeze.version, "freeze", "{request:?} gave {result:?}");
                 Ok(())
             }

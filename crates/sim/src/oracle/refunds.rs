@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use tollgate_ledger::{
     Acceptance, Amount, Archive, Fact, Op, PartId, Reason, ShardId, Status, Tally, Transfer,
-    TransferId, VERSION_18,
+    TransferId,
 };
 
 use super::{Check, Oracle, ensure, legs::Part, truth::Truth};
@@ -124,7 +124,7 @@ impl Oracle {
                         Some(Fact::Transfer { step, .. }) => step.tally().map(|it| it.refundable),
                         _ => None,
                     };
-                    let due = (books.version() >= VERSION_18).then_some(Amount::ZERO);
+                    let due = Some(Amount::ZERO);
                     ensure!(told == due, "refund", "{refund:?} came back, and left {told:?}");
                 }
                 self.paths.hit(Path::RefundCameBack);
@@ -143,12 +143,9 @@ impl Oracle {
         let is_counted = acceptance.tally() == Some(due);
         ensure!(is_counted, "refund", "{refund:?} was {acceptance:?}, and not {due:?}");
         let books = self.truth.books(shard);
-        let needs_voucher = self.first_stage.active >= VERSION_18
-            && due.number == 1
-            && books.remote(payment.transfer.wallet).is_some();
+        let needs_voucher = due.number == 1 && books.remote(payment.transfer.wallet).is_some();
         let has_voucher = matches!(acceptance, Acceptance::FirstRefund { .. });
         ensure!(has_voucher || !needs_voucher, "refund", "nobody has vouched for {refund:?}");
-        ensure!(!has_voucher || books.version() >= VERSION_18, "refund", "a voucher in version 17");
         let kept = books.tally(payment, self.truth.archive(shard));
         let is_kept = kept == Some(due) || books.bars_refunds(&payment.transfer);
         ensure!(is_kept, "refund", "the books have {kept:?} after {refund:?}");
