@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from conftest import BINARY, PATIENCE_S, ROOT, SETTINGS
 from pods import IMAGE, MANIFEST, SPEC, STATEFUL_SET, Pod, Site
-from released.cluster import build
+from released.cluster import LAST_RELEASE, build
 
 GUIDE = (ROOT / "docs/containers.md").read_text()
 
@@ -131,13 +131,12 @@ def test_pods_keep_the_money_through_an_update_a_lost_volume_and_a_power_cut(sit
     assert all(pod.awaits_founding() and not any(pod.volumes["data"].iterdir()) for pod in pods)
 
 
-@pytest.mark.parametrize("site", ["288e0d4b"], indirect=True)
+@pytest.mark.parametrize("site", [LAST_RELEASE], indirect=True)
 def test_pods_go_back_to_the_last_release_under_the_same_manifest(site: Site) -> None:
-    old = build("288e0d4b")
+    old = build(LAST_RELEASE)
     for pod in site.pods:
         pod.binary = old
-        # That image's command has this flag.
-        pod.create("--found-if-new")
+        pod.create()
     until(lambda: all(pod.is_ready() for pod in site.pods))
     pod = site.pods[0]
     for pod.binary in (BINARY, old):

@@ -5,7 +5,7 @@ import time
 
 import pytest
 from conftest import BINARY
-from released.cluster import Cluster, build, wait_until
+from released.cluster import LAST_RELEASE, Cluster, build, wait_until
 from released.payrolls import FUNDS
 from released.record import Record, assert_same, check
 from released.save import BACKUPS, FOLDERS, PAYROLLS, RECORD, unpack
@@ -23,11 +23,15 @@ REFUSALS = {
 }
 
 
-def launch(cluster):
+def launch(cluster, *flags):
     if cluster.file["dev"]:
         cluster.dev()
     else:
-        cluster.up()
+        cluster.up(*flags)
+
+
+def is_unfinalized(name):
+    return name.startswith(("folder-13", "folder-14"))
 
 
 def stored_bytes(folder):
@@ -38,16 +42,16 @@ def stored_bytes(folder):
     }
 
 
-def start(cluster, is_copy=False):
-    launch(cluster)
+def start(cluster, *flags, is_copy=False):
+    launch(cluster, *flags)
     if is_copy:
         cluster.trust_disks()
     cluster.wait_until_healthy()
 
 
-def check_in_three_lives(cluster, record, is_copy=False):
+def check_in_three_lives(cluster, name, record, is_copy=False):
     """The second life replaces the old snapshots, and the third follows a power cut."""
-    start(cluster, is_copy)
+    start(cluster, *["--leave-version-17"] * is_unfinalized(name), is_copy=is_copy)
     check(cluster, record)
     cluster.stop()
     old = {path: path.read_bytes() for path in cluster.folder.glob("**/0.0/snapshot")}
@@ -72,28 +76,36 @@ def check_in_three_lives(cluster, record, is_copy=False):
 def test_a_saved_folder_opens(name, tmp_path):
     record = unpack(name, tmp_path)
     with Cluster(BINARY, tmp_path) as cluster:
-        check_in_three_lives(cluster, record, is_copy=True)
+        check_in_three_lives(cluster, name, record, is_copy=True)
 
 
 @pytest.mark.parametrize("name", FOLDERS)
-def test_a_folder_opens_in_place_with_no_word_from_an_operator(name, tmp_path):
+def test_a_folder_opens_in_place_with_no_word_about_its_disks(name, tmp_path):
     commit, write = FOLDERS[name]
     with Cluster(build(commit), tmp_path) as cluster:
         record = write(cluster)
         files = {path: path.read_text() for path in tmp_path.glob("**/cluster.toml")}
         cluster.binary = BINARY
-        check_in_three_lives(cluster, record)
+        if is_unfinalized(name) and not cluster.file["dev"]:
+            before = {
+                path: path.read_bytes() for path in tmp_path.glob("m?/**/*") if path.is_file()
+            }
+            for machine in cluster.machines:
+                refusal = cluster.refusal(1, "up", f"--machine={machine}", f"--dir={machine}")
+                assert "--leave-version-17" in refusal
+            assert all(path.read_bytes() == data for path, data in before.items())
+        check_in_three_lives(cluster, name, record)
 
-        if commit != "d3b4137":
-            # Until the upgrade is finalized, the old release opens all that this one has written.
-            for cluster.binary in [build(commit), BINARY]:
-                cluster.stop()
-                start(cluster)
-                check(cluster, record)
-            cluster.run("upgrade", "finalize")
+        # Until the upgrade is finalized, the last release opens all that this one has written.
+        for cluster.binary in [build(LAST_RELEASE), BINARY]:
+            cluster.stop()
+            start(cluster)
             check(cluster, record)
-            cluster.power_off()
-            assert not list(tmp_path.glob("**/aside"))
+        assert json.loads(cluster.run("upgrade", "status", "--json"))["active_version"] == 18
+        cluster.run("upgrade", "finalize")
+        check(cluster, record)
+        cluster.power_off()
+        assert not list(tmp_path.glob("**/aside"))
 
         # The old release would take the new snapshots for damage, so it must refuse the folders.
         for path, text in files.items():
@@ -149,6 +161,7 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         for machine in cluster.machines:
             cluster.run("restore", "backup", f"--machine={machine}", f"--dir={machine}")
         start(cluster)
+        cluster.run("set", "--reset", "recovering")
         saved = (tmp_path / RECORD).read_text()
         record = Record(**json.loads(saved, object_hook=without_old_root))
         # One payment came after the backup. It may have completed, so its ticket decides nothing.
@@ -158,6 +171,8 @@ def test_a_saved_backup_is_verified_exported_and_restored(name, tmp_path):
         ]
         lost = ticket.partition("?")[0]
         record.reads |= {ticket: {"code": "invalid_input"}, lost: {"code": "not_found"}}
+        # A restored cluster has another history, and says so to those who read the old one.
+        record.reads |= {it: {"code": "invalid_cursor"} for it in record.reads if "cursor=" in it}
         check(cluster, record)
 
 
@@ -171,7 +186,7 @@ def test_released_certificates_can_be_rotated(has_key, tmp_path):
             ends_s = [(it["kind"], it["expires_ms"] / 1000) for it in listed]
             return {(kind, min(round((at - time.time()) / 31_536_000), 99)) for kind, at in ends_s}
 
-        start(cluster, is_copy=True)
+        start(cluster, "--leave-version-17", is_copy=True)
         assert years_left() == {("machine", 99), ("authority", 99)}
         if not has_key:
             (tmp_path / "secrets/ca.key").unlink()

@@ -9,7 +9,7 @@ from contextlib import contextmanager, suppress
 import httpx
 import pytest
 from conftest import BINARY
-from released.cluster import PATIENCE_S, build, wait_until
+from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
 from released.fleet import SUBNET, Fleet, paying_over_http, repeating
 from test_released import stored_bytes
 
@@ -24,7 +24,9 @@ def successor():
 
 
 @pytest.fixture(
-    params=[pytest.param(it, marks=pytest.mark.xdist_group(it)) for it in ["288e0d4b", "successor"]]
+    params=[
+        pytest.param(it, marks=pytest.mark.xdist_group(it)) for it in [LAST_RELEASE, "successor"]
+    ]
 )
 def programs(request):
     """The old one and the new one."""
@@ -50,19 +52,11 @@ def assert_whole(fleet):
 
 
 def has_new_rule(fleet, programs):
-    return counts_freezes(fleet) if programs[1] == BINARY else rounds_times(fleet)
+    return is_at_19(fleet) if programs[1] == BINARY else rounds_times(fleet)
 
 
-def counts_freezes(fleet):
-    """From version 18 on, a wallet counts its freezes."""
-    wallet = time.time_ns() // 1000
-    with fleet.connect() as http:
-        http.post("/v1/wallets", json={"id": wallet}).raise_for_status()
-        path = f"/v1/wallets/{wallet}"
-        before = http.get(path).json().get("freeze_version", 0)
-        named = {"freeze_version": before} if before else {}
-        http.patch(path, json={"frozen": True} | named).raise_for_status()
-        return http.get(path).json().get("freeze_version", 0) > before
+def is_at_19(fleet):
+    return fleet.report("status")["active_version"] == 19
 
 
 def rounds_times(fleet):
@@ -213,6 +207,52 @@ def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_bac
     assert "is too old" in fleet.by(programs[0]).refusal(
         1, "up", "--machine=a", "--dir=fresh", "--found"
     )
+
+
+@contextmanager
+def unfinalized(folder, *layout):
+    """Gives a cluster that the last release runs at version 17, as it and this program see that."""
+    with Fleet(build("288e0d4b"), folder) as first:
+        first.found(*layout)
+        old = first.by(build(LAST_RELEASE))
+        old.restart("a", "b", "c")
+        yield old, old.by(BINARY)
+
+
+@in_both_layouts
+def test_machines_that_leave_version_17_talk_only_to_each_other(layout, tmp_path):
+    with unfinalized(tmp_path, *layout) as (old, new):
+        with paying_over_http(old):
+            old.drain("a")
+            new.start("a", "--leave-version-17")
+            wait_until(
+                "it turns others away", lambda: "19 of the protocol, not 17" in old.logs("a")
+            )
+            wait_until("they turn it away", lambda: "of the protocol, not 19" in old.logs("b"))
+            old.bench(3, is_gentle=False)
+            assert old.report("upgrade", "status")["active_version"] == 17
+
+            for name in "bc":
+                old.drain(name)
+            for name in "bc":
+                new.start(name, "--leave-version-17")
+            new.wait_until_healthy()
+            assert new.report("upgrade", "status")["active_version"] == 18
+            assert new.report("upgrade", "finalize")["active_version"] == 19
+            new.restart("a")
+        assert_whole(new)
+
+
+def test_an_empty_machine_does_not_take_its_cluster_out_of_version_17(tmp_path):
+    with unfinalized(tmp_path) as (old, new), paying_over_http(old):
+        old.drain("a")
+        shutil.rmtree(tmp_path / "a")
+        new.start("a")
+        wait_until("it would lead", lambda: "too new for books at version 17" in old.logs("a"))
+        old.bench(2, is_gentle=False)
+        old.restart("a")
+        assert old.report("upgrade", "status")["active_version"] == 17
+        assert old.report("upgrade", "finalize")["active_version"] == 18
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,8 @@ import tomllib
 
 # How long anything may take. Only a failing test waits this long.
 PATIENCE_S = 90
+# The one that can run beside this program.
+LAST_RELEASE = "f6c168bc"
 
 
 def build(commit: str) -> Path:
@@ -57,6 +59,12 @@ class Cluster:
         done = self._try(*arguments)
         assert done.returncode == 0, f"{arguments}: {done.stdout}{done.stderr}"
         return done.stdout
+
+    def refusal(self, code: int, *arguments: str) -> str:
+        """What a command says, which must exit with this code."""
+        done = self._try(*arguments)
+        assert done.returncode == code, f"{arguments}: {done.stdout}{done.stderr}"
+        return done.stdout + done.stderr
 
     def kill_command(self, arguments: list[str], once: Callable[[], object]) -> None:
         """Starts a command against this cluster, and kills it as soon as `once` holds."""

@@ -42,8 +42,8 @@ class Fleet(Cluster):
         other._running = self._running
         return other
 
-    def start(self, name: str) -> subprocess.Popen[bytes]:
-        self._spawn(name, "up", f"--machine={name}", f"--dir={name}")
+    def start(self, name: str, *flags: str) -> subprocess.Popen[bytes]:
+        self._spawn(name, "up", f"--machine={name}", f"--dir={name}", *flags)
         return self._running[name]
 
     def drain(self, name: str) -> None:
@@ -55,12 +55,6 @@ class Fleet(Cluster):
             self.drain(name)
             self.start(name)
             self.wait_until_healthy()
-
-    def refusal(self, code: int, *arguments: str) -> str:
-        """What a command says, which must exit with this code."""
-        done = self._try(*arguments)
-        assert done.returncode == code, f"{arguments}: {done.stdout}{done.stderr}"
-        return done.stdout + done.stderr
 
     def report(self, *arguments: str) -> Any:
         return json.loads(self.run(*arguments, "--json"))

@@ -193,30 +193,6 @@ test("a quiet stream outlives the deadline, and ends when it is aborted or left"
   assert.equal((await Promise.all(closed)).length, 2);
 });
 
-test("a freeze outlives the upgrade, unless it could undo an unfreeze", async () => {
-  for (const [wasFrozen, present, effect, expected] of [
-    [false, 1e9, "none", "frozen"],
-    [false, 1e9 + 1, "none", "conflict"],
-    [true, 1e9, "none", "conflict"],
-    [false, 1e9, undefined, "conflict"],
-  ] as const) {
-    const frozen = WALLET.replace('"frozen":false', '"frozen":true');
-    const url = await serve((request, response) => {
-      if (request.method === "GET") response.end(wasFrozen ? frozen : WALLET);
-      request.on("data", (body: Buffer) => {
-        if (body.includes(`"freeze_version":${present}`)) response.end(frozen);
-        else {
-          response.writeHead(409, { "content-type": "application/problem+json" });
-          response.end(JSON.stringify({ code: "conflict", detail: "", status: 409, effect }));
-        }
-      });
-    });
-    const call = connect({ url }).setFrozen(1, true);
-    if (expected === "frozen") assert((await call).frozen);
-    else await assert.rejects(call, { code: expected });
-  }
-});
-
 test("a new stream leaves a silent gateway after half of its deadline", async () => {
   const silent = await serve(() => undefined);
   const good = await serve((_, response) =>

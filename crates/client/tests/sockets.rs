@@ -514,29 +514,6 @@ async fn a_gateway_cannot_send_a_cluster_file_that_is_larger_than_any_cluster_ha
     }
 }
 
-#[tokio::test]
-async fn a_freeze_outlives_the_upgrade_unless_it_could_undo_an_unfreeze() {
-    const UPGRADED: u64 = 1_000_000_000;
-    let deposed = Refusal::Deposed(Leadership { term: 1, leader: Some(0), leaderless_ms: 0 });
-    for (frozen, first, present, succeeds) in [
-        (false, Refusal::Undecided, UPGRADED, true),
-        (false, Refusal::Undecided, UPGRADED + 1, false),
-        (false, Refusal::Undecided, 1, false),
-        (true, Refusal::Undecided, UPGRADED, false),
-        (false, deposed, UPGRADED, false),
-    ] {
-        let asked = OnceLock::new();
-        let leader = replica(Ok(1), 0, move |request| match request {
-            Request::Freeze(..) if asked.set(()).is_ok() => Err(first.clone()),
-            Request::Freeze(_, it) if it.version != present => Err(Refusal::StaleFreeze(present)),
-            _ => Ok(Reply::Balances(vec![Some(Balance { frozen, ..Balance::default() })])),
-        });
-        let result = client(&[&[leader.await]]).set_frozen("1".parse().unwrap(), true).await;
-        let refusal = (!succeeds).then_some(ErrorKind::Refused(Refusal::StaleFreeze(present)));
-        assert_eq!(result.err().map(|it| it.kind), refusal);
-    }
-}
-
 /// The shard counts such a refusal, which rules out every earlier sending.
 #[tokio::test]
 async fn a_refused_closing_is_sure_although_an_earlier_sending_was_in_doubt() {

@@ -171,15 +171,6 @@ mod tests {
         search
     }
 
-    /// A known issue (bug 350).
-    #[test]
-    #[should_panic(expected = "the period depends on the leader")]
-    fn replicas_that_differ_on_a_step_back_agree_before_version_18() {
-        let (replicas, archive) = differing_replicas();
-        let [one, other] = replicas.map(|books| search_after_step_back(&books, &archive).found());
-        assert_eq!(one, other, "the period depends on the leader");
-    }
-
     /// Bug 350.
     #[test]
     fn replicas_that_differ_on_a_step_back_agree_from_version_18() {

@@ -8,8 +8,8 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Grant, Kind, MemoryArchive, Reason, Scope, Stage, Status, Tier, Transfer,
-    TransferId, VERSION_18, WalletId,
+    Amount, Books, Grant, Kind, MemoryArchive, Reason, Scope, Status, Tier, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
@@ -80,15 +80,6 @@ impl Shard {
             Request::Checkpoint(1),
         ] {
             it.ask(THIEF, request).unwrap();
-        }
-        it
-    }
-
-    fn start_at_18() -> Self {
-        let mut it = Self::start();
-        for active in [VERSION_18 - 1, VERSION_18] {
-            it.run(1);
-            it.ask(OPERATOR, Request::Upgrade(Stage { accepted: VERSION_18, active })).unwrap();
         }
         it
     }
@@ -703,8 +694,9 @@ fn a_read_token_gains_no_right_to_show_a_ticket_by_being_revoked() {
 }
 
 /// Loses a payment of the token `shop`, which is then revoked and forgotten. Says whether the payment
-/// is reverted once `bearer` has shown its ticket.
-fn is_reverted_for_forgotten_token(mut shard: Shard, bearer: &str) -> bool {
+/// is reverted once `bearer` has shown its ticket. An old ticket is one of version 17, which names no token.
+fn is_reverted_for_forgotten_token(bearer: &str, is_old: bool) -> bool {
+    let mut shard = Shard::start();
     let show = |shard: &mut Shard, token: &str| {
         for replica in &mut shard.replicas {
             replica.handle_call(shard.now, THIEF, Call::Token(Some(token.into())));
@@ -713,7 +705,11 @@ fn is_reverted_for_forgotten_token(mut shard: Shard, bearer: &str) -> bool {
     fill(&mut shard, 1..9_999, OPERATOR, &[Scope::Read]);
     shard.ask(OPERATOR, grant("shop", &[Scope::Transfer])).unwrap();
     show(&mut shard, "shop");
-    let lookup = lose_a_payment(&mut shard);
+    let mut lookup = lose_a_payment(&mut shard);
+    if is_old && let Request::Lookup { ticket: Some(ticket), .. } = &mut lookup {
+        let secret = shard.replicas[0].books().secret().unwrap();
+        ticket.seal = tollgate_wire::Seal::new(secret, ticket.seal.term, &ticket.transfer, None);
+    }
     for name in ["shop", "another"] {
         shard.ask(OPERATOR, grant(name, &[])).unwrap();
     }
@@ -732,22 +728,22 @@ fn is_reverted_for_forgotten_token(mut shard: Shard, bearer: &str) -> bool {
 /// Bug 363.
 #[test]
 fn the_ticket_of_a_forgotten_token_has_its_lost_payment_reverted() {
-    assert!(is_reverted_for_forgotten_token(Shard::start_at_18(), "shop"));
-    assert!(!is_reverted_for_forgotten_token(Shard::start_at_18(), "stranger"));
+    assert!(is_reverted_for_forgotten_token("shop", false));
+    assert!(!is_reverted_for_forgotten_token("stranger", false));
 }
 
 /// A known issue (bug 363).
 #[test]
 #[should_panic(expected = "nobody is told")]
 fn so_does_one_from_before_version_18() {
-    assert!(is_reverted_for_forgotten_token(Shard::start(), "shop"), "nobody is told");
+    assert!(is_reverted_for_forgotten_token("shop", true), "nobody is told");
 }
 
 /// Bug 363. To the books, a reader that an earlier release has revoked looks just like this payer.
 #[test]
 fn a_revoked_token_cannot_show_the_ticket_of_another() {
     const OTHER: Session = 3;
-    let mut shard = Shard::start_at_18();
+    let mut shard = Shard::start();
     shard.ask(OPERATOR, grant("other", &[Scope::Transfer])).unwrap();
     shard.ask(OPERATOR, grant("other", &[])).unwrap();
     let lookup = lose_a_payment(&mut shard);
@@ -771,32 +767,18 @@ fn a_closing_that_was_held_up_does_not_land_after_its_resend_was_refused() {
     let back = Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() };
     shard.ask(OPERATOR, back).unwrap();
     let late = shard.send(leader, THIEF, close);
-    assert_eq!(shard.answer(late), Err(Refusal::Undecided));
+    assert!(matches!(shard.answer(late), Err(Refusal::StaleClose(_))));
 }
 
 /// Bug 424. The late sending is asked twice, as by a gateway that had been paused.
 #[test]
 fn nor_does_one_whose_resend_found_no_wallet() {
-    let mut shard = Shard::start_at_18();
-    let from_before_the_upgrade = Request::Close(wallet(3));
-    assert_eq!(shard.ask(THIEF, from_before_the_upgrade), Err(Refusal::StaleClose(1)));
-
-    let (leader, close) = (shard.leader(), Request::CloseAfter(wallet(4), 1));
+    let mut shard = Shard::start();
+    let (leader, close) = (shard.leader(), Request::Close(wallet(4)));
     let resend = shard.send(leader, OPERATOR, close.clone());
     assert_eq!(shard.answer(resend), Err(Refusal::NotFound));
     shard.ask(OPERATOR, Request::Open(vec![wallet(4)])).unwrap();
     shard.cut_off = Some(leader);
-    assert_eq!(shard.ask(THIEF, close), Err(Refusal::StaleClose(2)));
-    assert_eq!(shard.ask(OPERATOR, Request::CloseAfter(wallet(4), 2)), Ok(Reply::Done));
-}
-
-/// A known issue (bug 424).
-#[test]
-#[should_panic(expected = "it has closed")]
-fn nor_one_before_version_18() {
-    let mut shard = Shard::start();
-    let close = Request::Close(wallet(4));
-    assert_eq!(shard.ask(OPERATOR, close.clone()), Err(Refusal::NotFound));
-    shard.ask(OPERATOR, Request::Open(vec![wallet(4)])).unwrap();
-    assert!(shard.ask(THIEF, close).is_err(), "it has closed");
+    assert_eq!(shard.ask(THIEF, close), Err(Refusal::StaleClose(1)));
+    assert_eq!(shard.ask(OPERATOR, Request::CloseAfter(wallet(4), 1)), Ok(Reply::Done));
 }

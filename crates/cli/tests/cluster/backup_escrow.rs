@@ -13,12 +13,11 @@ use tokio::{
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options, Outcome};
 use tollgate_ledger::{Amount, Leg, Reason, ShardId, Status, Tier, Transfer, WalletId};
-use tollgate_local::{Folder, Layout, birth, dev_machines, placement};
 use tollgate_wire::{Cluster, Fault, Node, Refusal, Request};
 
 use crate::{
     backup::{replace, run},
-    harness::{Dev, PATIENCE, payment, settings, until},
+    harness::{Dev, PATIENCE, payment, until},
 };
 
 /// Cuts a shard off from that of the payees.
@@ -141,29 +140,6 @@ async fn use_and_close(dev: &Dev, wallet: WalletId) -> WalletId {
 #[tokio::test]
 async fn also_if_that_wallet_was_used_between_them() {
     ends_alike_after_a_restore(use_and_close, Status::Refunded(Reason::PayeeClosed)).await;
-}
-
-/// A known issue (bug 433). Such a backup must still be taken, and name that payment.
-#[tokio::test]
-#[should_panic(expected = "it has been paid")]
-async fn even_below_version_18() {
-    let (home, machines) = (TempDir::new().unwrap(), dev_machines(None, 7400));
-    let (folder, shards) = (Folder::new(home.path()), placement::place(&machines, 3, 1, 7401));
-    let cluster = birth::cluster(machines, shards.unwrap(), settings());
-    let cluster = Cluster { dev: true, first_version: Some(17), ..cluster };
-    for server in Layout::of_dev(&cluster).servers(&cluster, &cluster.machines[0].name) {
-        tollgate_storage::found(&folder.server(&cluster, &server), &cluster, &server).unwrap();
-    }
-    folder.save_cluster(&cluster).unwrap();
-    let dev = Dev::start_with(3, 1, |it| it.dir = home.path().into()).await;
-
-    let (paid, kept) = back_up_around(&dev, use_and_close, &[0]).await;
-    let (id, dir) = (paid.transfer.id, kept.path().join("backup"));
-    assert_eq!(Backup::open(&dir).unwrap().manifest().in_doubt, [id.to_string()]);
-    let dev = replace(dev, &dir).await;
-    dev.assert_balanced().await;
-    let outcome = dev.client.lookup(id, None, Tier::Safe).await.unwrap();
-    assert_eq!(outcome.status, paid.status, "it has been paid");
 }
 
 #[tokio::test]

@@ -119,13 +119,7 @@ fn a_commit_that_only_a_doubted_replica_holds_is_kept() {
 
 #[test]
 fn a_log_that_has_parted_from_the_longest_is_replaced_from_where_they_part() {
-    assert_eq!(leader_after_a_log_has_parted(false), Some(B));
-    // With detours the longest log's holder gets a vote, and others than B can win.
-    assert!(leader_after_a_log_has_parted(true).is_some());
-}
-
-fn leader_after_a_log_has_parted(states_lease: bool) -> Option<Id> {
-    let mut shard = Shard::found(1, Config { states_lease, ..Config::new(0, 5) });
+    let mut shard = Shard::found(1, Config::new(0, 5));
     shard.cut(&[A, B], &[C, D, E]);
     (0..30).for_each(|_| _ = shard.propose(A));
     shard.until("another leads", |shard| shard.leader().is_some_and(|id| id > B));
@@ -142,7 +136,6 @@ fn leader_after_a_log_has_parted(states_lease: bool) -> Option<Id> {
     copy_disk(&mut shard, leader);
     [B, leader, others[0], others[1]].into_iter().for_each(|id| shard.start(id));
     assert!(shard.try_commit(ms(3000)) > Some(longest + 1));
-    shard.leader()
 }
 
 #[test]

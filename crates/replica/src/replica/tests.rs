@@ -31,6 +31,15 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
 }
 
 fn run_with(seats: usize, entries: Vec<Vec<u8>>, archive: MemoryArchive) -> Replica<MemoryArchive> {
+    run_after(Replica::allow_leaving_version_17, seats, entries, archive)
+}
+
+fn run_after(
+    prepare: fn(&mut Replica<MemoryArchive>),
+    seats: usize,
+    entries: Vec<Vec<u8>>,
+    archive: MemoryArchive,
+) -> Replica<MemoryArchive> {
     let cluster = cluster(seats);
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
@@ -43,6 +52,12 @@ fn run_with(seats: usize, entries: Vec<Vec<u8>>, archive: MemoryArchive) -> Repl
     let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
     let start = Instant::now();
     let mut replica = Replica::new(boot, archive, start);
+    prepare(&mut replica);
+    run_alone(replica)
+}
+
+fn run_alone(mut replica: Replica<MemoryArchive>) -> Replica<MemoryArchive> {
+    let start = replica.now;
     for step in 0..1_000 {
         let mut out = Output::default();
         replica.poll(start + step * Duration::from_millis(10), 0, &mut out);
@@ -105,7 +120,9 @@ fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica
     let recovered = Recovered::new(Disk::Founding, snapshot);
     let boot =
         Boot { cluster: cluster(3).into(), node, books, snapshot, recovered, entropy: [seat; 32] };
-    Replica::new(boot, archive, now)
+    let mut replica = Replica::new(boot, archive, now);
+    replica.allow_leaving_version_17();
+    replica
 }
 
 /// Seat 2 after five seconds beside two peers that are far ahead of it. No piece of a snapshot
@@ -299,7 +316,11 @@ fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
 
 #[test]
 fn the_last_entry_is_kept_in_a_share_too_small_to_count_one() {
-    let mut replica = run(1, vec![open("1"), open("2"), open("3")]);
+    // Otherwise the leader would log its settings, which are larger than the share.
+    let settings =
+        tollgate_ledger::FileSettings { revision: 1, text: Settings::default().to_stored() };
+    let configure = Batch { at_ms: 0, ops: vec![Op::Configure(settings.into())] }.encode();
+    let mut replica = run(1, vec![configure, open("1"), open("2"), open("3")]);
     let log_share_bytes = SHARE_BYTES_PER_ENTRY - 1;
     replica.set_allowance(Allowance { log_share_bytes, ..Allowance::UNLIMITED });
     replica.poll(replica.now + Duration::from_millis(10), 0, &mut Output::default());
@@ -619,10 +640,25 @@ fn a_program_that_is_too_old_stops_before_the_entry_that_accepts_a_later_version
 }
 
 #[test]
-fn a_program_that_is_too_new_stops_once_its_books_are_up_to_date() {
-    let speaks = tollgate_ledger::Versions { oldest: 98, newest: 99 };
-    let mut replica = run(1, vec![open("1")]).speaking(speaks);
-    replica.poll(replica.now, 0, &mut Output::default());
-    assert!(!replica.is_leader());
-    assert!(replica.trouble().unwrap().to_string().contains("too new for books at version 17"));
+fn a_leader_stops_at_books_of_version_17_unless_it_may_leave_that() {
+    let stopped = run_after(|_| {}, 1, vec![open("1")], MemoryArchive::default());
+    assert!(!stopped.is_leader());
+    assert!(stopped.trouble().unwrap().to_string().contains("too new for books at version 17"));
+
+    let lifted = run(1, vec![open("1")]);
+    assert_eq!((lifted.is_leader(), lifted.books().version()), (true, tollgate_ledger::VERSION_18));
+}
+
+/// After a restart, a new leader's books may lack the end of its log, which can have the upgrade.
+#[test]
+fn books_that_are_only_behind_the_upgrade_need_no_consent() {
+    let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
+    let mut recovered = Recovered::new(Disk::Founding, snapshot);
+    let data = upgrade(tollgate_ledger::Stage::at(tollgate_ledger::VERSION_18)).into();
+    let position = Position { term: 1, index: 1, nonce: 0 };
+    recovered.replay(Record::Entry(Entry { position, data }));
+    let (cluster, books) = (cluster(1).into(), Books::new(0, 1));
+    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+    let replica = run_alone(Replica::new(boot, MemoryArchive::default(), Instant::now()));
+    assert_eq!((replica.is_leader(), replica.trouble()), (true, None));
 }

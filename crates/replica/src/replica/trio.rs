@@ -1,7 +1,7 @@
 //! A shard of three replicas with a short retention, for tests in which time passes.
 
 use tollgate_consensus::{Disk, Recovered};
-use tollgate_ledger::{Amount, Kind, MemoryArchive, Tier, Transfer, TransferId, Version};
+use tollgate_ledger::{Amount, Kind, MemoryArchive, Tier, Transfer, TransferId};
 use tollgate_wire::{Call, Machine, Refusal, Reply, Request};
 
 use super::{tests::cluster, *};
@@ -31,15 +31,10 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(error_ms: i64) -> Self {
-        Self::founded_at(Some(VERSION_18), error_ms)
-    }
-
-    pub fn founded_at(first_version: Option<Version>, error_ms: i64) -> Self {
         let (mut file, start) = (cluster(3), Instant::now());
         let (name, host, zone) = ("m".into(), "127.0.0.1".into(), "z".into());
         file.machines = vec![Machine { name, host, zone, gateway_port: 1 }];
         file.shards[0].seats = (2..5).map(|port| Placement::first("m", port)).collect();
-        file.first_version = first_version;
         file.settings.retention_hours = Some(RETENTION_MS as f64 / 3.6e6);
         let replicas = [0, 1, 2].map(|seat| {
             let (node, snapshot) = (Node { shard: 0, seat }, Position::default());

@@ -1,6 +1,6 @@
 //! A shard with a retention, whose leader's clock is wrong while its followers' are right.
 
-use tollgate_ledger::{Grant, Scope, TokenLimits, Version};
+use tollgate_ledger::{Grant, Scope, TokenLimits};
 use tollgate_wire::{Call, Refusal, Reply, Request, Token};
 
 use super::{trio::*, *};
@@ -34,21 +34,15 @@ impl Shard {
         }
         let leader = &self.replicas[0];
         let oldest = leader.archive().read(leader.books().horizon().forgotten() + 1, 1).remove(0);
-        // Version 17 keeps 5 s more, since its milestones have the leader's time and not the books'.
-        let extra_ms = if leader.books().version() < VERSION_18 { 5_000 } else { 0 };
-        let kept_ms = START_MS + self.elapsed_ms - oldest.at_ms - extra_ms;
+        let kept_ms = START_MS + self.elapsed_ms - oldest.at_ms;
         assert!((RETENTION_MS..2 * RETENTION_MS).contains(&kept_ms), "{kept_ms} ms are kept");
     }
 }
 
-fn versions_and_errors() -> impl Iterator<Item = (Option<Version>, i64)> {
-    [None, Some(VERSION_18)].into_iter().flat_map(|it| [(it, YEAR_MS), (it, -YEAR_MS)])
-}
-
 #[test]
 fn a_leader_whose_clock_goes_wrong_keeps_the_time_of_its_followers() {
-    for (version, error_ms) in versions_and_errors() {
-        let mut shard = Shard::founded_at(version, 0);
+    for error_ms in [YEAR_MS, -YEAR_MS] {
+        let mut shard = Shard::new(0);
         shard.assert_keeps_time();
         shard.error_ms = error_ms;
         shard.pass(STEP_MS);
@@ -59,8 +53,8 @@ fn a_leader_whose_clock_goes_wrong_keeps_the_time_of_its_followers() {
 
 #[test]
 fn so_does_one_whose_clock_is_wrong_when_the_retention_begins() {
-    for (version, error_ms) in versions_and_errors() {
-        Shard::founded_at(version, error_ms).assert_keeps_time();
+    for error_ms in [YEAR_MS, -YEAR_MS] {
+        Shard::new(error_ms).assert_keeps_time();
     }
 }
 

@@ -53,10 +53,9 @@ fn there_is_no_checkpoint_after_the_last_number() {
 #[test]
 fn a_burst_of_changes_that_are_asked_twice_makes_progress() {
     lead(&Op::Cut(1), |leader, _| {
-        let freeze = tollgate_wire::Freeze { frozen: true, version: 0 };
         let mut left = Vec::from_iter((1..=2_000).filter_map(WalletId::new));
         for _ in 0..4 {
-            left.retain(|&id| leader.admit_change(caller(0), Request::Freeze(id, freeze)).is_err());
+            left.retain(|&id| leader.admit_change(caller(0), Request::Close(id)).is_err());
         }
         assert_eq!(left.len(), 0);
     });
@@ -818,7 +817,8 @@ fn requests_that_wait_across_their_tokens_expiry_are_dropped() {
 #[test]
 fn an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it() {
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(VERSION_18));
+    let (wallet, stage) =
+        ("2".parse().unwrap(), tollgate_ledger::Stage::at(tollgate_ledger::VERSION_18));
     let ops = [Op::Open(vec![wallet]), Op::Freeze(wallet, true), Op::Upgrade(stage)];
     for op in [Op::Begin(1, [0; 32], 0)].iter().chain(&ops) {
         books.apply(op, 0, &mut archive).unwrap();
@@ -855,9 +855,11 @@ fn no_payment_passes_the_refunds_that_found_no_room_to_wait() {
 }
 
 /// Bug 340. A freeze is held up while its resend and an unfreeze are answered under version 17.
-fn refuses_a_late_freeze_at(version: tollgate_ledger::Version) {
+#[test]
+fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    let (wallet, stage) = ("2".parse().unwrap(), tollgate_ledger::Stage::at(version));
+    let (wallet, stage) =
+        ("2".parse().unwrap(), tollgate_ledger::Stage::at(tollgate_ledger::VERSION_18));
     let [resend, unfreeze] = [true, false].map(|frozen| Op::Freeze(wallet, frozen));
     for op in
         [Op::Begin(1, [0; 32], 0), Op::Open(vec![wallet]), resend, unfreeze, Op::Upgrade(stage)]
@@ -872,22 +874,9 @@ fn refuses_a_late_freeze_at(version: tollgate_ledger::Version) {
     assert!(result.is_err(), "the late freeze is taken");
 }
 
+/// Bug 412.
 #[test]
-fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
-    refuses_a_late_freeze_at(VERSION_18);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the late freeze is taken")]
-fn a_late_freeze_undoes_no_unfreeze_before_version_18() {
-    refuses_a_late_freeze_at(tollgate_ledger::FIRST_VERSION);
-}
-
-/// A known issue, the rest of bug 412.
-#[test]
-#[should_panic(expected = "the key stays free")]
-fn a_void_stops_the_hold_that_it_overtakes_before_version_18() {
+fn a_void_stops_the_hold_that_it_overtakes() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         let id = "2:h".parse().unwrap();
         let result = leader.transfers.forestall_hold(cx, &mut leader.commons, caller(0), id);

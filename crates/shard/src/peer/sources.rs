@@ -163,7 +163,7 @@ impl Sources {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{MemoryArchive, Stage, Stretch};
+    use tollgate_ledger::{MemoryArchive, Stretch};
 
     use super::*;
 
@@ -214,7 +214,7 @@ mod tests {
         let lineage = [(2, None), (1, Some(5))].map(|(term, end)| Stretch { term, nonce: 7, end });
         let records =
             (2..shards).flat_map(|it| [Op::Witness(it, 2, 9), Op::Lineage(it, lineage.to_vec())]);
-        for op in [Op::Upgrade(Stage::at(VERSION_18))].into_iter().chain(records) {
+        for op in records {
             books.apply(&op, 0, &mut archive).unwrap();
         }
         let items = Sources::new(&books).tell(&books, 1, &mut 0);

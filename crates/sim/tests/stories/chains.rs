@@ -7,14 +7,9 @@ fn all(verb: &str, names: &[&str]) -> String {
 }
 
 fn after_alice_has_paid_bob(rest: &str) {
-    after_she_has_paid_him_in("", rest);
-}
-
-fn after_she_has_paid_him_in(version: &str, rest: &str) {
     let save = all("save", &["alice", "bob", "carol"]);
     tollgate_sim::tell(&format!(
         "
-        {version}
         fund alice 100; fund bob 1; fund carol 1; fund dave 1
         wait 200ms
         {save}
@@ -388,29 +383,6 @@ fn nor_if_it_is_passed_on_late_and_the_first_shard_asks_in_a_lower_term() {
     ));
 }
 
-/// Carol's shard has not renewed its record, so nothing shows that Alice's still has that commit.
-#[test]
-fn a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for() {
-    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
-    let elections = String::from_iter((1..=4_200).map(hand_over));
-    let vouch = all("vouch for", &["carol"]);
-    after_she_has_paid_him_in(
-        "version 17",
-        &format!(
-            "
-        pay bob carol 80 safe          => completed
-        separate alice from carol
-        {elections}
-        restart shard of carol; reconnect; wait 3000ms
-        trouble of seat 0 of carol     => books_disagree
-        {vouch}; wait 3000ms
-        restart shard of alice; restart shard of carol; wait 3000ms
-        balances                       => alice 20, bob 1, carol 81, dave 1
-        "
-        ),
-    );
-}
-
 /// Payments and elections elsewhere cause no third round.
 #[test]
 fn the_rounds_end_while_other_shards_pay_and_elect() {
@@ -551,32 +523,7 @@ fn nor_if_both_payees_reconcile_at_once() {
     ));
 }
 
-/// Alice's books cannot tell whether they have what Carol's record, so the wait of her shard is also that of Bob's.
-#[test]
-fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
-    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
-    let elections = String::from_iter((1..=4_200).map(hand_over));
-    let vouch = all("vouch for", &["alice"]);
-    after_she_has_paid_him_in(
-        "version 17",
-        &format!(
-            "
-        pay bob carol 10 safe          => completed
-        separate alice from carol
-        {elections}
-        restart shard of bob; wait 3000ms
-        redeem bob 1                   => completed
-        restart shard of alice; restart shard of bob; reconnect; wait 3000ms
-        trouble of seat 0 of alice     => books_disagree
-        trouble of seat 0 of bob       => books_disagree
-        {vouch}; wait 3000ms
-        balances                       => alice 20, bob 70, carol 11, dave 1
-        "
-        ),
-    );
-}
-
-/// In version 18 her books keep the term that Carol's record, so nobody waits in either of those stories.
+/// Alice's books keep the term that Carol's record, however many elections Carol's shard misses.
 #[test]
 fn a_record_that_is_kept_holds_up_neither_its_own_shard_nor_a_third() {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);

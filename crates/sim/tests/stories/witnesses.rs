@@ -95,15 +95,14 @@ stories! {
         it waits for good
     "
     vouching_ends_the_wait_for_a_shard_with_a_broken_path: "
-        version 17
         fund alice 100
         fund bob 1
         fund carol 1
-        cut 0 of bob towards 2 of bob
+        cut 0,1 of bob towards 2 of bob
         restart shard of alice; restart shard of bob; restart shard of carol
         wait 1000ms
         trouble of seat 0 of alice     => awaits_shards
-        trouble of seat 2 of bob       => strict
+        trouble of seat 2 of bob       => no_majority
         vouch for seat 0 of bob; vouch for seat 1 of bob; vouch for seat 2 of bob
         wait 5000ms
         pay alice carol 10 safe        => completed
@@ -139,22 +138,7 @@ stories! {
         balances                       => alice 99, bob 2, carol 1
         pay alice bob 10 safe          => completed
     "
-    an_empty_disk_is_no_witness_until_it_has_claimed_its_seat: "
-        version 17                     # in which the broken path holds up the claim
-        {A_CREDIT_ON_ONE_DISK}
-        stop shard of alice; stop shard of bob; reconnect
-        cut 0 of bob from 2 of bob
-        save seat 0 of bob
-        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
-        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms
-        trouble of seat 0 of alice     => awaits_shards
-        roll back seat 0 of bob        # the true disk returns
-        reconnect
-        wait 5000ms
-        trouble of seat 0 of alice     => missing_commit
-        it waits for good
-    "
-    nor_until_every_peer_has_synced_that_claim: "
+    an_empty_disk_is_no_witness_until_every_peer_has_synced_its_claim: "
         {A_CREDIT_ON_ONE_DISK}
         stop shard of alice; stop shard of bob; reconnect
         slow disks 2 of bob by 4000ms  # so that it has yet to sync the claim
@@ -189,13 +173,8 @@ stories! {
 }
 
 fn only_a_superseded_disk_has_a_commit(ending: &str) {
-    only_a_superseded_disk_has_it_in("", ending);
-}
-
-fn only_a_superseded_disk_has_it_in(version: &str, ending: &str) {
     tollgate_sim::tell(&format!(
         "
-        {version}
         fund alice 100
         fund bob 1
         fund carol 1
@@ -231,11 +210,11 @@ fn the_override_saves_a_commit_that_only_a_superseded_disk_has() {
     );
 }
 
-/// Nothing exposes the old disk, and the fault keeps it from claiming its seat.
-fn an_old_disk_answers_without_a_claim(version: &str, fault: &str, repair: &str) {
-    tollgate_sim::tell(&format!(
+/// Nothing exposes the old disk, and a peer's slow disk keeps it from claiming its seat.
+#[test]
+fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
+    tollgate_sim::tell(
         "
-        {version}
         fund alice 100
         fund bob 1
         fund carol 1
@@ -247,27 +226,16 @@ fn an_old_disk_answers_without_a_claim(version: &str, fault: &str, repair: &str)
         send alice bob 80 safe         # only seat 0 has the credit
         restart the client
         stop shard of alice; stop shard of bob; reconnect
-        {fault}
+        slow disks 2 of bob by 4000ms
         swap seat 0 of bob; start seat 1 of bob; start seat 2 of bob
         roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms
         trouble of seat 0 of alice     => awaits_shards
         swap seat 0 of bob             # the true disk returns
-        {repair}
+        slow disks of bob by 0ms
         wait 5000ms
         trouble of seat 0 of alice     => missing_commit
         it waits for good
-        "
-    ));
-}
-
-#[test]
-fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
-    an_old_disk_answers_without_a_claim("version 17", "cut 0 of bob from 2 of bob", "reconnect");
-    // From version 18 on, a claim gets round one broken path.
-    an_old_disk_answers_without_a_claim(
-        "",
-        "slow disks 2 of bob by 4000ms",
-        "slow disks of bob by 0ms",
+        ",
     );
 }
 
@@ -514,17 +482,6 @@ fn a_replica_may_restart_again_behind_a_broken_path() {
 #[test]
 fn a_superseded_disk_gets_its_confirmation_through_its_peers() {
     only_a_superseded_disk_has_a_commit("reconnect; cut 0 of bob from 0,1,2 of alice");
-}
-
-/// What is left of bug 277 until the upgrade is finalized, since version 17 has no floods.
-#[test]
-#[should_panic(expected = "left: \"superseded_log\"")]
-fn it_gets_that_confirmation_in_version_17_too() {
-    only_a_superseded_disk_has_it_in(
-        "version 17",
-        "reconnect; cut 0 of bob from 0,1,2 of alice; wait 10000ms
-        trouble of seat 0 of bob       => none",
-    );
 }
 
 /// Only floods reach seat 2 of his shard, and it gives its first answer before it has met its peers.

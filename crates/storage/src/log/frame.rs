@@ -193,15 +193,21 @@ impl<'a> Fragment<'a> {
 
 /// A segment with the last frame's payload changed, and its checksums right.
 #[cfg(test)]
-pub(crate) fn forge(segment: u64, file: &[u8], change: impl Fn(&mut [u8])) -> Vec<u8> {
+pub(crate) fn forge(
+    folder: &dyn crate::files::Files,
+    segment: u64,
+    file: &[u8],
+    change: impl Fn(&mut [u8]),
+) -> Vec<u8> {
+    let seal = Seal::of(folder).unwrap();
     let (mut payload, mut frame, mut file) = (Vec::new(), Vec::new(), file.to_vec());
     let keep = |_, each: &[u8]| {
         payload = each.to_vec();
         true
     };
-    let last = scan(&Seal::default(), segment, &file, keep).unwrap().last;
+    let last = scan(&seal, segment, &file, keep).unwrap().last;
     change(&mut payload);
-    encode(&Seal::default(), segment, last.start, &payload, &mut frame);
+    encode(&seal, segment, last.start, &payload, &mut frame);
     file[last].copy_from_slice(&frame);
     file
 }

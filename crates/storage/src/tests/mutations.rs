@@ -88,7 +88,7 @@ proptest! {
         let records = write([standing(1), entry(1, 5), Record::Commit(1), entry(2, 5)]);
         open_disk(&disk, &cluster(3)).unwrap().log.append(&records).unwrap();
         let file = disk.read("log-00000001").unwrap().unwrap();
-        let forged = log::frame::forge(1, &file, |payload| apply(&edits, payload, usize::MAX));
+        let forged = log::frame::forge(&disk, 1, &file, |payload| apply(&edits, payload, usize::MAX));
         replace(&disk, "log-00000001", &forged);
         open_disk(&disk, &cluster(3)).unwrap();
     }

@@ -1,6 +1,6 @@
 //! Sectors that were meant for another server's log.
 
-use tollgate_ledger::VERSION_18;
+use tollgate_ledger::{FIRST_VERSION, VERSION_18, Versions};
 
 use super::*;
 use crate::files::{Files, SECTOR_BYTES};
@@ -11,7 +11,9 @@ const SEGMENT: &str = "log-00000001";
 fn disk_of(cluster: &Cluster, filling: u8) -> MemoryDisk {
     let disk = MemoryDisk::default();
     disk.found(cluster, &SERVER).unwrap();
-    let (store, log) = disk.open(cluster, &SERVER).unwrap();
+    let speaks = Versions { oldest: FIRST_VERSION, newest: VERSION_18 };
+    let (store, log) =
+        disk.open_speaking(cluster, &SERVER, &MemoryDisk::default(), speaks).unwrap();
     let mut opened = Single::new((store.clone(), log), cluster, NODE).unwrap();
     opened.log.append(&write([standing(1), entry(1, 9)])).unwrap();
     store.accept(VERSION_18).unwrap();

@@ -27,7 +27,10 @@ impl Machine {
             "Tollgate data folder, format 13\nreplica 0.0 (generation 0) of cluster \"test\"";
         this.save(identity::SERVER, signed(text).as_bytes());
         this.save(identity::IDENTITY, signed(text).as_bytes());
-        let (store, mut opened) = this.start().unwrap();
+        let speaks = tollgate_ledger::Versions { oldest: 17, newest: 17 };
+        let (store, log) =
+            this.disk.open_speaking(&cluster(3), &SERVER, &this.memory, speaks).unwrap();
+        let mut opened = Single::new((store.clone(), log), &cluster(3), NODE).unwrap();
         opened.log.append(&write([standing(1)])).unwrap();
         opened.log.append(&write((1..=RECORDS).map(|index| entry(index, 9)))).unwrap();
         store.vouch_for_all().unwrap();
@@ -72,7 +75,7 @@ fn assert_survives_any_crash(make: fn() -> Machine, verdict: Disk) {
             for seed in 0..12 {
                 let later = Machine { disk: machine.disk.image(), ..Machine::default() };
                 later.disk.crash(seed);
-                assert!(later.has_format(14), "{steps}, {power_cut:?}, {seed}");
+                assert!(later.has_format(15), "{steps}, {power_cut:?}, {seed}");
             }
         }
         if has_finished {
@@ -145,13 +148,14 @@ fn a_folder_admits_the_programs_that_speak_its_version_whenever_raising_that_is_
     for (steps, seed) in (0..8).flat_map(|steps| (0..20).map(move |seed| (steps, seed))) {
         let disk = MemoryDisk::default();
         disk.found(&cluster, &server).unwrap();
-        assert!(!admits(&disk, 18, 19) && admits(&disk, 17, 18) && admits(&disk, 17, 17));
-        let opened = open(&disk, 17, 18).unwrap();
+        assert!(!admits(&disk, 17, 17) && admits(&disk, 17, 18) && admits(&disk, 18, 19));
+        let opened = open(&disk, 18, 19).unwrap();
         disk.fail_after(steps);
-        let is_raised = opened.0.accept(18).is_ok();
+        let is_raised = opened.0.accept(19).is_ok();
         drop(opened);
         disk.crash(seed);
-        let [old, both, new] = [(17, 17), (17, 18), (18, 19)].map(|it| admits(&disk, it.0, it.1));
-        assert!(both && old != new && (new || !is_raised) && (is_raised || steps < 7), "{steps}");
+        let [old, new] = [(17, 18), (18, 19)].map(|it| admits(&disk, it.0, it.1));
+        assert!(new && !(old && is_raised) && (is_raised || steps < 7), "{steps}");
+        assert!(old || steps > 0, "it was raised although nothing was written");
     }
 }

@@ -1,11 +1,11 @@
 use super::*;
 use crate::frame;
 
-const OLD: Versions = Versions { oldest: 17, newest: 17 };
-const NEW: Versions = Versions { oldest: 17, newest: 18 };
-const BEFORE: Stage = Stage::at(17);
-const HALF: Stage = Stage { accepted: 18, active: 17 };
-const AFTER: Stage = Stage::at(18);
+const NEW: Versions = Versions::OURS;
+const OLD: Versions = Versions { oldest: NEW.oldest - 1, newest: NEW.newest - 1 };
+const BEFORE: Stage = Stage::at(OLD.newest);
+const HALF: Stage = Stage { accepted: NEW.newest, active: OLD.newest };
+const AFTER: Stage = Stage::at(NEW.newest);
 const LAST: Node = Node { shard: 1, seat: 2 };
 
 fn cluster() -> Cluster {
@@ -62,7 +62,7 @@ fn an_old_or_silent_seat_or_a_joiner_is_named_by_its_machine() {
 
 #[test]
 fn an_upgrade_that_is_half_done_ends_before_the_next_begins() {
-    let newer = Versions { newest: 19, ..NEW };
+    let newer = Versions { newest: NEW.newest + 1, ..NEW };
     assert_eq!(step(&cluster(), [HALF; 2], Some((newer, HALF))), Step::Order(AFTER, vec![0, 1]));
 }
 

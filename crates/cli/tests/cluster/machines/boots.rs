@@ -15,9 +15,8 @@ impl Site {
         format!("found --machine {name} --dir {name} {layout}")
     }
 
-    /// Starts a machine as the boot scripts of version 17 do.
     fn boot(&mut self, name: &'static str) {
-        self.up(name, "--found-if-new");
+        self.up(name, "");
     }
 
     async fn found_and_boot(&mut self, name: &'static str) {

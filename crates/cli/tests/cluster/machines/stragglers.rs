@@ -21,13 +21,13 @@ impl Site {
         self.healthy().await;
     }
 
-    /// Runs these machines at version 17, with one shard on a, b and c.
+    /// Runs these machines at version 18, with one shard on a, b and c.
     async fn before_an_upgrade(names: Shared) -> Self {
         let mut site = Self::new(names).await;
         let machines = Vec::from_iter(names.iter().map(|name| site.spec(name))).join(" ");
         let shape = "--shards 1 --replicas 3 --base-port 12401";
         site.run(&format!("init {machines} {shape} {SETTINGS}")).await.says(0, "Wrote");
-        let cluster = Cluster { first_version: None, ..site.cluster() };
+        let cluster = Cluster { first_version: Some(18), ..site.cluster() };
         assert_eq!(nodes_on(&cluster, "d"), []);
         write_cluster(&site.scratch.path().join("cluster.toml"), &cluster).unwrap();
         names.iter().for_each(|name| site.up(name, "--found"));
