@@ -6,7 +6,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 |---|---|---|
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
-| [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | only before version 18, [bug 277](bug-277-restored-copy-has-the-longest-log.md) | `it_gets_that_confirmation_in_version_17_too` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
 | [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
@@ -24,16 +23,12 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A clone runs beside its original](../../docs/known-issues.md#a-clone-runs-beside-its-original) | no fix | `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach`, `nor_do_they_commit_beside_their_originals`, `nor_do_the_stale_marks_of_a_majority` |
 | [A restored cluster pays a key again](../../docs/known-issues.md#a-restored-cluster-pays-a-key-again) | no fix, [bug 164](bug-164-joined-backup-was-restored.md) | `even_if_they_differ_only_in_their_keys` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md) | `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` |
-| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 340](bug-340-late-unfreeze.md) | `a_late_freeze_undoes_no_unfreeze_before_version_18` |
-| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | only before version 18, [bug 412](bug-412-void-overtakes-its-hold.md) | `a_void_stops_the_hold_that_it_overtakes_before_version_18` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
-| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 424](bug-424-late-closing.md) | `nor_one_before_version_18` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
-| [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 350](bug-350-period-differs-by-leader.md) | `replicas_that_differ_on_a_step_back_agree_before_version_18` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_once` |
 | [Only the leader checks that a capture came in time](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
-| [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup`, `even_below_version_18` |
+| [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
