@@ -51,6 +51,10 @@ def start(cluster, *flags, is_copy=False):
 
 def check_in_three_lives(cluster, name, record, is_copy=False):
     """The second life replaces the old snapshots, and the third follows a power cut."""
+    for read in record.reads.values():
+        # As docs/holds.md says, the upgrade to version 18 raises this number.
+        if is_unfinalized(name) and "freeze_version" in read:
+            read["freeze_version"] = 1_000_000_000
     start(cluster, *["--leave-version-17"] * is_unfinalized(name), is_copy=is_copy)
     check(cluster, record)
     cluster.stop()

@@ -319,7 +319,7 @@ fn the_last_entry_is_kept_in_a_share_too_small_to_count_one() {
     // Otherwise the leader would log its settings, which are larger than the share.
     let settings =
         tollgate_ledger::FileSettings { revision: 1, text: Settings::default().to_stored() };
-    let configure = Batch { at_ms: 0, ops: vec![Op::Configure(settings.into())] }.encode();
+    let configure = Batch { at_ms: 0, ops: vec![Op::Configure(settings)] }.encode();
     let mut replica = run(1, vec![configure, open("1"), open("2"), open("3")]);
     let log_share_bytes = SHARE_BYTES_PER_ENTRY - 1;
     replica.set_allowance(Allowance { log_share_bytes, ..Allowance::UNLIMITED });
