@@ -44,7 +44,7 @@ fn cluster() -> Cluster {
     let seat = |name| format!("{{ machine = '{name}', port = 2 }}");
     let (machines, seats) =
         (["a", "b", "c", "d"].map(machine).join(","), ["a", "b", "c"].map(seat).join(","));
-    let head = format!("id = 'ours'\nrevision = 1\nroot_token_hash = '{root}'");
+    let head = format!("id = 'ours'\nrevision = 1\nfirst_version = 19\nroot_token_hash = '{root}'");
     format!("{head}\nmachines = [{machines}]\nshards = [{{ seats = [{seats}] }}]").parse().unwrap()
 }
 
