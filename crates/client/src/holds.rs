@@ -7,7 +7,7 @@ use std::time::Duration;
 use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Freeze, Refusal, Reply, Request};
 
-use crate::{Client, Effect, Error, ErrorKind, Outcome};
+use crate::{Client, Error, Outcome};
 
 /// The transfer that authorises a hold on `amount`, in the wallet of `id`.
 pub fn authorization(id: TransferId, amount: Amount, expires_in: Duration) -> Transfer {
