@@ -19,11 +19,7 @@ pub const NAME_BYTES: usize = 256;
 const SHORT_PAGE_EVENTS: u16 = 256;
 
 pub fn follow_up_bytes(transfer: &Transfer, after: &[TransferId]) -> usize {
-    payment_bytes(transfer.details.heap_bytes(), after.len())
-}
-
-fn payment_bytes(details: usize, fundings: usize) -> usize {
-    FOLLOW_UP_BYTES + details + NAME_BYTES * fundings
+    FOLLOW_UP_BYTES + transfer.details.heap_bytes() + NAME_BYTES * after.len()
 }
 
 /// The class in which a request waits for a read index, and the bytes that it takes there.
@@ -37,9 +33,7 @@ pub fn needs_to_wait(gate: Gate) -> (Class, usize) {
         Budget::Feed => (Class::Feed, 0),
         Budget::Lookup => (Class::Lookup, 0),
         Budget::Ticket(details) => (Class::FollowUp, details),
-        Budget::Payment { details, fundings } => {
-            (Class::FollowUp, payment_bytes(details, fundings))
-        }
+        Budget::Payment(transfer, after) => (Class::FollowUp, follow_up_bytes(transfer, after)),
         Budget::Wallets => (Class::Wallets, 0),
         Budget::Audit => (Class::Audit, 0),
         Budget::Admin => (Class::Admin, 0),

@@ -4,7 +4,7 @@
 
 use std::slice::from_ref;
 
-use tollgate_ledger::{Kind, Scope, Transfer, Version};
+use tollgate_ledger::{Kind, Scope, Transfer, TransferId, Version};
 
 use crate::{Reach, Request};
 
@@ -16,7 +16,7 @@ pub struct Needs<'a> {
     /// Every wallet that it touches, which a token that is tied to wallets must cover.
     pub reach: Reach<'a>,
     /// Who serves it, and what it waits for first.
-    pub gate: Gate,
+    pub gate: Gate<'a>,
     /// The version that the shard's books must have. An older shard refuses it as invalid.
     pub version: Version,
     /// Whether it could undo a later request if it were held up on its way. A leader first refuses
@@ -33,24 +33,24 @@ pub struct Needs<'a> {
 /// A replica's books lack a revocation if it is cut off, or was paused or wiped. A read index shows
 /// that it still led when the request came, and so knew of every revocation that had succeeded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Gate {
+pub enum Gate<'a> {
     /// Any replica, at once. The request must show no balance and no secret.
     AnyReplica,
     /// Any replica on a cluster without tokens, and otherwise as [`Confirmed`](Self::Confirmed).
-    AnyReplicaOrConfirmed(Budget),
+    AnyReplicaOrConfirmed(Budget<'a>),
     /// The leader, at once. It acts through the log, to which a replaced leader can add nothing.
     Log,
     /// The leader, at once if it has its lease, and otherwise as [`Confirmed`](Self::Confirmed).
-    Lease(Budget),
+    Lease(Budget<'a>),
     /// The leader, after a read index if the cluster has tokens.
-    Confirmed(Budget),
+    Confirmed(Budget<'a>),
     /// The leader, whose handler waits for a read index on every cluster.
-    ReadIndex(Budget),
+    ReadIndex(Budget<'a>),
 }
 
 /// The memory that a request draws on while it waits for a read index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Budget {
+pub enum Budget<'a> {
     /// That of a read of one wallet, with so many bytes of the request's own.
     Small(usize),
     /// A read of so many wallets.
@@ -63,13 +63,8 @@ pub enum Budget {
     Lookup,
     /// A ticket, whose transfer has so many bytes of details.
     Ticket(usize),
-    /// A payment.
-    Payment {
-        /// The bytes of its details.
-        details: usize,
-        /// How many fundings it names.
-        fundings: usize,
-    },
+    /// A payment, and the fundings that it names.
+    Payment(&'a Transfer, &'a [TransferId]),
     /// A change to wallets.
     Wallets,
     /// A checkpoint, or a list that covers the whole shard.
@@ -91,12 +86,7 @@ impl Request {
         let admin = |gate| Needs::new(Some(Scope::Admin), Reach::Everything, gate);
         let public = || Needs::new(None, Reach::Nothing, AnyReplica);
         match self {
-            // Whether a payment is refused or made to wait shows if the balance covers it. An instant
-            // payment cannot afford a read index, so the lease stands in for one.
-            Self::Submit { transfer, after, .. } => {
-                let (details, fundings) = (transfer.details.heap_bytes(), after.len());
-                Needs::to_make(transfer, Lease(Budget::Payment { details, fundings })).traffic()
-            }
+            Self::Submit { transfer, after, .. } => Needs::to_submit(transfer, after),
             Self::Cancel(transfer) => {
                 let budget = Budget::Small(transfer.details.heap_bytes());
                 Needs::to_make(transfer, Confirmed(budget)).light()
@@ -182,7 +172,7 @@ impl Request {
 
 impl<'a> Needs<'a> {
     #[inline]
-    fn new(scope: Option<Scope>, reach: Reach<'a>, gate: Gate) -> Self {
+    fn new(scope: Option<Scope>, reach: Reach<'a>, gate: Gate<'a>) -> Self {
         Self {
             scope,
             reach,
@@ -194,9 +184,16 @@ impl<'a> Needs<'a> {
         }
     }
 
+    /// What a [`Request::Submit`] needs. Whether a payment is refused or made to wait shows if the balance
+    /// covers it. An instant payment cannot afford a read index, so the lease stands in for one.
+    #[inline]
+    pub fn to_submit(transfer: &'a Transfer, after: &'a [TransferId]) -> Self {
+        Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after))).traffic()
+    }
+
     /// Each kind of transfer names its scope, and all the wallets that it takes money from or issues to.
     #[inline]
-    fn to_make(transfer: &'a Transfer, gate: Gate) -> Self {
+    fn to_make(transfer: &'a Transfer, gate: Gate<'a>) -> Self {
         let owner = from_ref(&transfer.id.wallet);
         let (scope, wallets) = match transfer.kind {
             Kind::Payment(_) | Kind::Split | Kind::Hold { .. } => (Scope::Transfer, owner),
@@ -229,9 +226,9 @@ impl<'a> Needs<'a> {
     }
 }
 
-impl Gate {
+impl<'a> Gate<'a> {
     /// The budget of a request that can have to wait for a read index.
-    pub fn budget(self) -> Option<Budget> {
+    pub fn budget(self) -> Option<Budget<'a>> {
         match self {
             Self::AnyReplica | Self::Log => None,
             Self::AnyReplicaOrConfirmed(budget)
