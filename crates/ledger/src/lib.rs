@@ -35,6 +35,7 @@ mod period;
 mod posting;
 mod refund;
 mod restraints;
+pub mod rules;
 mod run;
 mod shard_map;
 #[cfg(feature = "successor")]

@@ -4,7 +4,7 @@
 //! says what each [`Kind`] means, and what each [`Step`] does to a posting. All other code that moves,
 //! shows or adds up money works from the postings.
 
-use crate::{Amount, Asset, Books, Kind, Leg, Reason, Receipt, ShardId, Step, Transfer, WalletId};
+use crate::{Amount, Books, Kind, Leg, Receipt, ShardId, Step, Transfer, WalletId};
 
 /// Where money can be taken from or put.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -165,27 +165,6 @@ impl Step {
 }
 
 impl Books {
-    /// Why a wallet of this shard cannot be credited with this asset.
-    #[inline]
-    pub fn unpayable(&self, id: WalletId, asset: Asset) -> Option<Reason> {
-        match self.wallet(id) {
-            None => Some(Reason::UnknownPayee),
-            Some(wallet) if wallet.closed => Some(Reason::PayeeClosed),
-            Some(wallet) => (wallet.asset != asset).then_some(Reason::AssetMismatch),
-        }
-    }
-
-    /// Why the leg of `transfer` that pays this wallet of the same shard comes straight back. Only a
-    /// split's can: any other transfer to such a wallet is rejected.
-    #[inline(always)]
-    pub fn returns_leg(&self, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
-        if transfer.kind == Kind::Split {
-            self.unpayable(payee, self.asset_of(transfer))
-        } else {
-            None
-        }
-    }
-
     /// Where `posting` takes its money, seen from this shard.
     #[inline]
     pub fn destination(&self, posting: Posting) -> Destination {

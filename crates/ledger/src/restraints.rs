@@ -125,11 +125,6 @@ impl Restraints {
         keyed
     }
 
-    #[inline]
-    pub fn is_empty(&self) -> bool {
-        self.expiries.is_empty() && self.frozen.is_empty()
-    }
-
     pub fn held(&self, id: WalletId) -> Amount {
         self.held.get(&id).copied().unwrap_or_default()
     }

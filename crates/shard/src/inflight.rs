@@ -273,7 +273,7 @@ impl InFlightTable {
                     peers.get_mut(peer).debited(cx, attempt, is_awaited);
                 }
                 Destination::Local(payee) => {
-                    let returned = cx.books.returns_leg(transfer, payee);
+                    let returned = tollgate_ledger::rules::returned_leg(cx.books, transfer, payee);
                     cx.counters.refunded += u64::from(returned.is_some());
                     let status = returned.map_or(Status::Completed, Status::Refunded);
                     self.tell(cx, part, &status);

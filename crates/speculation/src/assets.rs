@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Amount, Asset, Books, Reason, Transfer, WalletId};
+use tollgate_ledger::{Amount, Asset, Books, Transfer, WalletId, rules::Standing};
 
-use crate::{Caps, Speculation, Standing};
+use crate::{Caps, Speculation};
 
 /// What a million units of an asset count for in the caps on value. A unit of any other counts for one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,21 +36,18 @@ impl Weights {
 pub(crate) struct Issuing(HashMap<Asset, Amount>);
 
 impl Issuing {
-    /// Why the supply of its asset cannot grow by this issue. Proposed redemptions make no room.
-    pub fn refusal(&self, books: &Books, issue: &Transfer, assets_max: u64) -> Option<Reason> {
-        let (asset, issued) = (issue.asset(), books.issued_assets());
-        let proposed = self.0.get(&asset).copied();
+    pub fn proposed(&self, asset: Asset) -> Amount {
+        self.0.get(&asset).copied().unwrap_or_default()
+    }
+
+    /// Whether the shard would have at most `assets_max` assets in issue with this one, or has it already.
+    pub fn has_room(&self, books: &Books, asset: Asset, assets_max: u64) -> bool {
+        let issued = books.issued_assets();
         let is_new = |it: &&Asset| !it.is_default() && issued.get(it).is_none_or(|&net| net < 0);
         // Below 0, this shard has only redeemed what others have issued.
         let in_issue = || issued.values().filter(|&&net| net > 0).count();
         let count = || in_issue() + self.0.keys().filter(is_new).count();
-        if issue.amount > books.issuable(asset).beyond(proposed.unwrap_or_default()) {
-            Some(Reason::SupplyLimit)
-        } else if is_new(&&asset) && proposed.is_none() && count() as u64 >= assets_max {
-            Some(Reason::AssetLimit)
-        } else {
-            None
-        }
+        !is_new(&&asset) || self.0.contains_key(&asset) || (count() as u64) < assets_max
     }
 
     pub fn propose(&mut self, issue: &Transfer) {

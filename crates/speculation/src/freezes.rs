@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Instant};
 
-use tollgate_ledger::{Books, Op, TokenId, WalletId};
+use tollgate_ledger::{Op, TokenId, WalletId};
 
 use crate::Speculation;
 
@@ -28,6 +28,7 @@ impl Speculation {
     }
 
     /// Whether a freeze is waiting for the wallet's dependent debits.
+    #[inline]
     pub fn is_draining(&self, id: WalletId) -> bool {
         matches!(self.freezes.get(&id), Some(Freeze::Draining(_)))
     }
@@ -56,10 +57,5 @@ impl Speculation {
             Freeze::Draining(until) => now < until,
             Freeze::Decided(_) => true,
         });
-    }
-
-    #[inline]
-    pub(crate) fn freeze_of(&self, books: &Books, id: WalletId) -> Freeze {
-        self.freezes.get(&id).copied().unwrap_or_else(|| Freeze::Decided(books.is_frozen(id)))
     }
 }

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use tollgate_ledger::{
-    Amount, Books, Expiry, Hold, HoldEnd, Op, Reason, Takeover, Transfer, TransferId, WalletId,
+    Amount, Books, Expiry, Hold, HoldEnd, Op, Transfer, TransferId, WalletId,
+    rules::{HoldChange, View},
 };
 
 use crate::Speculation;
@@ -54,9 +55,8 @@ impl Holds {
 
     /// What a hold will have left, which is zero unless it will be active.
     fn remaining(&self, books: &Books, id: &TransferId) -> Amount {
-        let committed = || books.hold(id).map_or(Amount::ZERO, |hold| hold.remaining);
         let proposed = self.proposed.get(id).filter(|_| !planted::bug("captures-see-only-books"));
-        proposed.map_or_else(committed, |it| it.remaining)
+        proposed.map_or_else(|| books.left_in_hold(id), |it| it.remaining)
     }
 
     /// Makes sure that the search finds a new hold in time. One that is briefer than its own commit is
@@ -141,37 +141,20 @@ impl Speculation {
             })
     }
 
-    /// Why the hold with this ID cannot pay `amount`. If its time has run out, this expires it first,
-    /// however many others are due before it.
-    pub(crate) fn uncapturable(
-        &mut self,
-        now: Instant,
-        books: &Books,
-        id: &TransferId,
-        amount: Amount,
-    ) -> Option<Reason> {
-        if books.hold(id).is_some_and(|hold| hold.expires_at_ms <= self.holds.wall_ms(now)) {
-            self.release_hold(books, id, HoldEnd::Expired);
-        }
-        match self.holds.remaining(books, id) {
-            Amount::ZERO => Some(Reason::HoldNotActive),
-            remaining => (amount > remaining).then_some(Reason::ExceedsHold),
-        }
+    fn is_overdue(&self, now: Instant, books: &Books, id: &TransferId) -> bool {
+        books.hold(id).is_some_and(|hold| hold.expires_at_ms <= self.holds.wall_ms(now))
     }
 
-    /// How much free money a takeover needs, besides what the old hold has left, to hold `amount`.
-    pub(crate) fn growth(
-        &mut self,
-        now: Instant,
-        books: &Books,
-        takeover: &Takeover,
-        amount: Amount,
-    ) -> Result<Amount, Reason> {
-        let from_hold = if takeover.may_grow { Amount::ZERO } else { amount };
-        match self.uncapturable(now, books, &takeover.hold, from_hold) {
-            Some(reason) => Err(reason),
-            None if planted::bug("takeover-needs-it-all-free") => Ok(amount),
-            None => Ok(amount.beyond(self.holds.remaining(books, &takeover.hold))),
+    /// What a hold will have left, or zero if its time has run out.
+    pub(crate) fn capturable(&self, now: Instant, books: &Books, id: &TransferId) -> Amount {
+        if self.is_overdue(now, books, id) { Amount::ZERO } else { self.holds.remaining(books, id) }
+    }
+
+    /// Expires the hold that `transfer` draws on if its time has run out, however many others are due before it.
+    #[cold]
+    pub(crate) fn expire_drawn_hold(&mut self, now: Instant, books: &Books, transfer: &Transfer) {
+        if let Some(id) = transfer.drawn_hold().filter(|id| self.is_overdue(now, books, id)) {
+            self.release_hold(books, &id, HoldEnd::Expired);
         }
     }
 
@@ -207,15 +190,13 @@ impl Speculation {
     /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.
     #[inline(always)]
     pub(crate) fn take_funds(&mut self, books: &Books, transfer: &Transfer) {
-        if let Some(id) = transfer.captured_hold() {
-            let rest = self.holds.remaining(books, &id) - transfer.amount;
-            let keeps = transfer.capture().is_some_and(|it| it.keep);
-            let kept = if keeps { rest } else { Amount::ZERO };
-            return self.propose_hold_op(id, kept, rest - kept);
-        }
-        if let Some(Takeover { hold, .. }) = transfer.takeover() {
-            let released = self.holds.remaining(books, &hold);
-            self.propose_hold_op(hold, Amount::ZERO, released);
+        if let Some(id) = transfer.drawn_hold() {
+            let HoldChange { kept, released } =
+                HoldChange::of(transfer, self.holds.remaining(books, &id));
+            self.propose_hold_op(id, kept, released);
+            if !transfer.is_hold() {
+                return;
+            }
         }
         self.overlays.debit(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {

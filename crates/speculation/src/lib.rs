@@ -11,6 +11,7 @@
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod admit;
+mod ahead;
 mod anticipate;
 mod assets;
 mod caps;
@@ -32,8 +33,8 @@ use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Acceptance, Account, Amount, Asset, Attempt, Books, Destination, Kind, Op, Posting, Reason,
-    Receipt, ShardId, Term, TokenId, Transfer, TransferId, WalletId,
+    Acceptance, Account, Amount, Asset, Attempt, Books, Destination, Op, Posting, Reason, Receipt,
+    ShardId, Term, TokenId, Transfer, TransferId, WalletId, rules::returned_leg,
 };
 use tollgate_slots::RingMap;
 
@@ -378,7 +379,7 @@ impl Speculation {
         let wallet = receipt.beneficiary().expect("the caller has checked the receipt");
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         lot.inspect(|&lot| self.unshown.remove(lot));
-        let payable = self.standing(books, wallet) == Standing::Open(receipt.transfer.asset())
+        let payable = self.standing(books, wallet).unpayable(receipt.transfer.asset()).is_none()
             && books.known_return(source, &receipt).is_none();
         if payable {
             self.overlays.credit(
@@ -459,7 +460,7 @@ impl Speculation {
         }
         for posting in transfer.postings() {
             match books.destination(posting) {
-                Destination::Local(payee) if books.returns_leg(transfer, payee).is_some() => {
+                Destination::Local(payee) if returned_leg(books, transfer, payee).is_some() => {
                     self.overlays.released(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => self.overlays.credited(payee, posting.amount),
@@ -510,7 +511,9 @@ impl Speculation {
         for posting in transfer.postings() {
             match books.destination(posting) {
                 // It never leaves the payer, so it is no pending value, and nothing can depend on it.
-                Destination::Local(payee) if self.returns_leg(books, transfer, payee) => {
+                Destination::Local(payee)
+                    if returned_leg(&self.ahead(now, books), transfer, payee).is_some() =>
+                {
                     self.overlays.release(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => {
@@ -528,39 +531,4 @@ impl Speculation {
         }
         self.effects.ops.extend(iter::once_with(|| Op::Post(transfer.clone(), acceptance)));
     }
-
-    /// How a wallet will stand once everything proposed has committed.
-    #[inline(always)]
-    fn standing(&self, books: &Books, id: WalletId) -> Standing {
-        match books.wallet(id) {
-            Some(wallet) if wallet.closed || self.closing.contains(&id) => Standing::Closed,
-            Some(wallet) => Standing::Open(wallet.asset),
-            None => self.opening_asset(id).map_or(Standing::Unknown, Standing::Open),
-        }
-    }
-
-    /// Why a transfer of this asset cannot be paid, as far as this shard can tell. A split always can.
-    #[inline(always)]
-    fn unpayable(&self, books: &Books, transfer: &Transfer, asset: Asset) -> Option<Reason> {
-        let payee = transfer.payee().filter(|&payee| books.remote(payee).is_none())?;
-        match self.standing(books, payee) {
-            Standing::Open(held) => (held != asset).then_some(Reason::AssetMismatch),
-            Standing::Closed => Some(Reason::PayeeClosed),
-            Standing::Unknown => Some(Reason::UnknownPayee),
-        }
-    }
-
-    /// What [`Books::returns_leg`] will say once everything proposed has committed.
-    #[inline(always)]
-    fn returns_leg(&self, books: &Books, transfer: &Transfer, payee: WalletId) -> bool {
-        transfer.kind == Kind::Split
-            && self.standing(books, payee) != Standing::Open(self.asset_of(books, transfer))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Standing {
-    Unknown,
-    Open(Asset),
-    Closed,
 }

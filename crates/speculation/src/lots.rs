@@ -15,10 +15,11 @@ use smallvec::SmallVec;
 use tollgate_ledger::{
     Acceptance, Amount, Asset, Attempt, Books, Destination, Op, Posting, Reason, ShardId, Term,
     TokenId, Transfer, TransferId, WalletId,
+    rules::{self, Standing},
 };
 
 use crate::{
-    Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation, Standing,
+    Notice, Offer, OtherShards, PeerUpdate, Pending, Speculation,
     overlay::{Chain, DEPENDS_ON_MAX, WalletOverlay},
 };
 
@@ -352,7 +353,8 @@ impl Speculation {
         dependent: Dependent,
     ) {
         let asset = self.asset_of(books, &dependent.transfer);
-        if let Some(reason) = self.unpayable(books, &dependent.transfer, asset) {
+        if let Some(reason) = rules::unpayable(&self.ahead(now, books), &dependent.transfer, asset)
+        {
             return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };

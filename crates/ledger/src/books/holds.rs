@@ -4,13 +4,11 @@
 //! conservation and closing need no rule for it. The books read no clock to end a hold: its expiry is an op,
 //! and the order of the log settles every race.
 
-use super::{Books, Breach, require};
+use super::{Books, Breach, require, view::NOT_ACTIVE};
 use crate::{
     Amount, Archive, Expiry, Fact, Hold, HoldEnd, HoldState, Mark, Release, Restraint, Step,
-    Takeover, Transfer, TransferId, VERSION_18, Wallet, WalletId, restraints::Counted,
+    Transfer, TransferId, VERSION_18, Wallet, WalletId, restraints::Counted, rules::HoldChange,
 };
-
-const NOT_ACTIVE: Breach = Breach("no such active hold");
 
 impl Books {
     /// The hold with this ID, if it is active.
@@ -88,51 +86,18 @@ impl Books {
         self.restraints.count(Counted::Freezes, id).max(first)
     }
 
-    /// Fails if a freeze or a hold forbids this debit. Gives the hold that it captures.
-    #[inline]
-    pub(super) fn check_restraints(&self, transfer: &Transfer) -> Result<Option<Hold>, Breach> {
-        match transfer.payer() {
-            Some(payer) if !self.restraints.is_empty() || transfer.capture().is_some() => {
-                self.check_restraints_of(payer, transfer)
-            }
-            Some(_) | None => Ok(None),
-        }
-    }
-
-    fn check_restraints_of(&self, id: WalletId, debit: &Transfer) -> Result<Option<Hold>, Breach> {
-        let wallet = self.wallet(id).copied().unwrap_or_default();
-        let Restraint { held, frozen } = self.restraint(id, &wallet);
-        require(!frozen, "a debit of a frozen wallet")?;
-        let Some(hold) = debit.captured_hold() else {
-            let spares_holds = held <= wallet.balance.beyond(debit.amount);
-            require(spares_holds, "a debit of held money")?;
-            return Ok(None);
-        };
-        let hold = self.hold(&hold).ok_or(NOT_ACTIVE)?;
-        require(debit.amount <= hold.remaining, "a capture above its hold")?;
-        Ok(Some(hold.clone()))
-    }
-
+    /// Grants a hold that has been planned, in place of any that it has `taken_over`.
     pub(super) fn authorize(
         &mut self,
         authorization: &Transfer,
         expires_in_ms: u64,
+        taken_over: Option<HoldChange>,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         let (id, remaining) = (authorization.id.wallet, authorization.amount);
-        require(!self.is_frozen(id) || authorization.only_renews(), "a hold on a frozen wallet")?;
-        let (old, available) = match authorization.takeover() {
-            None => (None, self.unheld(id)),
-            Some(Takeover { hold, may_grow }) => {
-                require(self.version() >= VERSION_18, "a takeover before version 18")?;
-                let old = self.hold(&hold).ok_or(NOT_ACTIVE)?;
-                let free = if may_grow { self.unheld(id) } else { Amount::ZERO };
-                (Some(old.clone()), old.remaining.saturating_add(free))
-            }
-        };
-        require(remaining <= available, "a hold on money that is not there")?;
-        if let Some(old) = old {
-            self.end_hold(&old, HoldEnd::Voided, old.remaining, archive);
+        if let Some(change) = taken_over {
+            require(self.version() >= VERSION_18, "a takeover before version 18")?;
+            self.draw_on_hold(authorization, change, HoldEnd::Voided, archive);
         }
         self.open_wallet(id)?.set_restrained(true);
         let expires_at_ms = self.clock_ms().saturating_add(expires_in_ms);
@@ -142,15 +107,20 @@ impl Books {
         Ok(())
     }
 
-    /// Takes a payment that has just been debited out of the hold that it captures.
-    pub(super) fn capture(&mut self, hold: &Hold, payment: &Transfer, archive: &mut impl Archive) {
-        let rest = hold.remaining - payment.amount;
-        let keeps =
-            payment.capture().is_some_and(|it| it.keep || planted::bug("every-capture-keeps"));
-        if keeps && !rest.is_zero() {
-            self.restraints.reduce(hold, payment.amount);
+    /// Makes the planned change to the hold that a transfer captures or takes over.
+    pub(super) fn draw_on_hold(
+        &mut self,
+        transfer: &Transfer,
+        HoldChange { kept, released }: HoldChange,
+        end: HoldEnd,
+        archive: &mut impl Archive,
+    ) {
+        let hold = transfer.drawn_hold().and_then(|id| self.hold(&id).cloned());
+        let hold = hold.expect("the plan has found it active");
+        if kept.is_zero() {
+            self.end_hold(&hold, end, released, archive);
         } else {
-            self.end_hold(hold, HoldEnd::Captured, rest, archive);
+            self.restraints.reduce(&hold, hold.remaining - kept);
         }
     }
 

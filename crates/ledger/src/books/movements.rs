@@ -1,15 +1,18 @@
 //! The ops that move money: posting a transfer, crediting a receipt, and settling receipts.
 //!
-//! Each first checks all that could fail, and only then changes anything.
+//! Each first checks all that could fail, and only then changes anything. The [rulebook](rules) says
+//! whether a transfer is allowed. Withdrawals and deposits check again that no money is made or mixed.
 
-use super::{Books, Breach, require};
+use super::{
+    Books, Breach, require,
+    view::{NOT_OPEN, OTHER_ASSET, OVERDRAFT},
+};
 use crate::{
-    Acceptance, Account, Amount, Archive, Asset, Attempt, Destination, Fact, Kind, Receipt, Report,
-    Return, ShardId, Step, Term, Transfer, Wallet, WalletId,
+    Acceptance, Account, Amount, Archive, Asset, Attempt, Destination, Fact, HoldEnd, Kind,
+    Receipt, Report, Return, ShardId, Step, Term, Transfer, Wallet, WalletId,
+    rules::{self, Plan},
 };
 
-const NOT_OPEN: Breach = Breach("no such open wallet");
-const OTHER_ASSET: Breach = Breach("a wallet of another asset");
 const OVERFLOW: Breach = Breach("money from nowhere");
 
 impl Books {
@@ -21,28 +24,43 @@ impl Books {
         at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
-        if let Some([payer_earlier, payee_earlier]) = self.move_plainly(transfer) {
+        if let Some((peer, [payer_earlier, payee_earlier])) =
+            self.move_plainly(transfer, acceptance)
+        {
             self.note_decided(&transfer.id);
-            let (transfer, step, downgraded) =
-                (transfer.clone(), Step::Completed, acceptance.downgraded());
+            let step = match peer {
+                Some(peer) => self.send(peer, transfer, acceptance.attempt(), at_ms),
+                None => Step::Completed,
+            };
+            let (transfer, downgraded) = (transfer.clone(), acceptance.downgraded());
             let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded };
             self.emit(fact, archive);
             return Ok(());
         }
-        let asset = self.asset_of(transfer);
+        self.post_by_plan(transfer, acceptance, at_ms, archive)
+    }
+
+    #[inline(never)]
+    fn post_by_plan(
+        &mut self,
+        transfer: &Transfer,
+        acceptance: Acceptance,
+        at_ms: u64,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        let Plan { asset, hold, .. } = self.plan(transfer)?;
         let transfer = &*transfer.labelled(asset);
         if let Kind::Hold { expires_in_ms } = transfer.kind {
-            return self.authorize(transfer, expires_in_ms, archive);
+            return self.authorize(transfer, expires_in_ms, hold, archive);
         }
-        let hold = self.check_restraints(transfer)?;
         if let Some(tally) = acceptance.tally() {
             super::refunds::check_voucher(transfer, acceptance)?;
             self.check_tally(transfer, tally, archive)?;
         }
         for payee in transfer.payees() {
-            if self.remote(payee).is_none() && self.returns_leg(transfer, payee).is_none() {
-                let wallet = self.wallet(payee).filter(|it| !it.closed).ok_or(NOT_OPEN)?;
-                require(wallet.asset == asset, OTHER_ASSET.0)?;
+            if self.remote(payee).is_none() && rules::returned_leg(self, transfer, payee).is_none()
+            {
+                let wallet = self.wallet(payee).ok_or(NOT_OPEN)?;
                 // All the legs may pay one wallet.
                 wallet.balance.checked_add(transfer.amount).ok_or(OVERFLOW)?;
             }
@@ -60,7 +78,7 @@ impl Books {
         // These come last, because the events that decide a split must stand in a row.
         for (index, leg) in transfer.legs().iter().enumerate() {
             if self.remote(leg.to).is_none()
-                && let Some(reason) = self.unpayable(leg.to, asset)
+                && let Some(reason) = rules::returned_leg(self, transfer, leg.to)
             {
                 if !planted::bug("returned-leg-vanishes") {
                     self.deposit(transfer.id.wallet, leg.amount, asset).expect("it was just taken");
@@ -68,8 +86,8 @@ impl Books {
                 self.record(&transfer.part(index), Step::Refunded(reason), None, archive);
             }
         }
-        if let Some(hold) = &hold {
-            self.capture(hold, transfer, archive);
+        if let Some(change) = hold {
+            self.draw_on_hold(transfer, change, HoldEnd::Captured, archive);
         }
         if let Some(tally) = acceptance.tally() {
             self.count(transfer, tally, archive);
@@ -77,13 +95,19 @@ impl Books {
         Ok(())
     }
 
-    /// Makes a plain payment within the shard in one visit to each wallet, and links both to the next
-    /// event. Gives their earlier links. If any rule might have a say, it changes nothing.
+    /// Moves a plain payment in one visit to each of its wallets on this shard, and links those to the
+    /// next event. Gives the payee's shard if that is another, and their earlier links. If any rule might
+    /// have a say, it changes nothing.
     #[inline(always)]
-    fn move_plainly(&mut self, transfer: &Transfer) -> Option<[u64; 2]> {
+    fn move_plainly(
+        &mut self,
+        transfer: &Transfer,
+        acceptance: Acceptance,
+    ) -> Option<(Option<ShardId>, [u64; 2])> {
         let (from, amount, number) = (transfer.id.wallet, transfer.amount, self.last_event() + 1);
         let Kind::Payment(to) = transfer.kind else { return None };
-        if !transfer.details.is_empty() || self.remote(to).is_some() {
+        let peer = self.remote(to);
+        if !transfer.details.is_empty() || peer.is_some() && acceptance.tally().is_some() {
             return None;
         }
         #[inline(always)]
@@ -100,12 +124,15 @@ impl Books {
             ))
         }
         let payer = change(self.wallets.get_mut(from), number, |it| it.checked_sub(amount))?;
+        if peer.is_some() {
+            return Some((peer, [payer.last_event, 0]));
+        }
         let Some(payee) = change(self.wallets.get_mut(to), number, |it| it.checked_add(amount))
         else {
             self.wallets.put(from, payer);
             return None;
         };
-        Some([payer.last_event, payee.last_event])
+        Some((None, [payer.last_event, payee.last_event]))
     }
 
     /// Takes the money of one part, which has left its source, as far as this shard can.
@@ -116,21 +143,31 @@ impl Books {
             Destination::Local(id) => self
                 .deposit(id, part.amount, part.asset())
                 .map_or(Step::Debited(0), |()| Step::Completed),
-            Destination::Remote(peer, _) => {
-                let channel = &mut self.front.channels[usize::from(peer)];
-                if planted::bug("receipt-without-asset") {
-                    return Step::Debited(channel.emit(&part.as_sent(), attempt, None, at_ms));
-                }
-                let sequence = channel.emit(part, attempt, None, at_ms);
-                #[cfg(feature = "successor")]
-                crate::successor::date_receipt(self, peer);
-                Step::Debited(sequence)
-            }
+            Destination::Remote(peer, _) => self.send(peer, part, attempt, at_ms),
             Destination::Supply => {
                 self.change_supply(part.asset(), -i128::from(part.amount.0));
                 Step::Completed
             }
         }
+    }
+
+    /// Puts the money of one part into a receipt for another shard.
+    #[inline(always)]
+    fn send(
+        &mut self,
+        peer: ShardId,
+        part: &Transfer,
+        attempt: Option<Attempt>,
+        at_ms: u64,
+    ) -> Step {
+        let channel = &mut self.front.channels[usize::from(peer)];
+        if planted::bug("receipt-without-asset") {
+            return Step::Debited(channel.emit(&part.as_sent(), attempt, None, at_ms));
+        }
+        let sequence = channel.emit(part, attempt, None, at_ms);
+        #[cfg(feature = "successor")]
+        crate::successor::date_receipt(self, peer);
+        Step::Debited(sequence)
     }
 
     pub(super) fn credit(
@@ -209,12 +246,9 @@ impl Books {
             Account::Wallet(id) => {
                 let wallet = self.wallet_of(id, asset)?;
                 let left = wallet.checked_balance().checked_sub(amount);
-                *wallet = wallet.with_balance(left.ok_or(Breach("an overdraft"))?);
+                *wallet = wallet.with_balance(left.ok_or(OVERDRAFT)?);
             }
-            Account::Supply => {
-                require(amount <= self.issuable(asset), "an issue beyond the supply limit")?;
-                self.change_supply(asset, amount.0.into());
-            }
+            Account::Supply => self.change_supply(asset, amount.0.into()),
         }
         Ok(())
     }

@@ -1,0 +1,83 @@
+//! The books as they will be once everything proposed has committed, as the [rulebook](rules) sees them.
+
+use std::time::Instant;
+
+use tollgate_ledger::{
+    Amount, Asset, Books, TransferId, WalletId,
+    rules::{self, Payer, Standing},
+};
+
+use crate::{Speculation, freezes::Freeze};
+
+pub(crate) struct Ahead<'a> {
+    speculation: &'a Speculation,
+    books: &'a Books,
+    now: Instant,
+}
+
+impl Speculation {
+    #[inline(always)]
+    pub(crate) fn ahead<'a>(&'a self, now: Instant, books: &'a Books) -> Ahead<'a> {
+        Ahead { speculation: self, books, now }
+    }
+
+    /// How a wallet will stand once everything proposed has committed.
+    #[inline(always)]
+    pub(crate) fn standing(&self, books: &Books, id: WalletId) -> Standing {
+        match rules::View::standing(books, id) {
+            Standing::Unknown => self.opening_asset(id).map_or(Standing::Unknown, Standing::Open),
+            Standing::Open(asset) if !self.closing.contains(&id) => Standing::Open(asset),
+            Standing::Open(_) | Standing::Closed => Standing::Closed,
+        }
+    }
+}
+
+impl rules::View for Ahead<'_> {
+    #[inline(always)]
+    fn is_local(&self, id: WalletId) -> bool {
+        self.books.is_local(id)
+    }
+
+    #[inline(always)]
+    fn standing(&self, id: WalletId) -> Standing {
+        self.speculation.standing(self.books, id)
+    }
+
+    #[inline(always)]
+    fn payer(&self, id: WalletId) -> Option<Payer> {
+        let Speculation { closing, freezes, .. } = self.speculation;
+        let payer = match self.books.payer(id) {
+            Some(_) if closing.contains(&id) => return None,
+            Some(payer) => payer,
+            None => Payer {
+                asset: self.speculation.opening_asset(id)?,
+                is_frozen: false,
+                unheld: Amount::ZERO,
+            },
+        };
+        let is_frozen = freezes.get(&id).map_or(payer.is_frozen, |&it| it == Freeze::Decided(true));
+        Some(Payer { is_frozen, ..payer })
+    }
+
+    #[inline]
+    fn awaits_funds(&self) -> bool {
+        true
+    }
+
+    fn left_in_hold(&self, id: &TransferId) -> Amount {
+        self.speculation.capturable(self.now, self.books, id)
+    }
+
+    /// Proposed redemptions make no room.
+    fn issuable(&self, asset: Asset) -> Amount {
+        self.books.issuable(asset).beyond(self.speculation.issuing.proposed(asset))
+    }
+
+    fn has_room_for_asset(&self, asset: Asset) -> bool {
+        self.speculation.issuing.has_room(self.books, asset, self.speculation.limits.assets_max)
+    }
+
+    fn has_room_for_hold(&self) -> bool {
+        !self.speculation.is_full_of_holds(self.books)
+    }
+}
