@@ -51,7 +51,7 @@ impl<'a> Driver<'a> {
         let mut driver = Self {
             requests,
             run,
-            recorded: Recorded::new(requests, &run.id, run.recorded_rows_max),
+            recorded: Recorded::new(requests, &run.id),
             amends: None,
             label: format!("payroll run {:016x}", rand::random::<u64>())
                 .parse()
@@ -321,12 +321,8 @@ fn needs_hold(state: &RowState) -> bool {
     matches!(state, RowState::Due | RowState::Unanswered(_)) || halts_payer(state)
 }
 
-pub async fn read(
-    requests: Requests<'_>,
-    id: &RunId,
-    rows_max: usize,
-) -> Result<Option<Report>, Error> {
-    let mut recorded = Recorded::new(requests, id, rows_max);
+pub async fn read(requests: Requests<'_>, id: &RunId) -> Result<Option<Report>, Error> {
+    let mut recorded = Recorded::new(requests, id);
     recorded.check_version().await?;
     if !recorded.catch_up().await? {
         return Ok(None);

@@ -24,6 +24,7 @@ use std::{
 use tollgate_ledger::{
     Amount, Hold, Key, Kind, Reference, RunId, Tier, Transfer, TransferId, WalletId,
 };
+use tollgate_wire::Refusal;
 
 pub use self::report::{Report, RowReport, RowState, Stop};
 use self::{driver::Driver, requests::Requests};
@@ -67,12 +68,21 @@ pub struct Run {
     pub amend: Option<Amend>,
     /// Whether to pay rows although another of the owner's runs has had their like.
     pub again: bool,
-    /// Bounds the memory of a server that pays runs for others. A run that the ledger has more rows of is refused.
-    pub recorded_rows_max: usize,
 }
 
-/// Hears what a call is doing, how many steps of that are done, and how many there are.
-pub type OnProgress<'a> = &'a (dyn Fn(&'static str, usize, usize) + Sync);
+/// Follows a call. `()` does nothing.
+pub trait Observer: Sync {
+    /// The call has done so many of the `count` requests of this `step`.
+    fn progress(&self, _step: &'static str, _done: usize, _count: usize) {}
+
+    /// The call is about to read up to so many more recorded rows into memory. A server that pays runs for
+    /// others can refuse that.
+    fn make_room(&self, _rows: usize) -> Result<(), Refusal> {
+        Ok(())
+    }
+}
+
+impl Observer for () {}
 
 impl Payment {
     fn under(&self, key: Key) -> Transfer {
@@ -98,7 +108,6 @@ impl Run {
             dry_run: false,
             amend: None,
             again: false,
-            recorded_rows_max: usize::MAX,
         }
     }
 
@@ -166,18 +175,21 @@ impl Client {
     /// # Ok(()) }
     /// ```
     pub async fn pay_run(&self, run: &Run) -> Result<Report, Error> {
-        self.pay_run_with(run, &|_, _, _| ()).await
+        self.pay_run_with(run, &()).await
     }
 
-    /// Like [`pay_run`](Self::pay_run), and tells of its progress.
-    pub async fn pay_run_with(&self, run: &Run, progress: OnProgress<'_>) -> Result<Report, Error> {
+    /// Like [`pay_run`](Self::pay_run), with an observer.
+    pub async fn pay_run_with(&self, run: &Run, observer: &dyn Observer) -> Result<Report, Error> {
         run.check().map_err(requests::invalid)?;
-        Driver::new(Requests { client: self, progress }, run).drive().await
+        Driver::new(Requests { client: self, observer }, run).drive().await
     }
 
-    /// A run's rows and what has become of each, unless the ledger has no such run. A run of more than
-    /// `rows_max` rows is refused.
-    pub async fn read_run(&self, id: &RunId, rows_max: usize) -> Result<Option<Report>, Error> {
-        driver::read(Requests { client: self, progress: &|_, _, _| () }, id, rows_max).await
+    /// A run's rows and what has become of each, unless the ledger has no such run.
+    pub async fn read_run(
+        &self,
+        id: &RunId,
+        observer: &dyn Observer,
+    ) -> Result<Option<Report>, Error> {
+        driver::read(Requests { client: self, observer }, id).await
     }
 }

@@ -9,7 +9,7 @@ use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
 use super::{
     keys,
-    requests::{Requests, invalid, without_effect},
+    requests::{Requests, invalid, refused, without_effect},
 };
 use crate::{Client, Error};
 
@@ -19,7 +19,6 @@ const PAGES_AT_ONCE: usize = 16;
 pub struct Recorded<'a> {
     requests: Requests<'a>,
     id: &'a RunId,
-    rows_max: usize,
     /// It is 0 until the run is first recorded.
     pub revision: u32,
     /// By their [first IDs](first_id), the withdrawn ones too.
@@ -38,8 +37,8 @@ pub fn first_id(row: &RunRow) -> TransferId {
 }
 
 impl<'a> Recorded<'a> {
-    pub fn new(requests: Requests<'a>, id: &'a RunId, rows_max: usize) -> Self {
-        Self { requests, id, rows_max, revision: 0, rows: IndexMap::new() }
+    pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
+        Self { requests, id, revision: 0, rows: IndexMap::new() }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -63,9 +62,7 @@ impl<'a> Recorded<'a> {
         while let Some(RunRecord::Revision { draft, pages, .. }) =
             self.read(RunSlot::Revision(self.revision + 1)).await?
         {
-            if (pages as usize).saturating_sub(1) * RUN_PAGE_ROWS >= self.rows_max {
-                return Err(self.too_large());
-            }
+            self.requests.observer.make_room(pages as usize * RUN_PAGE_ROWS).map_err(refused)?;
             let this = &*self;
             let read = |number| async move {
                 let lost = || invalid(format!("a recovery has left out rows of run {}", this.id));
@@ -74,16 +71,8 @@ impl<'a> Recorded<'a> {
             let mut pages = self.requests.each(("reading", PAGES_AT_ONCE), 0..pages, read).await?;
             pages.sort_unstable_by_key(|(number, _)| *number);
             self.advance(pages.iter().flat_map(|(_, page)| page.rows()).cloned());
-            if self.rows.len() > self.rows_max {
-                return Err(self.too_large());
-            }
         }
         Ok(self.revision > before)
-    }
-
-    fn too_large(&self) -> Error {
-        let Self { id, rows_max, .. } = self;
-        invalid(format!("run {id} has over {rows_max} rows, so it needs the command line"))
     }
 
     fn advance(&mut self, changes: impl Iterator<Item = RunRow>) {
@@ -150,7 +139,7 @@ impl Client {
     /// It passes over a page that they have only a part of. It is refused as `Conflict` if the run has gone
     /// another way, and as `Expired` if its name has.
     pub async fn recover_run(&self, id: &RunId, entries: Vec<RunEntry>) -> Result<(), Error> {
-        let run = Recorded::new(Requests { client: self, progress: &|_, _, _| () }, id, 0);
+        let run = Recorded::new(Requests { client: self, observer: &() }, id);
         let records = entries.chunk_by(|_, next| matches!(next, RunEntry::Row(_)));
         let records = records.filter_map(|it| RunRecord::gather(&mut it.iter().cloned()));
         let (pages, revisions): (Vec<_>, Vec<_>) =

@@ -7,7 +7,7 @@ use tokio::task::coop::unconstrained;
 use tollgate_ledger::{Tier, TransferId};
 use tollgate_wire::Refusal;
 
-use super::OnProgress;
+use super::Observer;
 use crate::{Client, Effect, Error, ErrorKind, Outcome};
 
 /// How many requests about rows are under way at once. A connection's share of a leader's budget holds that many.
@@ -16,7 +16,7 @@ pub const ROWS_AT_ONCE: usize = 4_096;
 #[derive(Clone, Copy)]
 pub struct Requests<'a> {
     pub client: &'a Client,
-    pub progress: OnProgress<'a>,
+    pub observer: &'a dyn Observer,
 }
 
 impl<'a> Requests<'a> {
@@ -37,7 +37,7 @@ impl<'a> Requests<'a> {
         let results = stream::iter(items).map(move |item| unconstrained(work(item)));
         let advance = move |result| {
             done += 1;
-            (self.progress)(label, done, count);
+            self.observer.progress(label, done, count);
             result
         };
         results.buffer_unordered(at_once).map(advance).try_collect().boxed()
@@ -94,6 +94,6 @@ pub fn invalid(flaw: String) -> Error {
     refused(Refusal::Invalid(flaw))
 }
 
-fn refused(refusal: Refusal) -> Error {
+pub fn refused(refusal: Refusal) -> Error {
     Error { kind: ErrorKind::Refused(refusal), effect: Effect::None }
 }

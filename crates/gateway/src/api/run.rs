@@ -21,7 +21,7 @@ pub struct RunRequest {
     /// Without it the run is the cluster's own, which needs a token that is not tied to wallets.
     pub owner: Option<Positive>,
     /// Their order does not matter.
-    #[schema(value_type = Vec<RunRowRequest>, max_items = 50_000)]
+    #[schema(value_type = Vec<RunRowRequest>, max_items = 20_000)]
     pub rows: Vec<Object<RunRowRequest>>,
     /// `fast`, or `safe`, which is the default.
     #[schema(value_type = Option<TierName>)]

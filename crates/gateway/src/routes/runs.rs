@@ -1,6 +1,6 @@
 //! Paying and reading runs. The gateway drives a run only while its request lasts, and keeps nothing.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use axum::{
     extract::State,
@@ -9,23 +9,52 @@ use axum::{
 use serde::Deserialize;
 use tollgate_client::{
     Error,
-    runs::{self, Report, RowState, Stop},
+    runs::{self, Observer, Report, RowState, Stop},
 };
 use tollgate_ledger::{Key, RunId, WalletId};
+use tollgate_wire::Refusal;
 use utoipa::IntoParams;
 
 use crate::{
     Gateway,
     api::{Code, Effect, Positive, Problem, Run, RunConflict, RunRequest, RunStatus, Text},
+    budget::Charge,
+    connections::lock,
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
 };
 
-const ROWS_MAX: usize = 50_000;
-/// About what a row takes while it is paid.
-const ROW_BYTES: usize = 1 << 10;
-/// The size of a run that is read is not known beforehand, so each read is charged this.
-const READ_BYTES: usize = 2 << 20;
+const ROWS_MAX: usize = 20_000;
+/// Each revision adds the rows that it changes.
+const RECORDED_ROWS_MAX: usize = 3 * ROWS_MAX;
+/// About what a row takes while it is paid, and while it is only read.
+const PAID_ROW_BYTES: usize = 512;
+const READ_ROW_BYTES: usize = 256;
+
+/// Charges a budget for a run's recorded rows, which can be far more than the request has.
+struct Room {
+    charge: Mutex<(usize, Charge)>,
+    row_bytes: usize,
+}
+
+impl Room {
+    fn new(charge: Charge, row_bytes: usize) -> Self {
+        Self { charge: Mutex::new((0, charge)), row_bytes }
+    }
+}
+
+impl Observer for Room {
+    fn make_room(&self, more: usize) -> Result<(), Refusal> {
+        let (rows, charge) = &mut *lock(&self.charge);
+        *rows += more;
+        if *rows > RECORDED_ROWS_MAX {
+            return Err(Refusal::Invalid(
+                "this run is too large for HTTP; use the command line".into(),
+            ));
+        }
+        charge.grow(more * self.row_bytes).map_err(|_| Refusal::Overloaded)
+    }
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -62,11 +91,12 @@ pub async fn pay_run(
         let detail = format_args!("a run over HTTP has at most {ROWS_MAX} rows");
         return Err(Problem::new(Code::BatchTooLarge, detail).without_effect());
     }
-    let charge = gateway.budgets.writes.charge(client.token_id(), request.rows.len() * ROW_BYTES);
-    let _charge = charge.map_err(Problem::without_effect)?;
-    // Withdrawn rows stay recorded.
-    let run = runs::Run { recorded_rows_max: 2 * ROWS_MAX, ..request.into() };
-    let report = client.pay_run(&run).await.map_err(|it| Problem::from(it).without_effect())?;
+    let bytes = request.rows.len() * PAID_ROW_BYTES;
+    let charge = gateway.budgets.writes.charge(client.token_id(), bytes);
+    let room = Room::new(charge.map_err(Problem::without_effect)?, PAID_ROW_BYTES);
+    let run = runs::Run::from(request);
+    let report = client.pay_run_with(&run, &room).await;
+    let report = report.map_err(|error| Problem::from(error).without_effect())?;
     if let Some(problem) = interruption(&report) {
         return Err(Problem { effect: Some(Effect::Unknown), ..problem });
     }
@@ -85,7 +115,7 @@ pub async fn pay_run(
 /// What has kept the run from getting an answer for every row.
 fn interruption(report: &Report) -> Option<Problem> {
     let failure = |error: &Error| match error.refusal() {
-        Some(tollgate_wire::Refusal::Conflict) => Problem::new(Code::Overloaded, Stop::Contended),
+        Some(Refusal::Conflict) => Problem::new(Code::Overloaded, Stop::Contended),
         _ => error.clone().into(),
     };
     match &report.stop {
@@ -115,9 +145,8 @@ pub async fn read_run(
     Query(RunQuery { owner }): Query<RunQuery>,
 ) -> Result<Json<Run>, Problem> {
     let id = RunId { owner: owner.map(|it| it.0), name };
-    crate::tokens::authorize(&client, tollgate_ledger::Scope::Read).await?;
-    let _charge = gateway.budgets.reads.charge(client.token_id(), READ_BYTES)?;
-    match client.read_run(&id, ROWS_MAX).await? {
+    let room = Room::new(gateway.budgets.reads.charge(client.token_id(), 0)?, READ_ROW_BYTES);
+    match client.read_run(&id, &room).await? {
         Some(report) => Ok(Json(Run::new(id, &report, false))),
         None => Err(Problem::new(Code::NotFound, format_args!("there is no run {id}"))),
     }

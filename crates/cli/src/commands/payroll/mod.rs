@@ -67,10 +67,7 @@ pub async fn pay(
     for ((&payer, named), wallet) in assets.iter().zip(payers) {
         wallet.map_or(Ok(()), |it| named.check(payer, it.asset))?;
     }
-    let progress = Progress::new();
-    let result =
-        client.pay_run_with(&run, &|step, done, count| progress.show(step, done, count)).await;
-    drop(progress);
+    let result = client.pay_run_with(&run, &Progress::new()).await;
     let error = match result {
         Ok(report) => return Ok(report::print(&run, &report, format)),
         Err(error) => error,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tollgate_client::runs::{Report, RowReport, RowState, Run, Stop};
+use tollgate_client::runs::{Observer, Report, RowReport, RowState, Run, Stop};
 use tollgate_gateway::api::RunRow;
 
 use crate::{
@@ -29,8 +29,10 @@ impl Progress {
         let bar = ProgressBar::new(0).with_style(style.expect("it is a template"));
         Self { bar: bar.with_finish(ProgressFinish::AndClear), written_at: Instant::now().into() }
     }
+}
 
-    pub fn show(&self, step: &'static str, done: usize, count: usize) {
+impl Observer for Progress {
+    fn progress(&self, step: &'static str, done: usize, count: usize) {
         if done == 1 {
             self.bar.reset();
             self.bar.set_length(count as u64);

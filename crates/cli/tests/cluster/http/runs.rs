@@ -1,5 +1,8 @@
 //! Runs over HTTP.
 
+use tollgate_client::runs::{Payment, Run};
+use tollgate_ledger::{Amount, RunId};
+
 use super::*;
 
 async fn firm() -> (Dev, Http) {
@@ -80,4 +83,16 @@ async fn a_run_with_a_flaw_pays_nobody() {
         has(&problem, json!({"effect": "none"}));
     }
     has(&http.get("/v1/wallets/1").await.ok(), json!({"final": 100, "held": 0}));
+}
+
+#[tokio::test]
+async fn a_small_request_cannot_make_a_gateway_read_a_huge_run() {
+    let (dev, http) = firm().await;
+    http.post("/v1/issues", json!({"key": "more", "to": 1, "amount": 60_000})).await.ok();
+    let [from, to] = ["1", "2"].map(|id| id.parse().unwrap());
+    let row = Payment { from, to, amount: Amount(1), reference: None, key: None };
+    let id = RunId { owner: Some(from), name: "jan".parse().unwrap() };
+    assert!(dev.client.pay_run(&Run::new(id, vec![row; 60_001])).await.unwrap().is_paid());
+    http.post("/v1/runs", run(&[(2, 1)], json!({}))).await.problem(422, "invalid_input");
+    http.get("/v1/runs/jan?owner=1").await.problem(422, "invalid_input");
 }

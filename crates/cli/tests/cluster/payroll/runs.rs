@@ -281,12 +281,7 @@ async fn with_a_retention_a_run_is_remembered_until_its_name_is_refused() {
 
     let read = async || {
         group.0.pay(alice, bob, 1, tollgate_ledger::Tier::Fast).await;
-        group
-            .0
-            .client
-            .read_run(&id, usize::MAX)
-            .await
-            .map(|it| it.expect("it has vanished").revision)
+        group.0.client.read_run(&id, &()).await.map(|it| it.expect("it has vanished").revision)
     };
     until(read, Result::is_err).await.unwrap_err();
     group.pay("12,900001,10\n", &format!("--key {}", id.name)).await.says(1, "retention");
