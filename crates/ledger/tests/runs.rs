@@ -1,0 +1,123 @@
+//! Runs are only events, which the index finds.
+
+use tollgate_ledger::{
+    Amount, Archive, Books, Kind, MemoryArchive, Op, PAGES, RunId, RunRecord, RunRow, RunSlot,
+    Stage, Transfer, VERSION_18, VERSION_19, Version,
+};
+
+const HOUR: u64 = 3_600_000;
+const NOW: u64 = 500_000 * HOUR;
+
+struct Shard(Books, MemoryArchive);
+
+impl Shard {
+    fn at(version: Version) -> Self {
+        let mut shard = Self(Books::new(0, 1), MemoryArchive::default());
+        shard.apply(Op::Upgrade(Stage::at(version)), NOW);
+        shard
+    }
+
+    fn apply(&mut self, op: Op, at_ms: u64) {
+        self.0.apply(&op, at_ms, &mut self.1).unwrap();
+        self.1.forget(self.0.horizon());
+    }
+
+    fn writing(&self, run: &RunId, record: &RunRecord) -> Op {
+        Op::Run(self.0.run_facts(run, record, &self.1, |_| true))
+    }
+
+    fn write(&mut self, run: &RunId, record: &RunRecord) {
+        self.apply(self.writing(run, record), self.0.clock_ms());
+    }
+
+    fn repeats(&self, run: &RunId, amount: u64) -> Option<String> {
+        self.0.other_run_with(run, &row(amount).payment, &self.1).map(|it| it.to_string())
+    }
+}
+
+fn run(owner: Option<&str>, name: &str) -> RunId {
+    RunId { owner: owner.map(|it| it.parse().unwrap()), name: name.parse().unwrap() }
+}
+
+fn dated(ms: u64) -> RunId {
+    run(None, &format!("{:08x}-{:04x}-7000-8000-000000000000", ms >> 16, ms & 0xffff))
+}
+
+fn row(amount: u64) -> RunRow {
+    let payment =
+        Transfer::new("1:b".parse().unwrap(), Kind::Payment("2".parse().unwrap()), Amount(amount));
+    RunRow { payment, first_key: "a".parse().unwrap(), attempt: 2, is_withdrawn: false }
+}
+
+fn page(amount: u64) -> RunRecord {
+    RunRecord::Page { draft: 7, number: 0, rows: vec![row(amount)] }
+}
+
+#[test]
+fn a_record_and_a_row_are_found_only_under_their_owner() {
+    let (mut shard, jan) = (Shard::at(VERSION_19), run(None, "jan"));
+    shard.write(&jan, &page(5));
+    assert_eq!(shard.0.run_record(&jan, page(5).slot(), &shard.1), Some(page(5)));
+    assert_eq!(shard.0.run_record(&jan, RunSlot::Revision(1), &shard.1), None);
+    assert_eq!(shard.0.run_record(&run(Some("1"), "jan"), page(5).slot(), &shard.1), None);
+    assert_eq!(shard.repeats(&run(None, "feb"), 5), Some("jan".into()));
+    for (run, amount) in [(jan, 5), (run(None, "feb"), 6), (run(Some("1"), "feb"), 5)] {
+        assert_eq!(shard.repeats(&run, amount), None);
+    }
+}
+
+#[test]
+fn the_books_do_not_grow_with_runs() {
+    let mut shard = Shard::at(VERSION_19);
+    let sizes = [1_000..2_000, 2_000..5_000].map(|numbers| {
+        numbers.for_each(|it| shard.write(&run(None, &it.to_string()), &page(it)));
+        (0..PAGES).map(|number| shard.0.page(number).len()).sum::<usize>()
+    });
+    assert_eq!(sizes[0], sizes[1]);
+}
+
+#[test]
+fn a_run_needs_version_19() {
+    let mut shard = Shard::at(VERSION_18);
+    let op = shard.writing(&run(None, "jan"), &page(5));
+    assert!(shard.0.apply(&op, NOW, &mut shard.1).is_err());
+}
+
+#[test]
+fn with_a_retention_a_run_is_found_or_refused_and_its_rows_last_half_of_it() {
+    // With the first, the step keeps doubling and halving.
+    for retention in [(1 << 26) - 1, 24 * HOUR, 2_000 * HOUR] {
+        for began in (0..7).map(|it| NOW + it * retention / 7) {
+            let (mut shard, jan) = (Shard::at(VERSION_19), dated(began + retention / 50));
+            shard.apply(Op::Forget(began - retention), began);
+            shard.write(&jan, &page(5));
+            for step in 1..40 {
+                let now = began + step * retention / 20;
+                shard.apply(Op::Forget(now - retention - step % 2 * 2), now);
+                shard.write(&dated(now), &page(100 + step));
+                let is_found = shard.0.run_record(&jan, page(5).slot(), &shard.1).is_some();
+                assert_ne!(is_found, shard.0.may_have_forgotten_run(&jan, page(5).slot()));
+                assert!(is_found == (step <= 20) || step == 21, "{step}");
+                assert!(step >= 10 || shard.repeats(&dated(now), 5).is_some(), "{step}");
+            }
+        }
+    }
+}
+
+/// These are stored, the hashes in them too.
+#[test]
+fn a_runs_events_keep_their_bytes() {
+    let (mut shard, jan) = (Shard::at(VERSION_19), run(Some("3"), "jan"));
+    let revision = RunRecord::Revision { number: 1, draft: 7, pages: 1 };
+    let op = hex::encode(postcard::to_stdvec(&shard.writing(&jan, &revision)).unwrap());
+    [page(5), revision].iter().for_each(|record| shard.write(&jan, record));
+    let bytes = |event| hex::encode(postcard::to_stdvec(&event).unwrap());
+    let events = Vec::from_iter(shard.1.read(1, 9).into_iter().map(bytes));
+    assert_eq!(op, "2101010301036a616e020107010103007ad0b6c72f2a84d3907e9285feb71dad");
+    let expected = [
+        "80a0f1c2b13407010301036a616e000700010103001561e6dafc488792addc4e673ad5e98e",
+        "80a0f1c2b13407010301036a616e01010101620002050101610200010300c9057401ebb18f199812432141092f47",
+        "80a0f1c2b13407010301036a616e020107010103007ad0b6c72f2a84d3907e9285feb71dad",
+    ];
+    assert_eq!(events, expected);
+}
