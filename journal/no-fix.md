@@ -113,10 +113,6 @@ The only remedy is to keep `288e0d4b` from leading, and that is what finalizing 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
 and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bugs/bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
 
-**A payment that outlasts a backup in escrow cannot always get its first outcome from the guide's recovery.** Let P be stuck on its way to the empty wallet W when the backup ends. In the first history P arrives and completes. In the second W is closed first, and P comes back.
-The backups are the same. So is the recovery up to P, which the operator sends again at the safe tier before the closing. The restored cluster must then end P, and is wrong in one history. Holding the escrow back would only leave that request unanswered.
-The ways out are to give no backup during a partition, or to have the operator state each such payment's end. This is the rest of [bug 433](bugs/bug-433-restore-refunds-completed-escrow.md).
-
 ## Payrolls
 
 **A file whose payers have all been corrected.** Wallet A pays a payee under `--key jan`, and then wallet B does. If B is a correction of A, the second run must pay nothing. If B is another firm, it must pay. The commands, the files and the ledger are the same in both cases, and one operator or two may have run them in either.

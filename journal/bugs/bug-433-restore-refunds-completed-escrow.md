@@ -32,6 +32,6 @@ No single state of a wallet fits two payments that found it in different states,
 **Cost.** The books of shards with escrow are read up to twice more, and each channel with escrow takes a lookup. A stuck payment delays a backup or an export by 10 s. That becomes 20 s for each 32 stuck channels if their payers' leaders have changed, since those lookups get no answer. Restored books keep their notes, of a few bytes each.
 
 **What remains.** Backups that an earlier release took are not amended. And a payment in doubt ends the other way if its payee was opened or closed before it arrived, as another tester (a model) showed. No money is lost or created.
-[No restored cluster can know that end](../no-fix.md#backups) unless the operator states it, and there is no command for that. `so_does_one_whose_payee_is_opened_after_the_backup` is expected to fail.
+No restored cluster can know that end unless the operator states it. [`tollgate recover`](../recovery.md) now does, and has replaced the amending above.
 
 **Tests.** `crates/cli/tests/cluster/backup_escrow.rs`.

@@ -30,5 +30,4 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Only the leader checks that a capture came in time](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
-| [A restore ends a payment in escrow differently](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 433](bug-433-restore-refunds-completed-escrow.md) | `so_does_one_whose_payee_is_opened_after_the_backup` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |

@@ -176,6 +176,17 @@ export const freezeEvent = z.object({
 });
 export type FreezeEvent = z.infer<typeof freezeEvent>;
 
+/** Wallets were opened, or one was closed. */
+export const lifecycleEvent = z.object({
+  type: z.enum(["opened", "closed"]),
+  wallets: z.array(exact),
+  asset: text.optional(),
+  shard: count,
+  number: count,
+  at_ms: count,
+});
+export type LifecycleEvent = z.infer<typeof lifecycleEvent>;
+
 export const transferEvent = z.object({
   type: z.enum([
     ...legStatus.options,
@@ -196,6 +207,8 @@ export const transferEvent = z.object({
   balance_after: exact.optional(),
   /** For `held`. */
   expires_at_ms: count.optional(),
+  /** For a hold: the lifetime that was asked for. */
+  expires_in_ms: count.optional(),
   /** For `released`: the part of `amount` that was not captured. */
   released: exact.optional(),
   /** For `counted`: what this refund and the earlier ones have left of their payment. */
@@ -211,6 +224,7 @@ export type TransferEvent = z.infer<typeof transferEvent>;
 export const streamEvent = z.discriminatedUnion("type", [
   transferEvent,
   freezeEvent,
+  lifecycleEvent,
   z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
   z.object({ type: z.literal("stalled"), shard: count }),
   z.object({ type: z.literal("cursor") }),

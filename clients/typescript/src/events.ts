@@ -17,7 +17,11 @@ export interface EventOptions {
   shard?: number | undefined;
   /** Of the events about transfers, only these. `any_credit` is all that raise a final balance. */
   types?:
-    | readonly ((TransferEvent | answers.FreezeEvent)["type"] | "any_credit" | "any_debit")[]
+    | readonly (
+        | (TransferEvent | answers.FreezeEvent | answers.LifecycleEvent)["type"]
+        | "any_credit"
+        | "any_debit"
+      )[]
     | undefined;
   /** An event's `cursor`, or "start" for the oldest event kept. Without it the stream starts now. */
   cursor?: string | undefined;
@@ -29,6 +33,7 @@ const ENDS_OF_PENDING = ["credited", "completed", "withdrawn", "reverted"];
 const KNOWN_TYPES = [
   ...answers.transferEvent.shape.type.options,
   ...answers.freezeEvent.shape.type.options,
+  ...answers.lifecycleEvent.shape.type.options,
   "term",
   "stalled",
   "cursor",

@@ -6,6 +6,7 @@ export type {
   FreezeEvent,
   Hold,
   LegOutcome,
+  LifecycleEvent,
   Outcome,
   PastBalance,
   Readiness,

@@ -1,7 +1,8 @@
 //! A backup as CSV files that reconcile: each wallet's changes in `history.csv` add up to
 //! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued, for each asset. What a
 //! retention has forgotten is brought forward, as one row for each wallet. `holds.csv` lists the active
-//! holds, whose money is part of the balances, and `frozen.csv` the frozen wallets.
+//! holds, whose money is part of the balances, and `frozen.csv` the frozen wallets. `events.jsonl` has the
+//! history once more, as a stream tells it, which loses nothing that a recovery needs.
 //!
 //! Only a reference can hold a comma, a quote or a line break. It is the last column, and is quoted.
 
@@ -15,9 +16,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{
     Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, ShardMap, Step,
-    TokenId, Transfer, WalletId,
+    TokenId, TokenNames, Transfer, WalletId,
 };
 use tollgate_wire::durable;
 
@@ -45,7 +47,10 @@ const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
 pub(crate) fn is_name(name: &str) -> bool {
     matches!(
         name.split_once('.'),
-        Some(("balances" | "history" | "escrow" | "holds" | "frozen", "csv" | "draft"))
+        Some(
+            ("balances" | "history" | "escrow" | "holds" | "frozen", "csv" | "draft")
+                | ("events", "jsonl" | "draft")
+        )
     )
 }
 
@@ -54,7 +59,7 @@ impl Backup {
     pub fn export(&self, dir: &Path) -> Result<Exported> {
         let mut balances =
             Table::create(dir, "balances", format_args!("wallet,final,closed,asset"))?;
-        let mut history = create_history(dir)?;
+        let mut history = History::create(dir)?;
         let mut escrow = Escrow::default();
         let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,asset,reference");
         let mut holds = Table::create(dir, "holds", columns)?;
@@ -72,7 +77,7 @@ impl Backup {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
-                write_event(&mut history, (shard, books.shard_map()), number, &event?)?;
+                history.add((shard, books.shard_map()), number, &event?)?;
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
@@ -83,11 +88,47 @@ impl Backup {
     }
 }
 
-pub(crate) fn create_history(dir: &Path) -> Result<Table> {
-    let columns = format_args!(
-        "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
-    );
-    Table::create(dir, "history", columns)
+/// `history.csv` and `events.jsonl`.
+pub(crate) struct History {
+    rows: Table,
+    events: Table,
+}
+
+impl History {
+    pub fn create(dir: &Path) -> Result<Self> {
+        let columns = format_args!(
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
+        );
+        Ok(Self {
+            rows: Table::create(dir, "history", columns)?,
+            events: Table::open(dir.join("events.jsonl"))?,
+        })
+    }
+
+    /// Adds an event of one shard of `map`.
+    pub fn add(
+        &mut self,
+        (shard, map): (ShardId, ShardMap),
+        number: u64,
+        event: &Event,
+    ) -> Result<()> {
+        let place = Place::new(shard, number, event, &TokenNames::default());
+        if let Some(told) = Committed::of(place, event.fact.clone(), None) {
+            self.events.row(format_args!("{}", serde_json::to_string(&told)?))?;
+        }
+        write_event(&mut self.rows, (shard, map), number, event)
+    }
+
+    /// Makes room for another attempt, which reports a draft that is still there.
+    pub fn discard(self) {
+        [self.rows, self.events].iter().for_each(|it| _ = std::fs::remove_file(&it.draft));
+    }
+
+    /// Gives the number of rows.
+    pub fn finish(self) -> Result<u64> {
+        self.events.finish()?;
+        self.rows.finish()
+    }
 }
 
 fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
@@ -129,7 +170,7 @@ fn write_bare(
 
 /// The balances before the first of `events`, which end at `books`.
 pub(crate) fn bring_forward(
-    table: &mut Table,
+    history: &mut History,
     books: &Books,
     events: impl Iterator<Item = Result<Event>>,
 ) -> Result<()> {
@@ -139,7 +180,7 @@ pub(crate) fn bring_forward(
     for (number, event) in (forgotten + 1..).zip(events) {
         balances.undo(number, &event?);
     }
-    balances.write(table, forgotten)
+    balances.write(history, forgotten)
 }
 
 /// Balances on their way back to the start of a history. Each has its asset, and the last event that it included.
@@ -170,7 +211,7 @@ impl Forward {
         }
     }
 
-    pub fn write(self, table: &mut Table, number: u64) -> Result<()> {
+    pub fn write(self, History { rows: table, .. }: &mut History, number: u64) -> Result<()> {
         let mut funded = self.0.into_iter().filter(|&(_, (balance, ..))| balance != 0);
         funded.try_for_each(|(wallet, (balance, asset, _))| {
             write_bare(table, (wallet, balance, Some(asset)), "brought_forward", None, number)
@@ -179,7 +220,7 @@ impl Forward {
 }
 
 /// One row for each wallet that the event concerns, on one shard of `map`.
-pub(crate) fn write_event(
+fn write_event(
     table: &mut Table,
     (shard, map): (ShardId, ShardMap),
     number: u64,
@@ -191,7 +232,9 @@ pub(crate) fn write_event(
             let step = if frozen { "frozen" } else { "unfrozen" };
             return write_bare(table, (wallet, 0, None), step, Some(event), number);
         }
-        Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) => return Ok(()),
+        Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) | Fact::Opened(..) | Fact::Closed(_) => {
+            return Ok(());
+        }
     };
     let (name, (_, cause)) = (name(step), step.failure());
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
@@ -268,7 +311,7 @@ impl Escrow {
 }
 
 /// A file that gets its name once it is whole.
-pub(crate) struct Table {
+struct Table {
     path: PathBuf,
     draft: PathBuf,
     file: BufWriter<File>,
@@ -277,11 +320,16 @@ pub(crate) struct Table {
 
 impl Table {
     fn create(dir: &Path, name: &str, header: fmt::Arguments<'_>) -> Result<Self> {
-        let (path, draft) = (dir.join(format!("{name}.csv")), dir.join(format!("{name}.draft")));
+        let mut table = Self::open(dir.join(format!("{name}.csv")))?;
+        table.row(header)?;
+        Ok(Self { lines: 0, ..table })
+    }
+
+    fn open(path: PathBuf) -> Result<Self> {
+        let draft = path.with_extension("draft");
         let file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft);
         let file = BufWriter::new(file.with_context(|| unwritable(&draft))?);
-        let mut table = Self { path, draft, file, lines: 0 };
-        table.row(header).map(|()| table)
+        Ok(Self { path, draft, file, lines: 0 })
     }
 
     fn row(&mut self, row: fmt::Arguments<'_>) -> Result<()> {
@@ -296,15 +344,10 @@ impl Table {
         self.file.flush().and_then(|()| self.file.get_ref().sync_data())
     }
 
-    /// Makes room for another attempt, which reports a draft that is still there.
-    pub fn discard(self) {
-        _ = std::fs::remove_file(&self.draft);
-    }
-
     /// Gives the number of rows below the header.
     pub fn finish(mut self) -> Result<u64> {
         let named = self.sync().and_then(|()| std::fs::rename(&self.draft, &self.path));
-        named.with_context(|| unwritable(&self.path)).map(|()| self.lines - 1)
+        named.with_context(|| unwritable(&self.path)).map(|()| self.lines)
     }
 }
 

@@ -49,7 +49,11 @@ fn lead(
         number += 1;
         match event?.fact {
             Fact::Term(begun, ..) => term = begun,
-            Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => {}
+            Fact::Freeze(..)
+            | Fact::Kept(..)
+            | Fact::Run(_)
+            | Fact::Opened(..)
+            | Fact::Closed(_) => {}
             Fact::Transfer { transfer, step, .. } => {
                 for (id, change) in step.changes(&transfer).flat_map(Change::signed) {
                     are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);

@@ -10,14 +10,12 @@
 //!
 //! A checkpoint is a consistent cut: no shard has applied a receipt that its source has not yet
 //! written. So books restored from it are a state that the cluster could have been in, had every
-//! replica stopped at once, and the escrow in flight resolves as it does after any restart.
+//! replica stopped at once. How its escrow ended is not in it, so that waits for a recovery.
 
 // A new kind of transfer, step or op must be considered wherever money is.
 #![warn(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 
 mod chain;
-mod ends;
-mod escrow;
 mod export;
 mod file;
 mod folder;

@@ -48,9 +48,6 @@ pub struct Manifest {
     pub flaw: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<Base>,
-    /// The IDs of the payments in its escrow that a restore may end differently than its cluster.
-    #[serde(skip)]
-    pub in_doubt: Vec<String>,
 }
 
 /// One shard's part of a backup.
@@ -78,9 +75,6 @@ struct Envelope<T> {
     /// `288e0d4b` reads the file. Each is checked by its own ID, which the next in the chain names.
     #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
     passed_over: Vec<T>,
-    /// [`Manifest::in_doubt`], which is outside the ID for the same reason.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    in_doubt: Vec<String>,
 }
 
 impl Manifest {
@@ -101,7 +95,7 @@ impl Manifest {
             format!("{} is not a finished backup: cannot read its {NAME}", dir.display())
         })?;
         let damaged = || format!("{} is damaged; use another copy", path.display());
-        let Envelope { format, id, backup, passed_over, in_doubt } =
+        let Envelope { format, id, backup, passed_over } =
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
             (OLDEST_FORMAT..=FORMAT).contains(&format),
@@ -111,7 +105,6 @@ impl Manifest {
         let manifest = serde_json::from_value(backup).ok();
         let manifest =
             manifest.filter(|manifest: &Self| manifest.id() == id).with_context(damaged)?;
-        let manifest = Self { in_doubt, ..manifest };
         Ok((manifest, serde_json::from_value(passed_over.into()).with_context(damaged)?))
     }
 
@@ -121,7 +114,6 @@ impl Manifest {
             id: self.id(),
             backup: self,
             passed_over,
-            in_doubt: self.in_doubt.clone(),
         })?;
         let (draft, path) = (dir.join(DRAFT), dir.join(NAME));
         let write = || {

@@ -12,7 +12,7 @@ use tollgate_wire::{Refusal, Reply, Request, durable};
 
 use crate::{
     Backup,
-    export::{Forward, Table, bring_forward, create_history, write_event},
+    export::{Forward, History, bring_forward},
     file::unwritable,
     reminder::Reminder,
     take::{after, fetch_page},
@@ -58,7 +58,7 @@ async fn try_export(client: &Client, period: Period, dir: &Path) -> Result<Expor
     let apart = client.apart()?;
     let remind = |(shard, span): (_, &Span)| Reminder::of_events(&apart, shard, after(span.after));
     let reminders = Vec::from_iter((0..).zip(&spans).map(remind));
-    let mut table = create_history(dir)?;
+    let mut table = History::create(dir)?;
     for ((shard, span), _reminder) in (0..).zip(&spans).zip(reminders) {
         let exported = export_span(client, &mut table, shard, span, period.from_ms.is_none()).await;
         if let Err(error) = exported.with_context(failed(shard)) {
@@ -71,7 +71,7 @@ async fn try_export(client: &Client, period: Period, dir: &Path) -> Result<Expor
 
 async fn export_span(
     client: &Client,
-    table: &mut Table,
+    table: &mut History,
     shard: ShardId,
     span: &Span,
     is_from_start: bool,
@@ -93,7 +93,7 @@ async fn export_span(
         each_event(client, shard, (span.after, latest), undo).await?;
         balances.write(table, span.after)?;
     }
-    let write = |number, event: &_| write_event(table, (shard, client.shard_map()), number, event);
+    let write = |number, event: &_| table.add((shard, client.shard_map()), number, event);
     each_event(client, shard, (span.after, span.through), write).await
 }
 
@@ -122,7 +122,7 @@ impl Backup {
             anyhow::Ok((books.horizon().forgotten(), self.span(&books, period)?))
         };
         let (starts, spans): (Vec<_>, Vec<_>) = (0..shards).map(find).collect::<Result<_>>()?;
-        let mut table = create_history(dir)?;
+        let mut table = History::create(dir)?;
         for ((shard, start), span) in (0..).zip(starts).zip(&spans) {
             if period.from_ms.is_none() && start > 0 {
                 bring_forward(&mut table, &self.books(shard)?, self.events(shard)?)?;
@@ -130,7 +130,7 @@ impl Backup {
             for (number, event) in (start + 1..=span.through).zip(self.events(shard)?) {
                 let event = event?;
                 if number > span.after {
-                    write_event(&mut table, (shard, self.shard_map()), number, &event)?;
+                    table.add((shard, self.shard_map()), number, &event)?;
                 }
             }
         }
@@ -159,7 +159,7 @@ impl Backup {
     }
 }
 
-fn finish(table: Table, spans: &[Span], dir: &Path) -> Result<ExportedPeriod> {
+fn finish(table: History, spans: &[Span], dir: &Path) -> Result<ExportedPeriod> {
     let rows = table.finish()?;
     durable::sync_folder(dir).with_context(|| unwritable(dir))?;
     Ok(ExportedPeriod { rows, is_complete: spans.iter().all(|span| span.is_complete) })

@@ -17,12 +17,14 @@ use crate::{Backup, flaw};
 /// Follows the backup's ID in the cluster file if its tokens stay valid. That choice is in the
 /// file because every replica must begin with the same books.
 const WITH_TOKENS: &str = "+tokens";
+/// Follows it if its escrow waits for a recovery. `f6c168bc` would found other books, and refuses such a file.
+const WITH_WAITING: &str = "+waits";
 
 impl Backup {
     /// The [`Cluster::restored_from`] of a cluster that begins with this backup. A backup cannot
     /// know which of its tokens were revoked later, so all are revoked unless they are kept.
     pub fn origin(&self, keep_tokens: bool) -> String {
-        self.manifest.id() + if keep_tokens { WITH_TOKENS } else { "" }
+        self.manifest.id() + WITH_WAITING + if keep_tokens { WITH_TOKENS } else { "" }
     }
 
     /// The [`Cluster::first_version`] of a cluster that begins with this backup. It is the backup's own
@@ -37,7 +39,7 @@ impl Backup {
         let id = self.manifest.id();
         match &cluster.restored_from {
             Some(wanted) => ensure!(
-                wanted.trim_end_matches(WITH_TOKENS) == id,
+                wanted.trim_end_matches(WITH_TOKENS).trim_end_matches(WITH_WAITING) == id,
                 "the cluster file was made for backup {wanted}, and this is backup {id}"
             ),
             None => bail!("a backup needs a new cluster file: run `tollgate init --restore`"),
@@ -65,14 +67,16 @@ impl Backup {
     /// Formats `dir` as the data folder of one server of `cluster`.
     pub fn restore(&self, cluster: &Cluster, server: &ServerId, dir: &Path) -> Result<()> {
         self.check_target(cluster)?;
+        let has = |word| cluster.restored_from.as_ref().is_some_and(|it| it.contains(word));
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
             books.forget_terms();
             books.forget_file_settings();
-            if cluster.is_restored_under_version_18() {
-                books.begin_recovery();
+            books.begin_recovery();
+            if has(WITH_WAITING) {
+                books.await_outcomes();
             }
-            if cluster.restored_from != Some(self.origin(true)) {
+            if !has(WITH_TOKENS) {
                 books.revoke_tokens();
             }
             anyhow::Ok((books, self.events(node.shard)?))

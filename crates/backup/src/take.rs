@@ -21,7 +21,6 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Base, Manifest, ShardManifest,
     chain::WITHOUT_BASE,
-    escrow::{self, Doubts},
     file::{Part, Writer},
     flaw, folder, history,
     reminder::{Bookmark, Reminder, announce_backup},
@@ -32,9 +31,6 @@ const SHARDS_AT_ONCE_MAX: usize = 32;
 
 /// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
-/// After so many, one is kept even if its [escrow] will end differently, which takes a version below 18.
-/// That is better than no backup, and its manifest names those payments.
-const ALIGNING_TRIES_MAX: usize = 3;
 
 /// The least time that one piece is given. A piece that fails wastes all the work before it, so a
 /// backup waits out a slow disk or an outage that its client's other requests would not.
@@ -63,7 +59,7 @@ impl Backup {
         let (mut lock, mut bookmarks) = (None, Vec::new());
         let fetched = fetch(client, dir, (&mut lock, &mut bookmarks), &starts).await;
         Bookmark::remove_all(&mut bookmarks).await;
-        let (checkpoint, shards, ends, Doubts { unended, misfits }) = fetched?;
+        let (checkpoint, shards, ends) = fetched?;
         let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
         let describe = |base: &Self| {
             anyhow::Ok(Base {
@@ -79,7 +75,6 @@ impl Backup {
             version: checkpoint.cuts.iter().map(|cut| cut.version).max(),
             shards,
             flaw: None,
-            in_doubt: misfits.iter().chain(&unended).map(ToString::to_string).collect(),
             base: base.as_ref().map(describe).transpose()?,
         };
         let mut backup = Self::new(dir, manifest)?;
@@ -94,13 +89,13 @@ impl Backup {
     }
 }
 
-/// Gives the checkpoint that it got, for each shard what it wrote and where its events end, and the doubts about its escrow.
+/// Gives the checkpoint that it got, and for each shard what it wrote and where its events end.
 async fn fetch(
     client: &Client,
     dir: &Path,
     (lock, bookmarks): (&mut Option<File>, &mut Vec<Bookmark>),
     starts: &[Cursor],
-) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>, Doubts)> {
+) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let apart = client.apart()?;
     for tried in 0..TRIES_MAX {
@@ -138,24 +133,19 @@ async fn fetch(
                 .during(fetch_books(patient, dir, shard, cut))
         });
         let Some(books) = books.await? else { continue };
-        let describe = |(cut, books_hash): (&Cut, _)| {
-            let (digest, events, term) =
-                (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
-            ShardManifest { digest, events, term, books_hash, events_hash: String::new() }
-        };
-        let mut shards = Vec::from_iter(checkpoint.cuts.iter().zip(books).map(describe));
-        let doubts = escrow::align(patient, dir, &checkpoint.cuts, &mut shards).await?;
-        if !doubts.misfits.is_empty() && tried + 1 < ALIGNING_TRIES_MAX {
-            continue;
-        }
         let events = each_shard(&checkpoint, |shard, cut| {
             let (start, end) = (starts[usize::from(shard)], ends[usize::from(shard)].1);
             let bookmark = &bookmarks[usize::from(shard)];
             fetch_events(patient, dir, shard, cut, (start, end), bookmark)
         });
         let Some(events) = events.await? else { continue };
-        shards.iter_mut().zip(events).for_each(|(listed, hash)| listed.events_hash = hash);
-        return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect(), doubts));
+        let describe = |((cut, books_hash), events_hash): ((&Cut, _), _)| {
+            let (digest, events, term) =
+                (cut.digest.hash, cut.last_event - cut.forgotten, cut.term);
+            ShardManifest { digest, events, term, books_hash, events_hash }
+        };
+        let shards = checkpoint.cuts.iter().zip(books).zip(events).map(describe).collect();
+        return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
     }
     bail!(
         "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"

@@ -49,7 +49,6 @@ async fn backup() -> TempDir {
         at_ms: 9,
         shards: vec![],
         flaw: None,
-        in_doubt: Vec::new(),
         base: None,
         version: None,
     };

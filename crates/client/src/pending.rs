@@ -34,7 +34,11 @@ impl PendingTracker {
                 FeedItem::NoticesLost => self.withdraw_all(&mut items),
                 FeedItem::Event(_, event) => match &event.fact {
                     Fact::Term(..) => self.withdraw_all(&mut items),
-                    Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => {}
+                    Fact::Freeze(..)
+                    | Fact::Kept(..)
+                    | Fact::Run(_)
+                    | Fact::Opened(..)
+                    | Fact::Closed(_) => {}
                     Fact::Transfer { transfer, step, .. } => {
                         if ends_pending(step) {
                             self.shown.swap_remove(transfer);

@@ -15,7 +15,7 @@ mod status;
 mod transfer;
 mod wallet;
 
-pub use event::{Event, EventType, Freeze, History, NewTerm, Place};
+pub use event::{Committed, Event, EventType, Freeze, History, Lifecycle, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};
 pub use hold::{Hold, HoldRequest, HoldStatus};

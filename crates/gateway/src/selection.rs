@@ -9,7 +9,7 @@ use tollgate_ledger::{ShardId, ShardMap, WalletId};
 use tollgate_wire::Cursor;
 
 use crate::{
-    api::{Code, Event, EventType, Problem},
+    api::{Code, Committed, Event, EventType, Problem},
     cursor::{NOWHERE, START, StreamCursor},
     feed::{self, Feeds, Follower, Start},
 };
@@ -53,6 +53,14 @@ impl Types {
     /// Whether every event of this type passes.
     pub fn includes(&self, name: EventType) -> bool {
         self.0.as_ref().is_none_or(|list| list.contains(&Wanted::Named(name)))
+    }
+
+    /// Whether this committed event passes. A new term always does.
+    pub fn admits(&self, committed: &Committed) -> bool {
+        if let Committed::Event(event) = committed {
+            return self.matches(event);
+        }
+        committed.r#type().is_none_or(|name| self.includes(name))
     }
 
     /// Whether this event passes.

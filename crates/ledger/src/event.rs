@@ -9,14 +9,17 @@
 //! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
 use crate::{
-    Cap, Mark, Nonce, Reason, Release, Tally, Term, TermStart, TokenId, Transfer, TransferId,
-    WalletId,
+    Asset, Cap, Mark, Nonce, Reason, Release, Tally, Term, TermStart, TokenId, Transfer,
+    TransferId, WalletId,
 };
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
 pub(crate) const SHARED: u64 = 1 << 63;
 /// A prime, so that the wallets of one shard use them all.
 const SHARED_CHAINS: u64 = 1_021;
+
+/// The most wallets in one [`Fact::Opened`], which is then no larger than the event of a transfer can be.
+pub(crate) const OPENED_MAX: usize = 32;
 
 /// The chain that has a wallet's events until it is opened.
 pub(crate) fn shared_chain(wallet: WalletId) -> u16 {
@@ -60,6 +63,10 @@ pub enum Fact {
     Kept(TransferId, bool),
     /// Part of the record of a run. It is in no wallet's history.
     Run(Box<crate::RunFact>),
+    /// These wallets were opened. Like a closing, it is in the feed from version 19, and in no wallet's history.
+    Opened(Vec<WalletId>, Asset),
+    /// A wallet was closed.
+    Closed(WalletId),
 }
 
 /// A step in a transfer's life.
@@ -89,7 +96,7 @@ pub enum Step {
 }
 
 impl Fact {
-    /// Whether a client's request to this shard causes it. The shards do all else by themselves.
+    /// Whether it names the token of the request that caused it. The shards take most other steps by themselves.
     #[inline]
     pub(crate) fn is_requested(&self) -> bool {
         match self {
@@ -103,7 +110,7 @@ impl Fact {
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
             Self::Freeze(..) | Self::Run(_) => true,
-            Self::Term(..) | Self::Kept(..) => false,
+            Self::Term(..) | Self::Kept(..) | Self::Opened(..) | Self::Closed(_) => false,
         }
     }
 }

@@ -33,6 +33,7 @@ mod names;
 mod op;
 mod period;
 mod posting;
+mod recovered;
 mod refund;
 mod restraints;
 pub mod rules;
@@ -71,6 +72,7 @@ pub use names::{Attempt, BadName, EPOCH_SHIFT, Key, Nonce, ShardId, Term, Transf
 pub use op::{Acceptance, Batch, Commit, FileSettings, Op, Stretch};
 pub use period::{Period, Span, SpanSearch};
 pub use posting::{Account, Change, Destination, Posting};
+pub use recovered::{Fit, Recovered};
 pub use refund::Tally;
 pub use restraints::{Expiry, Restraint};
 pub use run::{RUN_PAGE_ROWS, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot};

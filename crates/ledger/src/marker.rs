@@ -56,7 +56,12 @@ impl Event {
     fn wallets(&self) -> impl Iterator<Item = WalletId> {
         let wallets = match &self.fact {
             Fact::Transfer { transfer, step, .. } => step.histories(transfer),
-            Fact::Term(..) | Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => [None; 2],
+            Fact::Term(..)
+            | Fact::Freeze(..)
+            | Fact::Kept(..)
+            | Fact::Run(_)
+            | Fact::Opened(..)
+            | Fact::Closed(_) => [None; 2],
         };
         wallets.into_iter().flatten()
     }

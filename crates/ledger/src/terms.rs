@@ -68,7 +68,12 @@ impl TermSearch {
     pub fn take(&mut self, event: &Event) {
         self.narrow(match &event.fact {
             Fact::Term(_, _, children) => children,
-            Fact::Transfer { .. } | Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => &[],
+            Fact::Transfer { .. }
+            | Fact::Freeze(..)
+            | Fact::Kept(..)
+            | Fact::Run(_)
+            | Fact::Opened(..)
+            | Fact::Closed(_) => &[],
         });
     }
 

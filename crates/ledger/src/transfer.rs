@@ -288,6 +288,13 @@ pub enum Reason {
 }
 
 impl Reason {
+    /// The reason that has this [name](Self::name).
+    pub fn named(name: &str) -> Option<Self> {
+        // The stored form numbers them without a gap, so this needs no second list.
+        let mut all = (0..).map_while(|number: u8| postcard::from_bytes::<Self>(&[number]).ok());
+        all.find(|it| it.name() == name)
+    }
+
     /// The word that users see.
     pub fn name(self) -> &'static str {
         match self {

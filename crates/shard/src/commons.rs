@@ -10,6 +10,7 @@ use crate::{
     budgets::Budgets,
     proposer::Proposer,
     read_index::{Deferred, ReadIndex},
+    recovery::Recovery,
     speculating,
     speculator::Speculator,
     tokens::Tokens,
@@ -23,6 +24,7 @@ pub(crate) struct Commons {
     pub read_index: ReadIndex,
     pub budgets: Budgets,
     pub tokens: Tokens,
+    pub recovery: Recovery,
 }
 
 impl Commons {

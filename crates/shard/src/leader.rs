@@ -97,6 +97,7 @@ impl Leader {
             read_index: ReadIndex::default(),
             budgets: Budgets::default(),
             tokens: Tokens::new(now, wall_ms),
+            recovery: Default::default(),
         };
         commons.speculation.set_clock(now, wall_ms);
         Self {
@@ -127,6 +128,7 @@ impl Leader {
     pub fn depose(self, cx: &mut Context, successor: Leadership) {
         let callers = (self.transfers.into_callers())
             .chain(self.commons.read_index.into_callers())
+            .chain(self.commons.recovery.into_callers())
             .chain(self.reads.into_callers())
             .chain(self.subscriptions.into_callers())
             .chain(self.admin.into_callers())
@@ -335,6 +337,10 @@ impl Leader {
             Request::OpenAs(wallets, asset) => self.open(cx, caller, wallets, asset)?,
             Request::Set(changes) => {
                 self.admin.set(cx, &mut self.commons, caller, changes)?;
+            }
+            Request::Recover(outcomes) => {
+                self.transfers.check_load(cx, &self.commons)?;
+                self.commons.recover(cx, caller, outcomes)?;
             }
             Request::Upgrade(stage) => self.admin.upgrade(cx, &mut self.commons, caller, stage)?,
             Request::Checkpoint(number) => {
@@ -569,7 +575,8 @@ impl Leader {
             cx.counters.incoming_peak = cx.counters.incoming_peak.max(incoming);
         }
         // The evidence goes first, since the frame's ops may be split among entries.
-        let has_ops = self.commons.proposer.queued().len() > first_op;
+        let has_ops = self.commons.proposer.queued().len() > first_op
+            || self.commons.recovery.is_holding(peer);
         let evidence =
             self.commons.peers.get_mut(peer).evidence(cx.books, (term, committed), has_ops);
         self.commons.proposer.insert(first_op, evidence);
@@ -704,6 +711,7 @@ impl Leader {
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
+            Op::Recover(_) => self.commons.recovered(cx),
             Op::RefuseClose(_) => self.admin.finish_refusal(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
@@ -904,6 +912,7 @@ impl Leader {
                 if reply.is_some() {
                     return Ok(reply);
                 }
+                self.commons.recovery.check_idle()?;
                 self.commons
                     .speculate(cx.now, |it, _| holds::prepare_freeze(cx, it, id, freeze))?;
                 self.holds.freeze(cx.now, &mut self.commons, permit, id, freeze.frozen);
@@ -932,6 +941,7 @@ impl Leader {
         self.wall_ms = wall_ms;
         self.commons.tokens.set_clock(cx.now, wall_ms);
         self.transfers.set_clock(wall_ms);
+        self.commons.release_receipts(cx);
         self.commons.unwind(cx);
         self.commons.speculation.set_clock(cx.now, wall_ms);
         self.commons.speculate(cx.now, |speculation, _| {

@@ -11,6 +11,7 @@
 //! | `admission` | Decides a new transfer, or keeps it waiting in its wallet's line |
 //! | `inflight` | Knows the transfers under way, and answers the clients that wait for each |
 //! | `refunds` | Holds each refund to the payment that it names |
+//! | `recovery` | Proposes the outcomes that a backup lacks, and keeps escrow in doubt waiting |
 //! | `payees` | During a recovery, asks whether a payee has been opened |
 //! | `proposer` | Gathers ops into log entries |
 //! | `peer` | Speaks to one other shard's leader: receipts, offers and reports |
@@ -42,6 +43,7 @@ mod peer;
 mod proposer;
 mod read_index;
 mod reads;
+mod recovery;
 mod refunds;
 mod request;
 mod retention;

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use tollgate_ledger::{Books, Kind, ShardId, Transfer, WalletId};
+use tollgate_ledger::{ShardId, Transfer, WalletId};
 
 use crate::{
     Context,
@@ -30,7 +30,7 @@ struct Question {
 
 impl Payees {
     /// Whether all the payees of a transfer that arrived at `since` have been opened, or else a shard that
-    /// has yet to say. A split or a capture passes if the operator has said that its money may come back.
+    /// has yet to say.
     #[cold]
     pub fn are_opened(
         &mut self,
@@ -39,10 +39,6 @@ impl Payees {
         transfer: &Transfer,
         since: Instant,
     ) -> Result<bool, ShardId> {
-        let cannot_be_left_out = transfer.kind == Kind::Split || transfer.capture().is_some();
-        if cannot_be_left_out && cx.books.overrides().contains_key(Books::RETURN_LEGS) {
-            return Ok(true);
-        }
         let mut verdict = Ok(true);
         for payee in transfer.payees() {
             let Some(peer) = cx.books.remote(payee) else {

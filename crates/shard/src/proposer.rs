@@ -113,6 +113,11 @@ impl Proposer {
         &self.queued
     }
 
+    /// Every op that has yet to be applied, in order.
+    pub fn uncommitted(&self) -> impl Iterator<Item = &Op> {
+        self.entries.iter().flat_map(|(_, batch)| &batch.ops).chain(&self.queued)
+    }
+
     /// Queues ops ahead of all but the first so many.
     pub fn insert(&mut self, place: usize, ops: impl Iterator<Item = Op>) {
         (place..).zip(ops).for_each(|(place, op)| self.queued.insert(place, op));

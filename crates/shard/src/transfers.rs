@@ -57,7 +57,9 @@ impl Transfers {
     ) -> Self {
         let secret = *cx.books.secret().expect("a term begins by making sure of it");
         let mut retention = Retention::new(cx.now, settings, cx.books);
-        commons.proposer.extend(retention.advance([]));
+        if !cx.books.is_recovering() {
+            commons.proposer.extend(retention.advance([]));
+        }
         Self {
             admission: Admission::new(cx.now),
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
@@ -139,7 +141,9 @@ impl Transfers {
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace());
         commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));
-        commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
+        if !cx.books.is_recovering() {
+            commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
+        }
     }
 }
 
@@ -154,7 +158,7 @@ impl Transfers {
     pub fn check_load(&self, cx: &Context, commons: &Commons) -> Result<(), Refusal> {
         let is_overloaded =
             commons.proposer.is_full(cx.now) || self.inflight.is_full() || cx.archive.is_behind();
-        if is_overloaded { Err(Refusal::Overloaded) } else { Ok(()) }
+        if is_overloaded { Err(Refusal::Overloaded) } else { commons.recovery.check_idle() }
     }
 
     /// A transfer with a new ID is admitted. Any other is a resend, which can only ask about the first.
@@ -217,7 +221,8 @@ impl Transfers {
         submission: &mut Submission,
         cutoff: Heard,
     ) -> Result<Decision, Delay> {
-        if let Err(refusal) = commons.tokens.check_token(cx, submission.sender.caller) {
+        let token = commons.tokens.check_token(cx, submission.sender.caller);
+        if let Err(refusal) = token.and_then(|()| commons.recovery.check_idle()) {
             return Ok(Decision::Refused(refusal));
         }
         let Submission { transfer, sender, .. } = &*submission;
@@ -521,6 +526,7 @@ impl Transfers {
                     .get_mut(peer)
                     .channel
                     .take_receipt(books, peer, &receipt, is_awaited)?
+                    && let Some(receipt) = commons.recovery.admit(books, from, receipt)
                 {
                     commons.speculate(now, |it, _| it.credit(now, books, from, receipt));
                 }

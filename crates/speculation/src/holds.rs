@@ -94,7 +94,7 @@ impl Speculation {
 
     /// Proposes the expiry of holds that are due, up to a step's worth.
     pub fn expire_holds(&mut self, now: Instant, books: &Books) {
-        if books.hold_count() == 0 {
+        if books.hold_count() == 0 || books.is_recovering() {
             self.holds.expire_at = None;
         } else if self.holds.expire_at.is_none_or(|due| due <= now) {
             let wait = self.expire_some(self.holds.wall_ms(now), books);

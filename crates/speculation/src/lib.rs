@@ -432,6 +432,7 @@ impl Speculation {
             | Op::Forget(_)
             | Op::Pace(_)
             | Op::RefuseClose(_)
+            | Op::Recover(_)
             | Op::Keep(..)
             | Op::Run(_)
             | Op::RecordedBy(..)

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use serde::Serialize;
 use tollgate_gateway::{
-    api::{Event, EventType, Freeze, NewTerm, Place},
+    api::{Committed, EventType, Place},
     events::Types,
 };
 use tollgate_ledger::{Fact, Nonce, ShardId, TokenNames, WalletId};
@@ -34,24 +34,15 @@ struct Payload<T> {
 }
 
 #[derive(Serialize)]
-#[serde(untagged)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are the large one")]
-enum Data {
-    Event(Event),
-    Term(NewTerm),
-    Freeze(Freeze),
-}
-
-#[derive(Serialize)]
 struct BatchItem<'a> {
     /// The ID that a message of this event alone would have.
     event_id: String,
     #[serde(flatten)]
-    data: &'a Data,
+    data: &'a Committed,
 }
 
 struct Selected {
-    data: Data,
+    data: Committed,
     at_ms: u64,
     /// What tells it from another event with its number, after its shard has lost commits.
     mark: (u64, Nonce),
@@ -93,23 +84,14 @@ impl Composer {
         events.chunks(size).map(|events| self.message(shard, events)).collect()
     }
 
-    fn select(&self, place: Place, fact: Fact) -> Option<Data> {
-        match fact {
+    fn select(&self, place: Place, fact: Fact) -> Option<Committed> {
+        Committed::of(place, fact, self.wallet).filter(|told| match told {
             // A new term reverts payments that may never get a `reverted` of their own.
-            Fact::Term(term, ..) => {
-                let is_wanted = self.types.includes(EventType::Reverted);
-                is_wanted.then_some(Data::Term(NewTerm { term, place }))
-            }
-            Fact::Kept(..) | Fact::Run(_) => None,
-            Fact::Freeze(wallet, frozen, _) => {
-                let freeze = Freeze::new(place, wallet, frozen);
-                self.types.includes(freeze.r#type).then_some(Data::Freeze(freeze))
-            }
-            Fact::Transfer { transfer, step, .. } => {
-                let event = Event::committed(place, transfer, step, self.wallet);
-                self.types.matches(&event).then_some(Data::Event(event))
-            }
-        }
+            Committed::Term(_) => self.types.includes(EventType::Reverted),
+            // Millions of wallets may be opened at once, so a receiver must ask for these.
+            Committed::Lifecycle(it) => self.types.named().any(|name| name == it.r#type),
+            _ => self.types.admits(told),
+        })
     }
 
     fn message(&self, shard: ShardId, events: &[Selected]) -> Message {
@@ -124,11 +106,7 @@ impl Composer {
             );
             serde_json::to_vec(&Payload { r#type: "batch", timestamp, data })
         } else {
-            let r#type = match &last.data {
-                Data::Event(event) => event.r#type.name(),
-                Data::Term(_) => "term",
-                Data::Freeze(freeze) => freeze.r#type.name(),
-            };
+            let r#type = last.data.name();
             serde_json::to_vec(&Payload { r#type, timestamp, data: &last.data })
         };
         let id = self.id(shard, events);
@@ -157,6 +135,8 @@ fn hash_of(fact: &Fact) -> Nonce {
         Fact::Term(term, nonce, _) => format!("{term} {nonce}"),
         Fact::Kept(id, _) => id.to_string(),
         Fact::Run(fact) => fact.run.to_string(),
+        Fact::Opened(wallets, _) => format!("{wallets:?}"),
+        Fact::Closed(wallet) => wallet.to_string(),
         Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
         Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
     };

@@ -15,6 +15,7 @@ mod hint;
 mod needs;
 mod outage;
 mod reach;
+mod recovery;
 mod reply;
 mod request;
 mod reverts;
@@ -41,6 +42,7 @@ pub use hint::Hint;
 pub use needs::{Budget, Gate, Needs};
 pub use outage::{Outage, Presence};
 pub use reach::{Reach, limits_flaw};
+pub use recovery::{RECOVERY_WORK_MAX, Recovery};
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
     RETRY_AFTER, Refusal, Reply, Response,

@@ -142,6 +142,7 @@ impl Request {
             Self::Checkpoint(_) => {
                 Needs::new(Some(Scope::Admin), Reach::ReadAll, Confirmed(Budget::Audit))
             }
+            Self::Recover(_) => Needs { version: tollgate_ledger::VERSION_19, ..admin(Log) },
             Self::Pages { .. } => admin(Confirmed(Budget::Audit)),
             Self::Keep { .. } => admin(Confirmed(Budget::Small(0))),
             Self::Grants | Self::TokenLimits | Self::AdminActs => admin(ReadIndex(Budget::Audit)),

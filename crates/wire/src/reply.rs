@@ -72,6 +72,8 @@ pub enum Reply {
     RunRecord(Option<tollgate_ledger::RunRecord>),
     /// In the order asked: the name of another run that has had such a row, if there is one.
     Repeats(Vec<Option<tollgate_ledger::Key>>),
+    /// How far a `Recover` has got.
+    Recovery(Box<crate::Recovery>),
 }
 
 /// How far a transfer has got.

@@ -146,9 +146,7 @@ impl Settings {
 
     /// Says why the setting called `name` cannot be overridden, if it cannot.
     pub fn check_changeable(name: &str) -> Result<(), String> {
-        if Self::CHANGEABLE.contains(&name)
-            || [Books::RECOVERING, Books::RETURN_LEGS].contains(&name)
-        {
+        if Self::CHANGEABLE.contains(&name) || name == Books::RECOVERING {
             return Ok(());
         }
         if let Some(code) = Self::weighted_asset(name) {
@@ -174,11 +172,6 @@ impl Settings {
         Self::check_changeable(name)?;
         if name == Books::RECOVERING {
             return Err(format!("only a restore sets that, and `set --reset {name}` ends it"));
-        }
-        if name == Books::RETURN_LEGS {
-            return (value == 1)
-                .then(|| self.clone())
-                .ok_or(format!("write {name}=1, or --reset {name}"));
         }
         let changed = self.with(&format!("{name}={value}"));
         let changed = changed.map_err(|_| format!("{value} is too large for {name}"))?;

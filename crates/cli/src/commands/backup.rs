@@ -11,7 +11,7 @@ use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
-    output::{Format, GREEN, RED, counted, equation, note, time, warn},
+    output::{Format, GREEN, RED, counted, equation, note, time},
 };
 
 #[derive(clap::Args)]
@@ -44,7 +44,6 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
     } else if let Some(flaw) = &manifest.flaw {
         note(format_args!("In this backup {flaw}, so only --unbalanced restores it."));
     }
-    warn_of_doubts(&backup);
     let is_balanced = torn.is_none() && totals.is_balanced() && manifest.flaw.is_none();
     let (id, events) = (manifest.id(), manifest.shards.iter().map(|it| it.events).sum::<u64>());
     let verdict = match is_balanced {
@@ -77,20 +76,8 @@ pub async fn run(Args { dir, base, verify, format, remote }: Args) -> Result<Exi
         "final": Sum::from(totals.balances),
         "escrow": Sum::from(totals.escrow),
         "assets": AssetSums::all(&totals, None),
-        "in_doubt": manifest.in_doubt,
         "balanced": is_balanced,
     });
     format.report(&report, text);
     Ok(Exit::unless(is_balanced))
-}
-
-pub fn warn_of_doubts(backup: &Backup) {
-    let in_doubt = &backup.manifest().in_doubt;
-    if let Some(first) = in_doubt.first() {
-        warn(format!(
-            "this backup lacks the end of {} in its escrow, such as {first}; manifest.json lists them as \
-             `in_doubt`. A restore can end one differently if its payee was opened or closed since the checkpoint",
-            counted(in_doubt.len() as u64, "payment")
-        ));
-    }
 }

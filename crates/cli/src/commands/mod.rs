@@ -18,6 +18,7 @@ mod lost;
 mod payroll;
 mod place;
 mod ready;
+mod recover;
 mod relocate;
 mod restore;
 mod server;
@@ -102,6 +103,8 @@ pub enum Command {
     Backup(backup::Args),
     /// Found a new cluster's replicas on a backup
     Restore(restore::Args),
+    /// Bring back the outcomes that a restored backup lacks, from saved events
+    Recover(recover::Args),
     /// Write balances, history and escrow at one checkpoint as CSV
     Export(export::Args),
     /// Add machines, and spread the replicas and leaders over all of them
@@ -185,6 +188,7 @@ impl Command {
             Self::Token(args) => light(token::run(args)),
             Self::Backup(args) => light(backup::run(args)),
             Self::Restore(args) => restore::run(args),
+            Self::Recover(args) => light(recover::run(args)),
             Self::Export(args) => light(export::run(args)),
             Self::Expand(args) => light(relocate::expand(args)),
             Self::Shrink(args) => light(relocate::shrink(args)),

@@ -8,10 +8,7 @@ use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluste
 use tollgate_storage::in_parallel;
 use tollgate_wire::{Cluster, durable};
 
-use super::{
-    backup::warn_of_doubts,
-    dev::{paced, processes},
-};
+use super::dev::{paced, processes};
 use crate::{
     exit::Exit,
     output::{counted, note, println, warn},
@@ -61,7 +58,6 @@ pub fn run(args: Args) -> Result<Exit> {
         Some(flaw) => return Ok(refuse(&flaw)),
         None => {}
     }
-    warn_of_doubts(&backup);
     let (dir, file) = (args.dir.display(), args.cluster.display());
     let folder = Folder::new(&args.dir);
     let (cluster, machine, layout, next) = match args.machine {
@@ -80,6 +76,10 @@ pub fn run(args: Args) -> Result<Exit> {
     let replicas = restore(&backup, &cluster, &machine, layout, &folder, args.unbalanced)?;
     let (replicas, checkpoint) = (counted(replicas, "replica"), backup.manifest().checkpoint);
     println!("Restored {replicas} at checkpoint {checkpoint}. Next:\n\n  tollgate {next}");
+    note(
+        "Once it runs, bring back what the backup lacks with `tollgate recover`, and then run \
+         `tollgate set --reset recovering`. Until then the backup's escrow waits.",
+    );
     Ok(Exit::Done)
 }
 

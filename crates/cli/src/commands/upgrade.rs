@@ -90,6 +90,17 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
     Ok(Exit::unless(report.state == State::Finalized || !must_be_done))
 }
 
+/// Finalizes the upgrade for a command that needs the newest version.
+pub async fn require_newest(client: &Client, options: &Options) -> Result<()> {
+    let report = finalize(client, options, false).await?;
+    anyhow::ensure!(
+        report.state == State::Finalized,
+        "cannot finalize the upgrade: {}",
+        describe(&report)
+    );
+    Ok(())
+}
+
 /// Gives the last report, which is of a finalized cluster or has obstacles.
 async fn finalize(client: &Client, options: &Options, cut_off_clients: bool) -> Result<Report> {
     let mut ordered_at = Instant::now();

@@ -5,10 +5,10 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 use tollgate_client::{Client, PendingTracker};
 use tollgate_gateway::{
-    api::{self, Place},
+    api::{self, Committed, Place, Positive},
     events::{Selection, Types, present},
 };
-use tollgate_ledger::{Fact, ShardId, TokenNames, WalletId};
+use tollgate_ledger::{ShardId, TokenNames, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Cursor, FeedItem, Refusal};
 
@@ -109,22 +109,21 @@ fn line(
         }
         FeedItem::NoticesLost => return None,
     };
-    let place = Place::new(shard, number, &event, names);
-    match event.fact {
-        Fact::Transfer { transfer, step, .. } => {
-            if_wanted(api::Event::committed(place, transfer, step, wallet))
-        }
-        Fact::Freeze(wallet, frozen, _) => {
-            let (time, freeze) = (time(Some(event.at_ms)), api::Freeze::new(place, wallet, frozen));
-            let text = format_args!("{time}  {:9}  wallet {wallet}", freeze.r#type.name());
-            types.includes(freeze.r#type).then(|| format.line(&freeze, text))
-        }
-        Fact::Kept(..) | Fact::Run(_) => None,
-        Fact::Term(term, ..) => {
-            let time = time(Some(event.at_ms));
+    let time = time(Some(event.at_ms));
+    let told = Committed::of(Place::new(shard, number, &event, names), event.fact, wallet)?;
+    let about = |wallets: &[Positive]| {
+        let wallets = Vec::from_iter(wallets.iter().map(|it| it.0.to_string()));
+        format!("{time}  {:9}  wallet {}", told.name(), wallets.join(", "))
+    };
+    let text = match &told {
+        _ if !types.admits(&told) => return None,
+        Committed::Event(event) => return Some(format.event(event)),
+        Committed::Freeze(freeze) => about(&[freeze.wallet]),
+        Committed::Lifecycle(change) => about(&change.wallets),
+        Committed::Term(api::NewTerm { term, .. }) => {
             let text = "what it had not committed by now is reverted";
-            let text = format!("{time}  term {term:<4}  shard {shard} has a new leader; {text}");
-            Some(format.line(&api::NewTerm { term, place }, text))
+            format!("{time}  term {term:<4}  shard {shard} has a new leader; {text}")
         }
-    }
+    };
+    Some(format.line(&told, text))
 }

@@ -6,7 +6,9 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Fact, ShardId, Step, TokenNames, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Asset, Fact, Kind, ShardId, Step, TokenNames, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::{Notice, Statement};
 use utoipa::ToSchema;
 
@@ -44,6 +46,10 @@ pub enum EventType {
     Frozen,
     /// The same for a wallet that was unfrozen.
     Unfrozen,
+    /// Wallets were opened. This is the type of a `Lifecycle`, and of no `Event`.
+    Opened,
+    /// A wallet was closed. This too is the type of a `Lifecycle`.
+    Closed,
 }
 
 impl EventType {
@@ -64,6 +70,8 @@ impl EventType {
             Self::Counted => "counted",
             Self::Frozen => "frozen",
             Self::Unfrozen => "unfrozen",
+            Self::Opened => "opened",
+            Self::Closed => "closed",
         }
     }
 
@@ -81,7 +89,9 @@ impl EventType {
             | Self::Released
             | Self::Counted
             | Self::Frozen
-            | Self::Unfrozen => None,
+            | Self::Unfrozen
+            | Self::Opened
+            | Self::Closed => None,
         }
     }
 }
@@ -112,6 +122,9 @@ pub struct Event {
     /// For `held`: when the hold expires, in Unix time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at_ms: Option<u64>,
+    /// For a hold: the lifetime that was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_in_ms: Option<u64>,
     /// For `released`: the part of `amount` that was not captured.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub released: Option<Sum>,
@@ -232,6 +245,11 @@ impl Event {
     fn new(r#type: EventType, shard: ShardId, transfer: Transfer) -> Self {
         Self {
             r#type,
+            expires_in_ms: if let Kind::Hold { expires_in_ms } = transfer.kind {
+                Some(expires_in_ms)
+            } else {
+                None
+            },
             transfer: transfer.into(),
             status: r#type.status(),
             reason: None,
@@ -279,6 +297,68 @@ impl Freeze {
     pub fn new(place: Place, wallet: WalletId, frozen: bool) -> Self {
         let r#type = if frozen { EventType::Frozen } else { EventType::Unfrozen };
         Self { r#type, wallet: wallet.into(), place }
+    }
+}
+
+/// Up to 32 wallets were opened, or one was closed. Only a stream that is not tied to a wallet has this.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Lifecycle {
+    /// `opened` or `closed`.
+    pub r#type: EventType,
+    pub wallets: Vec<Positive>,
+    /// For `opened`: their asset, unless that is the default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
+    pub asset: Option<Text<Asset>>,
+    /// Where and when.
+    #[serde(flatten)]
+    pub place: Place,
+}
+
+/// A committed event, as streams, webhooks and exports tell it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are the large one")]
+pub enum Committed {
+    Event(Event),
+    Term(NewTerm),
+    Freeze(Freeze),
+    Lifecycle(Lifecycle),
+}
+
+impl Committed {
+    /// A fact as `reader` sees it, unless it is of no interest to anybody.
+    pub fn of(place: Place, fact: Fact, reader: Option<WalletId>) -> Option<Self> {
+        let lifecycle = |r#type, place, wallets: &[WalletId], asset: Asset| {
+            let (wallets, asset) =
+                (wallets.iter().map(|&it| it.into()).collect(), asset.named().map(Text));
+            Self::Lifecycle(Lifecycle { r#type, wallets, asset, place })
+        };
+        Some(match fact {
+            Fact::Transfer { transfer, step, .. } => {
+                Self::Event(Event::committed(place, transfer, step, reader))
+            }
+            Fact::Term(term, ..) => Self::Term(NewTerm { term, place }),
+            Fact::Freeze(wallet, frozen, _) => Self::Freeze(Freeze::new(place, wallet, frozen)),
+            Fact::Opened(wallets, asset) => lifecycle(EventType::Opened, place, &wallets, asset),
+            Fact::Closed(wallet) => lifecycle(EventType::Closed, place, &[wallet], Asset::DEFAULT),
+            Fact::Kept(..) | Fact::Run(_) => return None,
+        })
+    }
+
+    /// Its type, unless it begins a term.
+    pub fn r#type(&self) -> Option<EventType> {
+        match self {
+            Self::Event(Event { r#type, .. })
+            | Self::Freeze(Freeze { r#type, .. })
+            | Self::Lifecycle(Lifecycle { r#type, .. }) => Some(*r#type),
+            Self::Term(_) => None,
+        }
+    }
+
+    /// The word that users see.
+    pub fn name(&self) -> &'static str {
+        self.r#type().map_or("term", EventType::name)
     }
 }
 

@@ -19,13 +19,13 @@ use futures::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
-use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
+use tollgate_ledger::{Scope, ShardId, WalletId};
 use tollgate_wire::FeedItem;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Event, Freeze, NewTerm, Place, Positive, Problem},
+    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Place, Positive, Problem},
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
@@ -66,8 +66,20 @@ enum Data {
     Event(Event),
     Term(NewTerm),
     Freeze(Freeze),
+    Lifecycle(Lifecycle),
     Marker(Marker),
     Error(Problem),
+}
+
+impl From<Committed> for Data {
+    fn from(committed: Committed) -> Self {
+        match committed {
+            Committed::Event(it) => Self::Event(it),
+            Committed::Term(it) => Self::Term(it),
+            Committed::Freeze(it) => Self::Freeze(it),
+            Committed::Lifecycle(it) => Self::Lifecycle(it),
+        }
+    }
 }
 
 /// News of the stream itself.
@@ -84,7 +96,7 @@ enum Marker {
 /// Follow events
 ///
 /// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`,
-/// that of `term` a `NewTerm`, and that of `frozen` or `unfrozen` a `Freeze`.
+/// that of `term` a `NewTerm`, that of `frozen` or `unfrozen` a `Freeze`, and that of `opened` or `closed` a `Lifecycle`.
 /// `cursor` comes first and then at least every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.
@@ -182,21 +194,10 @@ impl Reader {
                 next.pass(number, &event);
                 self.cursor.advance(shard, next);
                 let place = Place::new(shard, number, &event, &names);
-                match event.fact {
-                    Fact::Kept(..) | Fact::Run(_) => return None,
-                    Fact::Term(term, ..) => {
-                        return Some(self.message("term", Data::Term(NewTerm { term, place })));
-                    }
-                    Fact::Freeze(wallet, frozen, _) => {
-                        let freeze = Freeze::new(place, wallet, frozen);
-                        let wanted = self.types.includes(freeze.r#type);
-                        return wanted
-                            .then(|| self.message(freeze.r#type.name(), Data::Freeze(freeze)));
-                    }
-                    Fact::Transfer { transfer, step, .. } => {
-                        Event::committed(place, transfer, step, self.wallet)
-                    }
-                }
+                let told = Committed::of(place, event.fact, self.wallet);
+                return told
+                    .filter(|it| self.types.admits(it))
+                    .map(|it| self.message(it.name(), it.into()));
             }
             // The follower has withdrawn whatever they might have.
             FeedUpdate::Item(FeedItem::NoticesLost, _) => return None,

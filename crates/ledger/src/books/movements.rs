@@ -137,7 +137,12 @@ impl Books {
 
     /// Takes the money of one part, which has left its source, as far as this shard can.
     #[inline(always)]
-    fn deliver(&mut self, part: &Transfer, attempt: Option<Attempt>, at_ms: u64) -> Step {
+    pub(super) fn deliver(
+        &mut self,
+        part: &Transfer,
+        attempt: Option<Attempt>,
+        at_ms: u64,
+    ) -> Step {
         match self.destination(part.carried()) {
             // Only a leg that comes back can fail here.
             Destination::Local(id) => self
@@ -241,7 +246,12 @@ impl Books {
     }
 
     #[inline(always)]
-    fn withdraw(&mut self, source: Account, amount: Amount, asset: Asset) -> Result<(), Breach> {
+    pub(super) fn withdraw(
+        &mut self,
+        source: Account,
+        amount: Amount,
+        asset: Asset,
+    ) -> Result<(), Breach> {
         match source {
             Account::Wallet(id) => {
                 let wallet = self.wallet_of(id, asset)?;
@@ -254,7 +264,12 @@ impl Books {
     }
 
     #[inline(always)]
-    fn deposit(&mut self, id: WalletId, amount: Amount, asset: Asset) -> Result<(), Breach> {
+    pub(super) fn deposit(
+        &mut self,
+        id: WalletId,
+        amount: Amount,
+        asset: Asset,
+    ) -> Result<(), Breach> {
         let wallet = self.wallet_of(id, asset)?;
         *wallet =
             wallet.with_balance(wallet.checked_balance().checked_add(amount).ok_or(OVERFLOW)?);

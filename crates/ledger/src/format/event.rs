@@ -3,8 +3,8 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    Cap, Event, Fact, Reason, Release, Step, Tally, TermStart, TokenId, Transfer, TransferId,
-    WalletId,
+    Asset, Cap, Event, Fact, Reason, Release, Step, Tally, TermStart, TokenId, Transfer,
+    TransferId, WalletId,
 };
 
 stored_as! {
@@ -36,6 +36,8 @@ enum StoredFact<T, S, C, Inner> {
     By(TokenId, Inner),
     Kept(TransferId, bool),
     Run(Box<crate::RunFact>),
+    Opened(Vec<WalletId>, Asset),
+    Closed(WalletId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +79,8 @@ impl Fact {
             Self::Freeze(wallet, frozen, earlier) => StoredFact::Freeze(wallet, frozen, earlier),
             Self::Kept(ref id, is_odd) => StoredFact::Kept(id.clone(), is_odd),
             Self::Run(ref fact) => StoredFact::Run(fact.clone()),
+            Self::Opened(ref wallets, asset) => StoredFact::Opened(wallets.clone(), asset),
+            Self::Closed(wallet) => StoredFact::Closed(wallet),
         }
     }
 }
@@ -94,6 +98,8 @@ impl<Inner> StoredFact<Transfer, Step, Vec<TermStart>, Inner> {
             Self::Freeze(wallet, frozen, earlier) => Fact::Freeze(wallet, frozen, earlier),
             Self::Kept(id, is_odd) => Fact::Kept(id, is_odd),
             Self::Run(fact) => Fact::Run(fact),
+            Self::Opened(wallets, asset) => Fact::Opened(wallets, asset),
+            Self::Closed(wallet) => Fact::Closed(wallet),
             Self::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

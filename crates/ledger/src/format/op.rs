@@ -5,13 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Acceptance, Amount, Asset, Attempt, Batch, Cap, FileSettings, Grant, HoldEnd, Op, Reason,
-    Receipt, Report, Scope, Stage, Stretch, Tally, TokenId, TokenLimits, Transfer, TransferId,
-    WalletId,
+    Receipt, Recovered, Report, Scope, Stage, Step, Stretch, Tally, TokenId, TokenLimits, Transfer,
+    TransferId, WalletId,
 };
 
 stored_as! {
     Batch => StoredBatch,
     Op => StoredOp,
+    Recovered => StoredRecovered,
     Acceptance => StoredAcceptance,
     Stretch => StoredStretch,
     FileSettings => StoredFileSettings,
@@ -64,6 +65,18 @@ enum StoredOp {
     RecordedBy(u16, u64),
     RefuseClose(WalletId),
     Run(Vec<crate::RunFact>),
+    Recover(Vec<Recovered>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Recovered")]
+enum StoredRecovered {
+    Opened(WalletId, Asset),
+    Closed(WalletId),
+    Frozen(WalletId, bool),
+    Decided(Vec<(Transfer, Step)>, Option<Tally>),
+    Released(TransferId, HoldEnd),
+    Arrived(u16, u64, Option<Reason>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -186,3 +186,24 @@ fn a_kept_id_keeps_its_bytes() {
         Event { at_ms: 5, fact: tollgate_ledger::Fact::Kept(id, true), by: Default::default() };
     assert_eq!(postcard::to_stdvec(&event).unwrap(), [&[5, 6][..], &bytes, &[1]].concat());
 }
+
+/// The log stays at version 17, which has none of these.
+#[test]
+fn openings_closings_and_recovered_outcomes_keep_their_bytes() {
+    use tollgate_ledger::{Asset, Fact, HoldEnd, Op, Reason, Recovered};
+    let wallet = "3".parse().unwrap();
+    let event =
+        |fact| postcard::to_stdvec(&Event { at_ms: 5, fact, by: Default::default() }).unwrap();
+    assert_eq!(event(Fact::Opened(vec![wallet], Asset::DEFAULT)), [5, 8, 1, 3, 0]);
+    assert_eq!(event(Fact::Closed(wallet)), [5, 9, 3]);
+    let op = Op::Recover(vec![
+        Recovered::Opened(wallet, Asset::DEFAULT),
+        Recovered::Closed(wallet),
+        Recovered::Frozen(wallet, true),
+        Recovered::Decided(Vec::new(), None),
+        Recovered::Released("3:a".parse().unwrap(), HoldEnd::Voided),
+        Recovered::Arrived(1, 9, Some(Reason::PayeeClosed)),
+    ]);
+    let bytes = [34, 6, 0, 3, 0, 1, 3, 2, 3, 1, 3, 0, 0, 4, 3, 1, 1, b'a', 1, 5, 1, 9, 1, 4];
+    assert_eq!(postcard::to_stdvec(&op).unwrap(), bytes);
+}

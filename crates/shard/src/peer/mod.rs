@@ -210,13 +210,18 @@ impl Peer {
     /// The credit of one of its receipts has committed, so that is reported.
     pub fn credited(&mut self, cx: &Context, receipt: &Receipt) {
         // If the payee could not be paid, the books have written a receipt that returns the money.
-        if self.channel.has_unsent(cx.books.channel(self.shard)) {
-            self.send_receipts(cx.now, cx.books, Priority::Awaited);
-        }
+        self.send_written(cx);
         self.channel.owe_report();
         let is_awaited = self.channel.is_awaited(receipt);
         self.link
             .owe_frame(cx.now, if is_awaited { Priority::Awaited } else { Priority::Bookkeeping });
+    }
+
+    /// Sends the receipts that the books have written unannounced.
+    pub fn send_written(&mut self, cx: &Context) {
+        if self.channel.has_unsent(cx.books.channel(self.shard)) {
+            self.send_receipts(cx.now, cx.books, Priority::Awaited);
+        }
     }
 
     fn send_receipts(&mut self, now: Instant, books: &Books, priority: Priority) {

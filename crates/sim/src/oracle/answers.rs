@@ -307,7 +307,12 @@ impl Oracle {
     pub(super) fn leader_of(&self, shard: ShardId, event: u64) -> (Term, Nonce) {
         let begun = |number| match self.truth.archive(shard).read(number, 1).pop()?.fact {
             Fact::Term(term, nonce, _) => Some((term, nonce)),
-            Fact::Transfer { .. } | Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => None,
+            Fact::Transfer { .. }
+            | Fact::Freeze(..)
+            | Fact::Kept(..)
+            | Fact::Run(_)
+            | Fact::Opened(..)
+            | Fact::Closed(_) => None,
         };
         (1..=event).rev().find_map(begun).unwrap_or_default()
     }

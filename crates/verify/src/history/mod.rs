@@ -256,7 +256,11 @@ impl From<&ledger::Event> for News {
     fn from(event: &ledger::Event) -> Self {
         let (transfer, step) = match &event.fact {
             Fact::Term(term, ..) => return Self::Term(*term),
-            Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => return Self::Restraint,
+            Fact::Freeze(..)
+            | Fact::Kept(..)
+            | Fact::Run(_)
+            | Fact::Opened(..)
+            | Fact::Closed(_) => return Self::Restraint,
             Fact::Transfer { transfer, step, .. } => (transfer, step),
         };
         let step = match step {

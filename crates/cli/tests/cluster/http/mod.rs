@@ -13,6 +13,7 @@ mod legs;
 mod new_streams;
 mod operations;
 mod outage;
+mod outcomes;
 mod quiet_readers;
 mod recovery;
 mod references;

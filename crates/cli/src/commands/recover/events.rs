@@ -1,0 +1,115 @@
+//! The lost cluster's events, from any number of files that may overlap.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    mem::discriminant,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use tollgate_ledger::{Fact, ShardId, ShardMap, Step, WalletId};
+
+use super::{old_export, stream};
+
+pub struct Events {
+    map: ShardMap,
+    /// Each event's time and fact, by its shard and number. A `counted` whose tally is unknown is left out.
+    pub all: BTreeMap<(ShardId, u64), (u64, Fact)>,
+    /// The openings and closings that an export's balances show. Before version 19 no event tells of them.
+    pub wallets: Vec<Fact>,
+    /// Whether the files would number every event.
+    pub are_numbered: bool,
+}
+
+impl Events {
+    pub fn read(paths: &[PathBuf], map: ShardMap) -> Result<Self> {
+        let mut events =
+            Self { map, all: BTreeMap::new(), wallets: Vec::new(), are_numbered: true };
+        let mut files = Vec::from_iter(paths.iter().flat_map(|it| files(it)));
+        // The first word on an event counts, and `history.csv` says the least.
+        files.sort_by_key(|it| is_csv(it));
+        for path in files {
+            let read = if is_csv(&path) { old_export::read } else { stream::read };
+            read(&path, &mut events)
+                .with_context(|| format!("nothing was recovered, because of {}", path.display()))?;
+        }
+        Ok(events)
+    }
+
+    /// Adds an event, which may name its shard.
+    pub fn add(
+        &mut self,
+        shard: Option<ShardId>,
+        number: u64,
+        at_ms: u64,
+        fact: Fact,
+    ) -> Result<()> {
+        let homes = Vec::from_iter(wallets(&fact).iter().map(|&it| self.map.shard_of(it)));
+        let shard = shard.or(homes.first().copied()).context("it names no wallet")?;
+        ensure!(
+            shard < self.map.shard_count() && homes.iter().all(|&it| it == shard),
+            "it is from a cluster that has another number of shards"
+        );
+        match self.all.entry((shard, number)) {
+            Entry::Vacant(place) => _ = place.insert((at_ms, fact)),
+            Entry::Occupied(known) => ensure!(
+                known.get().0 == at_ms && are_alike(&known.get().1, &fact),
+                "another event has number {number} on shard {shard}, so the files are from two \
+                 histories; recover one after the other"
+            ),
+        }
+        Ok(())
+    }
+
+    /// The shard, first and last number of each run of events that is missing since the backup.
+    pub fn gaps(&self, restored_through: &[u64]) -> Vec<(ShardId, u64, u64)> {
+        let mut through = restored_through.to_vec();
+        let gap = |&(shard, number): &(ShardId, u64)| {
+            let last = &mut through[usize::from(shard)];
+            let first = std::mem::replace(last, number.max(*last)) + 1;
+            (self.are_numbered && first < number).then(|| (shard, first, number - 1))
+        };
+        self.all.keys().filter_map(gap).collect()
+    }
+}
+
+/// The files that a path stands for. An earlier release's export has no `events.jsonl`.
+fn files(path: &Path) -> Vec<PathBuf> {
+    if !path.is_dir() {
+        return vec![path.into()];
+    }
+    let events = Some(path.join("events.jsonl")).filter(|it| it.exists());
+    let balances = Some(path.join("balances.csv")).filter(|it| it.exists());
+    [events.unwrap_or_else(|| path.join("history.csv"))].into_iter().chain(balances).collect()
+}
+
+fn is_csv(path: &Path) -> bool {
+    path.extension().is_some_and(|it| it.eq_ignore_ascii_case("csv"))
+}
+
+/// The wallets that a fact is about, and that must be on its shard.
+fn wallets(fact: &Fact) -> Vec<WalletId> {
+    match fact {
+        Fact::Transfer { transfer, step, .. } => {
+            let [payer, payee] = step.histories(transfer);
+            let is_local = *step == Step::Completed;
+            payer.into_iter().chain(payee.filter(|_| is_local || payer.is_none())).collect()
+        }
+        Fact::Freeze(wallet, ..) | Fact::Closed(wallet) => vec![*wallet],
+        Fact::Opened(wallets, _) => wallets.clone(),
+        _ => Vec::new(),
+    }
+}
+
+/// Whether two files tell of one event. Older ones lack some of a transfer's details.
+fn are_alike(one: &Fact, other: &Fact) -> bool {
+    let (
+        Fact::Transfer { transfer: a, step, .. },
+        Fact::Transfer { transfer: b, step: theirs, .. },
+    ) = (one, other)
+    else {
+        return one == other;
+    };
+    (a.part_id(), a.payee(), a.amount) == (b.part_id(), b.payee(), b.amount)
+        && (discriminant(step), step.reason_name()) == (discriminant(theirs), theirs.reason_name())
+}

@@ -1,0 +1,99 @@
+//! `tollgate recover`: brings back the outcomes that a restored backup lacks.
+//!
+//! All files are read into `events` and made into a `plan` before anything is sent, so malformed input changes
+//! nothing. The `driver` keeps no record of its progress: each shard says which outcomes it has already.
+
+mod driver;
+mod events;
+mod old_export;
+mod plan;
+mod stream;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use tollgate_client::Client;
+use tollgate_ledger::{Books, VERSION_19};
+use tollgate_local::Remote;
+use tollgate_wire::{Reply, Request};
+
+use self::{
+    driver::{Driver, Report},
+    events::Events,
+    plan::Plan,
+};
+use crate::{
+    exit::Exit,
+    output::{Format, counted, note, warn},
+};
+
+/// How many refusals, doubts and gaps are shown without `--json`.
+const SHOWN_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The lost cluster's events: an export's folder, or a saved stream, as from `tollgate watch --json`
+    #[arg(required = true)]
+    events: Vec<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(Args { events, format, remote }: Args) -> Result<Exit> {
+    let client = remote.connect().await?;
+    let events = Events::read(&events, client.shard_map())?;
+    if is_restored_from_older_release(&client).await? {
+        Plan::new(&events, &vec![0; client.shard_count().into()])?;
+        note(
+            "The backup is from an earlier release, so the upgrade of this cluster is finalized first.",
+        );
+        super::upgrade::require_newest(&client, &remote.options()?).await?;
+    }
+    let driver = Driver::begin(&client).await?;
+    let gaps = events.gaps(driver.restored_through());
+    let mut plan = Plan::new(&events, driver.restored_through())?;
+    drop(events);
+    plan.look_up_refunded(&client).await?;
+    let Report { recovered, present, refused, in_doubt, in_doubt_count } = driver.run(plan).await?;
+
+    for (shard, first, last) in gaps.iter().take(SHOWN_MAX) {
+        warn(format_args!("the files lack events {first} to {last} of shard {shard}"));
+    }
+    let mut lines = Vec::from_iter(
+        refused.iter().take(SHOWN_MAX).map(|(name, why)| format!("refused   {name}: {why}")),
+    );
+    lines.extend(
+        in_doubt.iter().take(SHOWN_MAX).map(|id| format!("in doubt  {id}: no event tells its end")),
+    );
+    lines.push(format!(
+        "{} recovered, {present} already there, {} refused, {in_doubt_count} in doubt",
+        counted(recovered, "outcome"),
+        refused.len(),
+    ));
+    if refused.is_empty() {
+        lines.push("If you have no more events, run `tollgate set --reset recovering`.".into());
+    }
+    let report = json!({
+        "recovered": recovered,
+        "present": present,
+        "refused": Vec::from_iter(refused.iter().map(|(id, why)| json!({"id": id, "reason": why}))),
+        "in_doubt": in_doubt,
+        "in_doubt_count": in_doubt_count,
+        "gaps": Vec::from_iter(gaps.iter().map(|it| json!({"shard": it.0, "first": it.1, "last": it.2}))),
+    });
+    format.report(&report, lines.join("\n"));
+    Ok(Exit::unless(refused.is_empty()))
+}
+
+/// Whether a shard is recovering, and lacks the version that takes outcomes.
+async fn is_restored_from_older_release(client: &Client) -> Result<bool> {
+    let mut is_older = false;
+    for reply in client.ask_all(Request::Status).await {
+        is_older |= matches!(reply?, Reply::Status(it) if it.versions.stage.active < VERSION_19
+            && it.overridden.iter().any(|name| name == Books::RECOVERING));
+    }
+    Ok(is_older)
+}

@@ -1,0 +1,147 @@
+//! Reads an export's `balances.csv`, and the `history.csv` of one that an earlier release wrote.
+//!
+//! That history lacks some details, which follow from its other rows. A split has as many legs as its deciding
+//! rows show, and a capture keeps its hold unless it is the last of one that ended as captured. Only `holds.csv` has expiries.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::json;
+use tollgate_gateway::api::{Event, Text};
+use tollgate_ledger::{Asset, Fact, Hold, PartId, TransferId, WalletId};
+
+use super::{events::Events, stream};
+use crate::output::warn;
+
+#[derive(Deserialize)]
+struct Balance {
+    wallet: WalletId,
+    closed: bool,
+    asset: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct ActiveHold {
+    id: String,
+    expires_at_ms: u64,
+}
+
+#[derive(Deserialize)]
+struct Row {
+    wallet: WalletId,
+    step: String,
+    id: Option<String>,
+    kind: Option<String>,
+    from: Option<WalletId>,
+    to: Option<WalletId>,
+    amount: Option<u64>,
+    reason: Option<String>,
+    cause: Option<String>,
+    at_ms: Option<u64>,
+    event: u64,
+    hold: Option<String>,
+    refund_of: Option<String>,
+    asset: Option<String>,
+    reference: Option<String>,
+}
+
+pub fn read(path: &Path, events: &mut Events) -> Result<()> {
+    if path.ends_with("balances.csv") {
+        return each_row(path, |Balance { wallet, closed, asset }| {
+            let asset = asset.map_or(Ok(Asset::DEFAULT), |it| it.parse())?;
+            events.wallets.push(Fact::Opened(vec![wallet], asset));
+            events.wallets.extend(closed.then_some(Fact::Closed(wallet)));
+            Ok(())
+        });
+    }
+    events.are_numbered = false;
+    let (mut expiries, holds) = (HashMap::new(), path.with_file_name("holds.csv"));
+    if holds.exists() {
+        let note = |it: ActiveHold| Ok(_ = expiries.insert(it.id, it.expires_at_ms));
+        each_row(&holds, note).context("its holds.csv")?;
+    }
+    // How many legs each split has, the last capture of each hold, and how each has ended.
+    let (mut legs, mut captures, mut ends) = (HashMap::new(), HashMap::new(), HashMap::new());
+    each_row(path, |row: Row| {
+        let Some(id) = row.id else { return Ok(()) };
+        let PartId { transfer, leg } = id.parse()?;
+        let is_superseded = row.reason.as_deref() == Some("superseded");
+        if let ("completed" | "debited", Some(hold)) = (&*row.step, row.hold) {
+            captures.insert(hold, transfer.clone());
+        }
+        if row.step == "released" {
+            ends.insert(id, row.reason.is_some_and(|it| it == "captured"));
+        }
+        if let Some(leg) = leg {
+            let count = legs.entry((transfer, is_superseded)).or_insert(0);
+            *count = (leg + 1).max(*count);
+        }
+        Ok(())
+    })?;
+    each_row(path, |row: Row| {
+        let at_ms = row.at_ms.unwrap_or(0);
+        let step = match &*row.step {
+            "brought_forward" | "counted" => return Ok(()),
+            step @ ("frozen" | "unfrozen") => {
+                return events.add(
+                    None,
+                    row.event,
+                    at_ms,
+                    Fact::Freeze(row.wallet, step == "frozen", 0),
+                );
+            }
+            "settled" => "completed",
+            step => step,
+        };
+        let Some(id) = &row.id else { bail!("it has no `id`") };
+        let part: PartId = id.parse()?;
+        let ends_hold = |hold: &String| {
+            ends.get(hold) == Some(&true) && captures.get(hold) == Some(&part.transfer)
+        };
+        let expires_at_ms = (step == "held").then(|| {
+            expiries.get(id).copied().unwrap_or_else(|| {
+                if !ends.contains_key(id) {
+                    warn(format_args!(
+                        "this export does not say when hold {id} expires, so it lasts 7 days"
+                    ));
+                }
+                at_ms.saturating_add(Hold::LIFETIME_MS_DEFAULT)
+            })
+        });
+        let split = (part.transfer.clone(), row.reason.as_deref() == Some("superseded"));
+        let refund_of = row.refund_of.as_deref().map(str::parse::<PartId>).transpose()?;
+        let event = json!({
+            "type": step, "id": id, "key": Text(&part.transfer.key), "kind": row.kind, "from": row.from,
+            "to": row.to, "amount": row.amount, "asset": row.asset, "reason": row.reason, "caused_by": row.cause,
+            "reference": row.reference.as_deref().map(unquoted), "hold": row.hold,
+            "keep": row.hold.as_ref().map(|it| !ends_hold(it)), "expires_at_ms": expires_at_ms,
+            "refund_of": refund_of.as_ref().map(|it| Text::<&TransferId>(&it.transfer)),
+            "leg": refund_of.as_ref().and_then(|it| it.leg), "leg_count": legs.get(&split),
+            "debit": row.from.filter(|_| row.step == "completed"), "shard": 0, "at_ms": at_ms,
+        });
+        events.add(None, row.event, at_ms, stream::fact(Event::deserialize(event)?)?)
+    })
+}
+
+fn each_row<T: DeserializeOwned>(path: &Path, mut take: impl FnMut(T) -> Result<()>) -> Result<()> {
+    let mut reader = csv::Reader::from_path(path)?;
+    let names = reader.headers()?.clone();
+    for record in reader.records() {
+        let record = record?;
+        let line = record.position().map_or(0, csv::Position::line);
+        let row = record.deserialize(Some(&names)).map_err(Into::into);
+        row.and_then(&mut take).with_context(|| format!("line {line}"))?;
+    }
+    Ok(())
+}
+
+/// Undoes what [`tollgate_backup::Quoted`] does beyond CSV's own quoting.
+fn unquoted(cell: &str) -> String {
+    let cell = cell.strip_prefix('\'').unwrap_or(cell).to_owned();
+    if !cell.contains("\\u{") {
+        return cell;
+    }
+    let spelt_out = ('\0'..='\u{9f}').filter(|it| it.is_control() && !"\t\r\n".contains(*it));
+    spelt_out.fold(cell, |cell, it| cell.replace(&it.escape_unicode().to_string(), &it.to_string()))
+}

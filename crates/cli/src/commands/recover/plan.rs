@@ -1,0 +1,270 @@
+//! Puts events together into whole outcomes, in the order in which each shard takes them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use anyhow::{Result, ensure};
+use tollgate_client::Client;
+use tollgate_ledger::{
+    Amount, Asset, Fact, PartId, Reason, Recovered, Step, Tally, Tier, Transfer, TransferId,
+    WalletId,
+};
+use tollgate_wire::Refusal;
+
+use super::events::Events;
+
+#[derive(Clone)]
+pub struct Item {
+    pub outcome: Recovered,
+    /// A wallet of the shard that takes it.
+    pub wallet: WalletId,
+    /// Whether it is later than the backup. Otherwise it is only checked.
+    pub is_new: bool,
+    pub at_ms: u64,
+}
+
+/// Wallets are opened before any money moves, and frozen and closed after all has.
+#[derive(Default)]
+pub struct Plan {
+    pub openings: Vec<Item>,
+    pub transfers: Vec<Item>,
+    pub freezes: Vec<Item>,
+    pub closings: Vec<Item>,
+    /// The places among `transfers` of the refunds whose tally no event tells.
+    uncounted: Vec<usize>,
+}
+
+/// What the events say of one ID.
+#[derive(Default)]
+struct Story {
+    parts: BTreeMap<Option<u8>, (Transfer, Step)>,
+    tally: Option<Tally>,
+    /// The time of its first event, and the number of the first that its own shard has.
+    at_ms: u64,
+    number: Option<u64>,
+    is_old: bool,
+}
+
+/// An outcome's place on its shard. A channel keeps its order, so a debit whose end is unknown goes last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Event(u64),
+    /// Only the payee's shard has told of it, at this time.
+    Credit(u64),
+    InDoubt(u64),
+}
+
+/// The wallets that the events show to have been opened and closed. Before version 19, only payments do.
+#[derive(Default)]
+struct Wallets {
+    opened: BTreeMap<WalletId, Asset>,
+    closed: BTreeSet<WalletId>,
+}
+
+impl Plan {
+    pub fn new(events: &Events, restored_through: &[u64]) -> Result<Self> {
+        let (mut stories, mut turns) = (BTreeMap::<TransferId, Story>::new(), Vec::new());
+        let (mut wallets, mut freezes) = (Wallets::default(), BTreeMap::new());
+        events.wallets.iter().try_for_each(|fact| wallets.note(fact))?;
+        for (&(shard, number), &(at_ms, ref fact)) in &events.all {
+            let is_new = number > restored_through[usize::from(shard)];
+            if is_new {
+                wallets.note(fact)?;
+            }
+            let item = |wallet, outcome| Item { outcome, wallet, is_new, at_ms };
+            match fact.clone() {
+                Fact::Freeze(wallet, frozen, _) if is_new => {
+                    freezes.insert(wallet, item(wallet, Recovered::Frozen(wallet, frozen)));
+                }
+                Fact::Transfer {
+                    transfer: Transfer { id, .. },
+                    step: Step::Released(release),
+                    ..
+                } => {
+                    turns.push((
+                        Turn::Event(number),
+                        item(id.wallet, Recovered::Released(id, release.end)),
+                    ));
+                }
+                Fact::Transfer {
+                    transfer,
+                    step: step @ Step::Reverted(Reason::Superseded, _),
+                    ..
+                } => {
+                    let lost =
+                        item(transfer.id.wallet, Recovered::Decided(vec![(transfer, step)], None));
+                    turns.push((Turn::Event(number), lost));
+                }
+                Fact::Transfer { transfer, step, .. } => {
+                    let story = stories
+                        .entry(transfer.id.clone())
+                        .or_insert(Story { at_ms, ..Story::default() });
+                    story.is_old |= !is_new;
+                    story.add(transfer, step, number, at_ms)?;
+                }
+                _ => {}
+            }
+        }
+        turns.extend(stories.into_iter().filter_map(|(id, story)| story.into_turn(id.wallet)));
+        turns.sort_by(|one, other| one.0.cmp(&other.0));
+
+        let item = |wallet, outcome| Item { outcome, wallet, is_new: true, at_ms: 0 };
+        let transfers = Vec::from_iter(turns.into_iter().map(|(_, item)| item));
+        let is_uncounted = |it: &Item| {
+            it.is_new
+                && matches!(&it.outcome, Recovered::Decided(parts, None) if is_paid_refund(&parts[0]))
+        };
+        Ok(Self {
+            openings: wallets
+                .opened
+                .into_iter()
+                .map(|(id, it)| item(id, Recovered::Opened(id, it)))
+                .collect(),
+            uncounted: (0..transfers.len()).filter(|&it| is_uncounted(&transfers[it])).collect(),
+            transfers,
+            freezes: freezes.into_values().collect(),
+            closings: wallets
+                .closed
+                .into_iter()
+                .map(|id| item(id, Recovered::Closed(id)))
+                .collect(),
+        })
+    }
+
+    /// Gives each refund that lacks a tally that of its payment's first. Its shard takes the earlier ones off.
+    pub async fn look_up_refunded(&mut self, client: &Client) -> Result<()> {
+        if self.uncounted.is_empty() {
+            return Ok(());
+        }
+        let name = |it: &PartId| (it.transfer.clone(), it.index());
+        let parts = self.transfers.iter().flat_map(Item::parts);
+        let paid: HashMap<_, _> = parts.map(|(it, _)| (name(&it.part_id()), it.amount)).collect();
+        for &place in &self.uncounted {
+            let Recovered::Decided(parts, tally) = &mut self.transfers[place].outcome else {
+                continue;
+            };
+            let (refund, _) = &parts[0];
+            let Some(payment) = refund.refund_of() else { continue };
+            let paid = match paid.get(&name(payment)) {
+                Some(&paid) => Some(paid),
+                None => match client.lookup(payment.transfer.clone(), None, Tier::Instant).await {
+                    Ok(found) => {
+                        found.transfer.parts().nth(payment.index().into()).map(|it| it.amount)
+                    }
+                    Err(error)
+                        if matches!(
+                            error.refusal(),
+                            Some(Refusal::NotFound | Refusal::Expired)
+                        ) =>
+                    {
+                        None
+                    }
+                    Err(error) => return Err(error.into()),
+                },
+            };
+            *tally = Some(Tally::new(paid.unwrap_or(Amount::ZERO).beyond(refund.amount)));
+        }
+        Ok(())
+    }
+}
+
+fn is_paid_refund((part, step): &(Transfer, Step)) -> bool {
+    part.refund_of().is_some() && !matches!(step, Step::Rejected(_) | Step::Reverted(..))
+}
+
+impl Item {
+    /// The parts of its transfer, each with its last step.
+    pub fn parts(&self) -> &[(Transfer, Step)] {
+        if let Recovered::Decided(parts, _) = &self.outcome { parts } else { &[] }
+    }
+
+    /// What a refusal calls it.
+    pub fn name(&self) -> String {
+        match &self.outcome {
+            Recovered::Decided(parts, _) => parts[0].0.id.to_string(),
+            Recovered::Released(id, _) => format!("the end of {id}"),
+            Recovered::Opened(id, _) => format!("the opening of {id}"),
+            Recovered::Closed(id) => format!("the closing of {id}"),
+            Recovered::Frozen(id, _) => format!("the freeze of {id}"),
+            Recovered::Arrived(source, ..) => format!("a receipt from shard {source}"),
+        }
+    }
+}
+
+impl Story {
+    fn add(&mut self, part: Transfer, step: Step, number: u64, at_ms: u64) -> Result<()> {
+        self.at_ms = self.at_ms.min(at_ms);
+        if step != Step::Credited {
+            self.number.get_or_insert(number);
+        }
+        let step = match step {
+            // A second one says only that the refund has come back.
+            Step::Counted(tally) => return Ok(_ = self.tally.get_or_insert(*tally)),
+            Step::Credited | Step::Settled => Step::Completed,
+            step => step,
+        };
+        let (id, leg) = (part.part_id(), part.leg().map(|it| it.index));
+        let (known, last) = self.parts.entry(leg).or_insert_with(|| (part.clone(), step.clone()));
+        let goes_on = |from: &Step, to: &Step| {
+            *from == Step::Debited(0) && matches!(to, Step::Completed | Step::Refunded(_))
+        };
+        ensure!(
+            (known.payee(), known.amount) == (part.payee(), part.amount)
+                && (*last == step || goes_on(last, &step) || goes_on(&step, last)),
+            "nothing was recovered, because the events contradict each other about {id}"
+        );
+        if goes_on(last, &step) {
+            *last = step;
+        }
+        Ok(())
+    }
+
+    fn into_turn(self, wallet: WalletId) -> Option<(Turn, Item)> {
+        let parts = Vec::from_iter(self.parts.into_values());
+        let (first, _) = parts.first()?;
+        // Later outcomes rest on what a capture has taken from its hold, and on a refund's tally.
+        let can_wait = first.capture().is_none()
+            && first.refund_of().is_none()
+            && parts.iter().all(|(_, step)| *step == Step::Debited(0));
+        let turn = match self.number {
+            Some(number) if can_wait => Turn::InDoubt(number),
+            Some(number) => Turn::Event(number),
+            None => Turn::Credit(self.at_ms),
+        };
+        let outcome = Recovered::Decided(parts, self.tally);
+        Some((turn, Item { outcome, wallet, is_new: !self.is_old, at_ms: self.at_ms }))
+    }
+}
+
+impl Wallets {
+    fn note(&mut self, fact: &Fact) -> Result<()> {
+        match fact {
+            Fact::Opened(wallets, asset) => {
+                wallets.iter().try_for_each(|&id| self.open(id, *asset))?
+            }
+            Fact::Closed(id) => _ = self.closed.insert(*id),
+            Fact::Transfer { transfer, step, .. } => {
+                let (payer, payee, asset) =
+                    (transfer.id.wallet, transfer.payee(), transfer.asset());
+                match step.failure().0 {
+                    Some(Reason::PayerClosed) => _ = self.closed.insert(payer),
+                    Some(Reason::PayeeClosed) => self.closed.extend(payee),
+                    _ => {}
+                }
+                if !matches!(step, Step::Rejected(_) | Step::Reverted(..)) {
+                    self.open(payer, asset)?;
+                }
+                if matches!(step, Step::Completed | Step::Credited | Step::Settled) {
+                    payee.into_iter().try_for_each(|id| self.open(id, asset))?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, id: WalletId, asset: Asset) -> Result<()> {
+        let is_same = *self.opened.entry(id).or_insert(asset) == asset;
+        ensure!(is_same, "nothing was recovered, because the events give wallet {id} two assets");
+        Ok(())
+    }
+}

@@ -1,0 +1,197 @@
+//! A restored shard's recovery, and the op that applies [recovered](crate::recovered) outcomes.
+//!
+//! No rule that could have had another answer is asked again: a freeze, a hold's expiry and a payee's standing
+//! have no say. Only the money must be there. What had come back is refunded by the payer's shard at once, so
+//! it makes no difference that its payee has been opened since.
+
+use super::{Books, Breach, require};
+use crate::{
+    Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Reason, Receipt,
+    Recovered, ShardId, Step, Tally, Transfer, VERSION_19, rules::HoldChange,
+};
+
+pub(crate) const SHORT: Breach = Breach("its payer lacks the money, so earlier events are missing");
+const INCOMPLETE: Breach = Breach("the events lack some of its legs, or the end of one");
+const NO_HOLD: Breach = Breach("its hold is not active");
+
+impl Books {
+    /// The override that marks a restored shard until an operator resets it.
+    pub const RECOVERING: &str = "recovering";
+
+    /// Marks the books that a new cluster is founded on as [recovering](Self::is_recovering).
+    pub fn begin_recovery(&mut self) {
+        self.front.overrides.insert(Self::RECOVERING.into(), 1);
+    }
+
+    /// Then notes where their backup ends, and puts their escrow [in doubt](Receipt::is_in_doubt).
+    pub fn await_outcomes(&mut self) {
+        self.front.overrides.insert(Self::RECOVERING.into(), self.last_event() + 1);
+        let escrow = self.front.channels.iter_mut().flat_map(|it| &mut it.outbox);
+        for sent in escrow.filter(|it| it.receipt.returned.is_none()) {
+            sent.receipt.attempt = Some(Attempt::IN_DOUBT);
+        }
+    }
+
+    /// Whether what a backup lacked is still being brought back. A leader then rejects no transfer, expires no
+    /// hold and forgets no ID, since the lost cluster may have recorded something else.
+    #[inline]
+    pub fn is_recovering(&self) -> bool {
+        self.front.overrides.contains_key(Self::RECOVERING)
+    }
+
+    /// During a recovery: the last event that the backup is known to have had.
+    pub fn last_restored_event(&self) -> u64 {
+        self.front.overrides.get(Self::RECOVERING).map_or(0, |next| next.saturating_sub(1))
+    }
+
+    /// Why this receipt from `source` is not credited. The answer is the same just before and after it is applied.
+    #[inline]
+    pub fn returns(&self, source: ShardId, receipt: &Receipt) -> Option<Reason> {
+        let known = self.known_return(source, receipt);
+        known.or_else(|| self.unpayable(receipt.beneficiary()?, receipt.transfer.asset()))
+    }
+
+    /// That reason, if the lost cluster is known to have had it.
+    #[inline]
+    pub fn known_return(&self, source: ShardId, receipt: &Receipt) -> Option<Reason> {
+        self.front.known_returns.get(&(source, receipt.head.sequence)).copied()
+    }
+
+    /// Applies outcomes in order, each whole, and stops at one that does not fit.
+    pub(crate) fn recover(
+        &mut self,
+        outcomes: &[Recovered],
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        require(self.version() >= VERSION_19, "a recovery before version 19")?;
+        require(self.is_recovering(), "the cluster is not recovering from a restore")?;
+        outcomes.iter().try_for_each(|outcome| match *outcome {
+            Recovered::Opened(id, asset) => self.open(&[id], asset, archive),
+            Recovered::Closed(id) => {
+                self.open(&[id], Asset::DEFAULT, archive)?;
+                self.close(id, archive)
+            }
+            Recovered::Frozen(id, frozen) => self.freeze(id, frozen, archive),
+            Recovered::Decided(ref parts, tally) => self.recover_transfer(parts, tally, archive),
+            Recovered::Released(_, HoldEnd::Captured) => Err(Breach("its capture is missing")),
+            Recovered::Released(ref id, end) => self.release(id, end, archive),
+            Recovered::Arrived(source, sequence, returned) => {
+                require(source < self.shards(), "no such channel")?;
+                self.front.known_returns.extend(returned.map(|it| ((source, sequence), it)));
+                Ok(())
+            }
+        })
+    }
+
+    fn recover_transfer(
+        &mut self,
+        parts: &[(Transfer, Step)],
+        tally: Option<Tally>,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        if let [(lost, step @ Step::Reverted(Reason::Superseded, _))] = parts {
+            require(self.remote(lost.id.wallet).is_none(), "another shard's transfer")?;
+            self.record(lost, step.clone(), None, archive);
+            return Ok(());
+        }
+        let (whole, step) = (&join(parts)?, &parts[0].1);
+        require(!self.bars(&whole.id, archive), "its key is older than the retention")?;
+        self.require_unused(&whole.id, archive)?;
+        if let Step::Rejected(reason) | Step::Reverted(reason, _) = step {
+            let are_alike = parts.iter().all(|(_, other)| other == step);
+            require(are_alike && *reason != Reason::Superseded, INCOMPLETE.0)?;
+            self.note_decided(&whole.id);
+            parts.iter().for_each(|(part, _)| self.record(part, step.clone(), None, archive));
+            return Ok(());
+        }
+        let is_open = self.unpayable(whole.id.wallet, whole.asset()).is_none();
+        require(is_open, "its wallet is closed, or has another asset")?;
+        let hold = whole.captured_hold().map(|id| self.hold(&id).cloned().ok_or(NO_HOLD));
+        let hold = hold.transpose()?;
+        match (&hold, whole.payer()) {
+            (Some(hold), _) => require(whole.amount <= hold.remaining, "it exceeds its hold")?,
+            (None, Some(payer)) => require(whole.amount <= self.unheld(payer), SHORT.0)?,
+            (None, None) => require(
+                whole.amount <= self.issuable(whole.asset()),
+                "it exceeds the supply limit",
+            )?,
+        }
+        if let (true, &Step::Held(expires_at_ms)) = (whole.is_hold(), step) {
+            self.open_wallet(whole.id.wallet)?.set_restrained(true);
+            self.decide(whole, step.clone(), None, archive);
+            let (authorization, event, remaining) =
+                (whole.clone(), self.last_event(), whole.amount);
+            self.restraints.insert(Hold { authorization, event, expires_at_ms, remaining });
+            return Ok(());
+        }
+        parts.iter().try_for_each(|(part, end)| self.check_end(part, end))?;
+        self.withdraw(whole.source(), whole.amount, whole.asset())?;
+        self.note_decided(&whole.id);
+        self.carry_out(parts, archive);
+        if let Some(hold) = hold {
+            self.draw_on_hold(
+                whole,
+                HoldChange::of(whole, hold.remaining),
+                HoldEnd::Captured,
+                archive,
+            );
+        }
+        tally.inspect(|&tally| self.count(whole, tally, archive));
+        Ok(())
+    }
+
+    fn check_end(&self, part: &Transfer, end: &Step) -> Result<(), Breach> {
+        match (part.posting().map(|it| self.destination(it)), end) {
+            (Some(Destination::Local(id)), Step::Completed) => require(
+                self.unpayable(id, part.asset()).is_none(),
+                "its payee is closed, or has another asset",
+            ),
+            (Some(Destination::Supply | Destination::Remote(..)), Step::Completed)
+            | (Some(Destination::Local(_) | Destination::Remote(..)), Step::Refunded(_))
+            | (Some(Destination::Remote(..)), Step::Debited(_)) => Ok(()),
+            _ => Err(INCOMPLETE),
+        }
+    }
+
+    /// Takes each part's money, which has left its source, towards its end.
+    fn carry_out(&mut self, parts: &[(Transfer, Step)], archive: &mut impl Archive) {
+        for (part, end) in parts {
+            let step = if let Step::Refunded(_) = end {
+                Step::Debited(0)
+            } else {
+                let label = (*end != Step::Completed).then_some(Attempt::IN_DOUBT);
+                self.deliver(part, label, self.clock_ms())
+            };
+            self.record(part, step, None, archive);
+        }
+        // These come last, because the events that decide a split must stand in a row.
+        for (part, end) in parts.iter().filter(|(_, end)| matches!(end, Step::Refunded(_))) {
+            self.deposit(part.id.wallet, part.amount, part.asset()).expect("it was just taken");
+            self.record(part, end.clone(), None, archive);
+            self.count_return(part, archive);
+        }
+    }
+}
+
+/// The transfer that has exactly these parts, with its label.
+fn join(parts: &[(Transfer, Step)]) -> Result<Transfer, Breach> {
+    let (first, step) = parts.first().ok_or(INCOMPLETE)?;
+    let mut whole = first.clone();
+    if first.leg().is_some() {
+        let as_leg = |(it, _): &(Transfer, _)| Some(Leg { to: it.payee()?, amount: it.amount });
+        let legs: Vec<_> = parts.iter().map(as_leg).collect::<Option<_>>().ok_or(INCOMPLETE)?;
+        let sum = legs.iter().try_fold(Amount::ZERO, |sum, leg| sum.checked_add(leg.amount));
+        require(sum.is_some(), "its legs add up to too much")?;
+        whole = whole.into_split(legs);
+    }
+    let is_forestalled = *step == Step::Rejected(Reason::Cancelled)
+        && whole.is_unseen_hold()
+        && whole.leg().is_none();
+    whole.as_sent().flaw().filter(|_| !is_forestalled).map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
+    let is_whole = whole.parts().len() == parts.len()
+        && whole
+            .parts()
+            .zip(parts)
+            .all(|(own, (part, _))| *own == *part && part.kind != Kind::Split);
+    require(is_whole, INCOMPLETE.0).map(|()| whole)
+}

@@ -1,0 +1,223 @@
+//! Outcomes that a lost cluster had recorded, as a restored one takes them back.
+//!
+//! Nothing here is decided. An outcome is either in the books already, or is applied as it is stated, or is
+//! refused. [`Books::rehearse`] tells which, so that the op holds only what will be applied.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Archive, Asset, Attempt, Books, Breach, Event, HoldEnd, Mark, MemoryArchive, Op, Reason,
+    Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId, books::SHORT,
+};
+
+/// One outcome, for the shard that it belongs to.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Recovered {
+    Opened(WalletId, Asset),
+    Closed(WalletId),
+    Frozen(WalletId, bool),
+    /// The [parts](Transfer::parts) of one transfer, each with its last step. `Completed` stands for a credit
+    /// on any shard, and `Debited` for a part whose end is not known. A refund has its tally.
+    Decided(Vec<(Transfer, Step)>, Option<Tally>),
+    Released(TransferId, HoldEnd),
+    /// The receipt [in doubt](Receipt::is_in_doubt) with this source and sequence number was credited, or
+    /// went back for this reason.
+    Arrived(ShardId, u64, Option<Reason>),
+}
+
+/// How an outcome fits the books.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fit {
+    Applied,
+    /// They had it already.
+    Present,
+    /// They have its debit, and some of its money has yet to reach its stated end.
+    UnderWay,
+    /// The wallet was opened, and has been closed.
+    Closed,
+    /// The payer lacks money, which may be on its way.
+    Short,
+    Refused(String),
+}
+
+impl Recovered {
+    /// The holds that it grants, draws on or ends. What concerns one hold must keep its order.
+    pub fn holds(&self) -> Vec<TransferId> {
+        match self {
+            Self::Decided(parts, _) => parts.first().map_or(Vec::new(), |(it, _)| {
+                it.is_hold().then(|| it.id.clone()).into_iter().chain(it.drawn_hold()).collect()
+            }),
+            Self::Released(id, _) => vec![id.clone()],
+            Self::Opened(..) | Self::Closed(_) | Self::Frozen(..) | Self::Arrived(..) => Vec::new(),
+        }
+    }
+
+    /// Roughly what it costs to apply, in transfers' worth.
+    pub fn work(&self) -> usize {
+        if let Self::Decided(parts, _) = self { parts.len() } else { 1 }
+    }
+}
+
+impl Attempt {
+    /// The label of a receipt in doubt. No leader has term 0.
+    pub(crate) const IN_DOUBT: Self = Self { term: 0, number: 0 };
+}
+
+impl Receipt {
+    /// Whether a lost cluster may have ended it. A recovering shard takes it only once it is told how.
+    pub fn is_in_doubt(&self) -> bool {
+        self.attempt == Some(Attempt::IN_DOUBT)
+    }
+}
+
+impl Books {
+    /// Tries `outcomes` on a copy of the books that has applied the uncommitted ops `ahead`. Each says whether
+    /// it may be applied, or is only checked. Gives the op to propose, and their fits. Those end early after an
+    /// outcome that later ones must not pass.
+    pub fn rehearse<'a>(
+        &self,
+        ahead: impl Iterator<Item = &'a Op>,
+        outcomes: Vec<(Recovered, bool)>,
+        archive: &dyn Archive,
+    ) -> Result<(Op, Vec<Fit>), Breach> {
+        let (mut books, mut added) = (self.clone(), MemoryArchive::default());
+        added.skip_to(self.last_event() + 1);
+        let archive = &mut Draft { archive, added };
+        for op in ahead {
+            books.apply(op, self.clock_ms(), archive)?;
+        }
+        books.recover(&[], archive)?;
+        let (mut applied, mut fits) = (Vec::new(), Vec::new());
+        for (mut outcome, may_apply) in outcomes {
+            books.count_on(&mut outcome, archive);
+            let fit = match books.compare(&outcome, may_apply, archive) {
+                Some(fit) => fit,
+                None if !may_apply => refused("the restored cluster should have it, and does not"),
+                None => match books.recover(std::slice::from_ref(&outcome), archive) {
+                    Ok(()) => Fit::Applied,
+                    Err(SHORT) => Fit::Short,
+                    Err(Breach(why)) => refused(why),
+                },
+            };
+            let is_last = fit == Fit::Short
+                || (matches!(fit, Fit::Refused(_)) && !outcome.holds().is_empty());
+            applied.extend((fit == Fit::Applied).then_some(outcome));
+            fits.push(fit);
+            if is_last {
+                break;
+            }
+        }
+        Ok((Op::Recover(applied), fits))
+    }
+
+    /// Makes a refund's tally follow the last one here. It never leaves more than it states.
+    fn count_on(&self, outcome: &mut Recovered, archive: &dyn Archive) {
+        if let Recovered::Decided(parts, Some(tally)) = outcome
+            && let Some((refund, _)) = parts.first()
+        {
+            let last = refund.refund_of().and_then(|it| self.tally(it, archive));
+            tally.number = last.map_or(0, |it| it.number) + 1;
+            let left = last.map_or(tally.refundable, |it| it.refundable.beyond(refund.amount));
+            tally.refundable = tally.refundable.min(left);
+        }
+    }
+
+    /// The fit of an outcome about which the books already have a word.
+    fn compare(&self, outcome: &Recovered, is_new: bool, archive: &dyn Archive) -> Option<Fit> {
+        let is_closed = |id| self.wallet(id).is_some_and(|it| it.closed);
+        let forgotten = |id| (!is_new && self.bars(id, archive)).then_some(Fit::Present);
+        match *outcome {
+            Recovered::Opened(id, asset) => self.wallet(id).map(|it| match it.closed {
+                true => Fit::Closed,
+                false if it.asset == asset => Fit::Present,
+                false => refused("it is open with another asset"),
+            }),
+            Recovered::Closed(id) => is_closed(id).then_some(Fit::Present),
+            Recovered::Frozen(id, frozen) => {
+                (is_closed(id) || self.is_frozen(id) == frozen).then_some(Fit::Present)
+            }
+            Recovered::Decided(ref parts, _) => {
+                let (first, step) = parts.first()?;
+                let known = if step.failure().0 == Some(Reason::Superseded) {
+                    self.has_recorded_superseded(first, archive).then_some(Fit::Present)
+                } else {
+                    self.compare_parts(parts, archive)
+                };
+                known.or_else(|| forgotten(&first.id))
+            }
+            Recovered::Released(ref id, end) => match self.hold_state(id, archive) {
+                Some(state) => state.end.map(|it| match it == end {
+                    true => Fit::Present,
+                    false => Fit::Refused(format!("the hold has been {} here", it.name())),
+                }),
+                // A hold may outlast its ID, and its end then cannot be looked up.
+                None => self.bars(id, archive).then_some(Fit::Present),
+            },
+            Recovered::Arrived(source, sequence, returned) => {
+                let received = self.front.channels.get(usize::from(source))?.received.sequence;
+                let is_noted = self.front.known_returns.contains_key(&(source, sequence));
+                (returned.is_none() || is_noted || sequence <= received).then_some(Fit::Present)
+            }
+        }
+    }
+
+    fn compare_parts(&self, parts: &[(Transfer, Step)], archive: &dyn Archive) -> Option<Fit> {
+        let (known, _, outcomes) = self.outcome(&parts[0].0.id, archive)?;
+        let mut fit = Fit::Present;
+        for (part, step) in parts {
+            let index = usize::from(part.part_id().index());
+            // Older records lack a hold's lifetime, and cannot spell every reference.
+            let is_alike = |it: &Transfer| {
+                (it.amount, it.leg().is_some()) == (part.amount, part.leg().is_some())
+                    && (it.kind == part.kind || (it.is_hold() && part.is_hold()))
+            };
+            let Some(here) = outcomes.get(index).filter(|_| is_alike(&known.part(index))) else {
+                return Some(refused("another transfer has its ID here"));
+            };
+            match (step, &here.status) {
+                (Step::Completed | Step::Refunded(_), Status::Debited) => fit = Fit::UnderWay,
+                (Step::Debited(_), Status::Debited | Status::Completed | Status::Refunded(_))
+                | (Step::Completed | Step::Held(_), Status::Completed) => {}
+                (Step::Refunded(stated), Status::Refunded(reason))
+                | (Step::Rejected(stated), Status::Rejected(reason))
+                | (Step::Reverted(stated, _), Status::Reverted { reason, .. })
+                    if stated == reason => {}
+                (_, status) => return Some(Fit::Refused(format!("here it is {status}"))),
+            }
+        }
+        Some(fit)
+    }
+}
+
+fn refused(why: &str) -> Fit {
+    Fit::Refused(why.into())
+}
+
+/// An archive, and the events that a rehearsal has added to it.
+struct Draft<'a> {
+    archive: &'a dyn Archive,
+    added: MemoryArchive,
+}
+
+impl Archive for Draft<'_> {
+    fn last(&self) -> u64 {
+        self.added.last()
+    }
+
+    fn append(&mut self, event: Event) {
+        self.added.append(event);
+    }
+
+    fn skip_to(&mut self, _first: u64) {
+        unreachable!("the books only append");
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+        self.added.find(mark, id).or_else(|| self.archive.find(mark, id))
+    }
+
+    fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+        let archive = if from > self.added.dropped() { &self.added } else { self.archive };
+        archive.read(from, limit)
+    }
+}

@@ -1,0 +1,29 @@
+# Recovery takes outcomes, and not requests
+
+**The problem.** A restored cluster got back what its backup lacked by having the requests sent again. It decided each anew, against other state. Testers (models) showed three wrong answers: [bug 433](bugs/bug-433-restore-refunds-completed-escrow.md) refunded a completed payment, and in bug 472 a leg that had come back was paid, and a rejected key was free to pay. Each earlier patch had added a guess: the backup amended its books by what the cluster said for 10 s, and the operator set `return_legs`.
+
+**The design.** `tollgate recover` reads the lost cluster's events, puts them together into whole outcomes, and sends each to the shard that owns it.
+
+- The leader *rehearses* a batch on a copy of its books, with its uncommitted ops applied. Each outcome is already there, fits, or is refused. The op holds only those that fit, so it is unconditional like every other. A conditional op would have had replicas ask their archives, which may have forgotten different things.
+- Speculation knows nothing of that op. While it is uncommitted, the leader takes no other change and no receipt.
+- What had come back is debited and refunded by the payer's shard in one step, as a leg within a shard always was. So it does not matter how its payee stands now. Only completed payments cross shards, and all openings come first and all closings last.
+- A payer who is short waits for credits that are on their way. The lost cluster's order on each shard is one that worked, so complete events always get through.
+- The backup's escrow, and a debit whose end no event tells, are labelled in their receipts' `attempt`, which is outside the channel's hash. The payee's leader holds such a receipt until it is told the end, or the recovery ends.
+- No hold expires and the horizon stands still meanwhile. Otherwise a restored cluster would expire a hold before its recorded capture came.
+- Nothing records the command's progress. IDs make payments safe to repeat. Freezes have no ID, so only each wallet's last one is applied, and only if it is later than the backup.
+
+| Option not taken | Why |
+|---|---|
+| Apply the events to the backup, offline | It needs no op, and would keep the events' times. But one machine must hold all the books, and events that turn up later mean a second restore |
+| Hold only escrow whose payee is unopened | A payee may also have been emptied and closed after the cut, so all of it is in doubt |
+| Hold receipts at the sender | A shard that has ended its recovery could reject a payment whose funding another still withholds |
+| Refuse all ordinary requests during a recovery | It would delete `payees.rs` too. But a saved stream ends a moment before the disaster, and those last requests must be resent without using up their IDs |
+| Found every restored cluster at version 19 | The release that took the backup could no longer run it. `recover` finalizes instead, and `+waits` in the cluster file keeps that release from founding other books |
+| More columns in `history.csv` | It would break readers that go by position, and its references cannot spell everything. So exports have `events.jsonl` too, which about doubles their size |
+| An event for each opened wallet | 40 million events. One lists up to 32, so that is 1.25 million, and they are in no wallet's chain |
+
+**What it costs.** A channel keeps its order, so payments wait behind one in doubt. The command therefore sends debits without an end last. A restore of a busy cluster now needs `set --reset recovering` before those channels move.
+
+**What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. A hold that took over another comes back as a void and a plain hold, so a resend of it gets a conflict. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.
+
+**Tests.** `crates/cli/tests/cluster/http/outcomes.rs` and `backup_escrow.rs`, and `tests/test_recover.py` with the events of `f6c168bc`.
