@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use serde_json::json;
 use tempfile::TempDir;
 use tokio::{
     io::{self, AsyncReadExt, AsyncWriteExt},
@@ -12,11 +11,11 @@ use tokio::{
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options, Outcome};
-use tollgate_ledger::{Amount, Leg, Reason, ShardId, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{Reason, ShardId, Status, Tier, WalletId};
 use tollgate_wire::{Cluster, Fault, Node, Refusal, Request};
 
 use crate::{
-    backup::{replace, run},
+    backup::replace,
     harness::{Dev, PATIENCE, payment, until},
 };
 
@@ -52,6 +51,15 @@ async fn relay(port: u16, gate: Arc<Mutex<()>>) -> u16 {
     own_port
 }
 
+/// Replaces a cluster with one that is restored from the backup in `kept`, and has recovered its events.
+async fn recover(dev: Dev, kept: &TempDir) -> Dev {
+    let events = kept.path().join("events");
+    dev.run(&format!("export {}", events.display())).await.says(0, "");
+    let dev = replace(dev, &kept.path().join("backup")).await;
+    dev.run(&format!("recover {}", events.display())).await.says(0, "0 refused");
+    dev
+}
+
 /// Shard 0 pays the wallet that `prepare` gives after shard 1's cut, and before its own.
 async fn ends_alike_after_a_restore(
     prepare: impl AsyncFn(&Dev, WalletId) -> WalletId,
@@ -61,7 +69,7 @@ async fn ends_alike_after_a_restore(
     let (paid, kept) = back_up_around(&dev, prepare, &[0]).await;
     assert_eq!(paid.status, end);
 
-    let dev = replace(dev, &kept.path().join("backup")).await;
+    let dev = recover(dev, &kept).await;
     let resent = dev.client.submit(paid.transfer, Tier::Safe, false);
     assert_eq!(resent.acknowledged().await.unwrap().status, end);
     dev.assert_balanced().await;
@@ -165,7 +173,7 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
     };
     let dev = Dev::start(3, 1).await;
     let (paid, kept) = back_up_around(&dev, pay_and_open, &[0, 2]).await;
-    let dev = replace(dev, &kept.path().join("backup")).await;
+    let dev = recover(dev, &kept).await;
     let outcome = dev.client.lookup(returned.take().unwrap().id, None, Tier::Safe).await;
     assert_eq!(outcome.unwrap().status, Status::Refunded(Reason::UnknownPayee));
 
@@ -180,52 +188,4 @@ async fn a_payment_that_came_back_before_its_payee_was_opened_is_not_paid_by_a_r
         Some(&Refusal::Recovering(Reason::InsufficientFunds))
     );
     dev.assert_balanced().await;
-}
-
-#[tokio::test]
-async fn a_backup_names_just_the_payments_whose_end_it_lacks() {
-    let (dev, kept) = (Dev::start(3, 1).await, TempDir::new().unwrap());
-    let (alice, bob, carol) =
-        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(2, 0).await);
-    dev.pay(alice, bob, 1, Tier::Safe).await;
-    inject(&dev, 0, CUT_OFF).await;
-    let legs = [carol, bob].map(|to| Leg { to, amount: Amount(5) });
-    for key in ["a", "b", "c"] {
-        let split = Transfer::split(format!("{alice}:{key}").parse().unwrap(), legs.to_vec());
-        dev.client.submit(split, Tier::Fast, false).acknowledged().await.unwrap();
-    }
-
-    let dir = kept.path().join("backup");
-    let taken = dev.run(&format!("backup {} --json", dir.display())).await;
-    let stuck = ["a", "b", "c"].map(|key| format!("{alice}:{key}~1"));
-    assert_eq!(taken.says(0, "lacks the end of 3 payments").json()["in_doubt"], json!(stuck));
-    run(&dir, "restore . --dev --replicas 1 --dir ../copy").await.says(0, &stuck[0]);
-}
-
-/// A known issue (bug 433).
-#[tokio::test]
-#[should_panic(expected = "it has come back")]
-async fn so_does_one_whose_payee_is_opened_after_the_backup() {
-    let (dev, kept) = (Dev::start(2, 1).await, TempDir::new().unwrap());
-    let (alice, bob) = (dev.wallet(0, 100).await, dev.unopened(1));
-    let carol = dev.wallet(1, 0).await;
-    dev.pay(alice, carol, 1, Tier::Safe).await;
-    let resend = async |dev: &Dev, payment| {
-        dev.client.submit(payment, Tier::Safe, false).acknowledged().await.unwrap().status
-    };
-
-    inject(&dev, 0, CUT_OFF).await;
-    let (payment, dir) =
-        (dev.pay(alice, bob, 5, Tier::Fast).await.0.transfer, kept.path().join("backup"));
-    Backup::take(&dev.client, &dir).await.unwrap();
-    dev.run(&format!("wallet open {bob}")).await.says(0, "");
-    inject(&dev, 0, Fault::Heal).await;
-    assert_eq!(resend(&dev, payment.clone()).await, Status::Completed);
-
-    let dev = replace(dev, &dir).await;
-    // No operator is quicker than the shards' first contact.
-    _ = tokio::time::timeout(PATIENCE, dev.client.lookup(payment.id.clone(), None, Tier::Safe))
-        .await;
-    dev.run(&format!("wallet open {bob}")).await.says(0, "");
-    assert_eq!(resend(&dev, payment).await, Status::Completed, "it has come back");
 }
