@@ -213,6 +213,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::CutFrom { .. }
         | Request::Pages { .. }
         | Request::Keep { .. }
+        | Request::Recover(_)
         | Request::Lots
         | Request::Wallets(_)
         | Request::Grant(_)
@@ -262,6 +263,7 @@ fn requests() -> Vec<Request> {
         Request::CutFrom { checkpoint: 1, from: 0 },
         Request::Pages { checkpoint: 1, from: 0 },
         Request::Keep { backup: 1, after: 0 },
+        Request::Recover(Vec::new()),
         Request::Lots,
         Request::Wallets(0),
         grant("planted", &Scope::ALL),
@@ -297,8 +299,9 @@ fn every_kind_of_request_is_tried_and_is_served_with_a_valid_token() {
         |&tag: &u8| postcard::from_bytes::<Request>(&[tag]) != Err(postcard::Error::SerdeDeCustom);
     assert_eq!(tags, BTreeSet::from_iter((0..127).filter(exists)));
 
-    // Only a dev cluster takes faults.
-    for request in requests().into_iter().filter(|it| !matches!(it, Request::Fault(_))) {
+    // Only a dev cluster takes faults, and only a restored one takes outcomes.
+    let is_taken = |it: &Request| !matches!(it, Request::Fault(_) | Request::Recover(_));
+    for request in requests().into_iter().filter(is_taken) {
         let answer = Shard::start().ask(THIEF, request.clone());
         assert!(answer.is_ok() || is_harmless(&request), "{request:?} was answered {answer:?}");
     }

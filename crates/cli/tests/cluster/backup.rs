@@ -100,6 +100,7 @@ async fn a_backup_under_load_restores_its_ids_and_resolves_its_escrow() {
     assert_eq!(taken["issued"], expected.values().sum::<i64>());
 
     let dev = replace(dev, &backup).await;
+    dev.run("set --reset recovering").await.says(0, "");
     let resend = |row| dev.client.submit(transfer(row), Tier::Safe, false);
     for (row, handle) in history.iter().zip(history.iter().map(resend).collect::<Vec<_>>()) {
         let status = if row["step"] == "reverted" { "reverted" } else { "completed" };
@@ -149,7 +150,7 @@ async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_left_undeci
 
     let csv = kept.path().join("csv");
     dev.run(&format!("export {}", csv.display())).await.says(0, "2 rows");
-    assert_eq!(csv.read_dir().unwrap().count(), 5, "the backup behind it is gone");
+    assert_eq!(csv.read_dir().unwrap().count(), 6, "the backup behind it is gone");
     dev.assert_balanced().await;
 }
 
@@ -458,7 +459,11 @@ async fn a_backup_names_its_flaw_if_all_of_its_events_are_from_another_leader() 
         for item in &mut feed.items {
             let FeedItem::Event(number, event) = item else { continue };
             match &mut event.fact {
-                Fact::Freeze(..) | Fact::Kept(..) | Fact::Run(_) => {}
+                Fact::Freeze(..)
+                | Fact::Kept(..)
+                | Fact::Run(_)
+                | Fact::Opened(..)
+                | Fact::Closed(_) => {}
                 Fact::Term(_, nonce, _) => *nonce ^= 1,
                 Fact::Transfer { transfer, .. } => {
                     transfer.id.key = number.to_string().parse().unwrap();
