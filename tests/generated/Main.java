@@ -51,6 +51,8 @@ public class Main {
     expect(wallets.history(to, null, null, null, null, null).getEvents().get(0).getBalanceAfter(), amount);
     expect(wallets.change(to, new WalletChange().frozen(true)).getFrozen(), "true");
     expect(cluster.checkpoint().getAssets().get(asset).getIssued(), amount);
+    RunRowRequest row = new RunRowRequest().from(positive(from)).to(positive(to)).amount(positive(amount));
+    expect(new RunsApi().payRun(new RunRequest().name(asset).rows(List.of(row))).getRows().get(0).getAmount(), amount);
     expect(wallets.close(from, null).getClosed(), "true");
   }
 

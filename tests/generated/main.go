@@ -77,6 +77,10 @@ func move(from, to, amount, asset string) {
 	expect(must(wallets.Change(ctx, to).WalletChange(api.WalletChange{Frozen: true}).Execute()).Frozen, "true")
 	expect(must(client.ClusterAPI.Checkpoint(ctx).Execute()).Assets[asset].Issued, amount)
 
+	row := api.RunRowRequest{From: positive(from), To: positive(to), Amount: positive(amount)}
+	run := api.RunRequest{Name: asset, Rows: []api.RunRowRequest{row}}
+	expect(must(client.RunsAPI.PayRun(ctx).RunRequest(run).Execute()).Rows[0].Amount, amount)
+
 	_, _, err := wallets.Close(ctx, to).Execute()
 	expect(err.(*api.GenericOpenAPIError).Model().(api.Problem).Code, "wallet_not_empty")
 }
