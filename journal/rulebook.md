@@ -46,9 +46,13 @@ A look at a wallet costs about 50 instructions, and the gain is in making fewer.
 
 - The golden transcripts pass untouched.
 - 300 seeds have the same digests before and after `Request::needs`, and before and after the rulebook. They are 120 plain ones, 80 with takeovers, assets, cancels, streams and statements, 40 with upgrades, and 60 fuzzed.
-  On the rulebook's base, `e6bb6e83`, seed 2003 with upgrades and assets failed alike on both sides.
+  The rulebook was compared on `e6bb6e83`, where seed 2003 with upgrades failed alike on both sides, and again on `27ab2cf8`, where none failed.
 - Seeds cannot show that the books refuse what they did, since a right leader proposes no breach. So a throwaway program gave a million random ops to the old and the new books.
   Both took the same ones, of which 121,000 were transfers, and ended with the same pages and events. A transfer that breaks two rules may be logged under the other one.
 - `every-capture-keeps` and `takeover-needs-it-all-free` are now planted in the rulebook, where both sides share them. The oracle catches them at seeds 1 and 2. It catches ten neighbouring bugs by seed 10.
 
-One draft was wrong. `returned_leg` asked for the whole payer, in the middle of a captured split, when the balance is below what is held. It panicked in that program and in 13 of the 300 seeds.
+One draft was wrong. `returned_leg` asked for the whole payer, in the middle of a captured split, when the balance is below what is held. It panicked in that program, and failed 12 more of the 300 seeds.
+
+## What is left
+
+A new field of a transfer touches as many files as before. Runs, the next new operation, touched 44 in the crates other than `cli`, which is far from the aim of ten. They were written beside the rulebook, and add an event, a route and a client.
