@@ -626,3 +626,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [478](bugs/bug-478-unknown-shown-as-nothing.md) | What was unknown was shown as nothing |
 | [479](bugs/bug-479-second-url-failed-a-call.md) | A second URL made a call fail |
 | [471](bugs/bug-471-malformed-payroll-paid.md) | A malformed payroll was paid |
+| [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself |

@@ -1,7 +1,8 @@
 //! Holds each message until what it promises is on disk.
 //!
 //! Nothing else waits, or a slow disk would look like a dead replica. Only a vote, an answer that
-//! vouches for new entries, and a report's word that a seat has changed hands are promises.
+//! vouches for new entries, a report's word that a seat has changed hands, and the word to vacate a seat
+//! are promises.
 //!
 //! Of the messages of one kind that wait for the same write and go to the same seat, only one is
 //! kept. That saves packets, and bounds the queue by the writes in flight when a disk stalls.

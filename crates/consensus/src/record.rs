@@ -40,6 +40,7 @@ impl Record {
 
 /// A replica's vote, and what it knows of every seat's past. Opaque to storage.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredStanding", into = "StoredStanding")]
 pub struct Standing {
     pub(crate) term: u64,
     pub(crate) vote: Option<Seat>,
@@ -51,6 +52,66 @@ pub struct Standing {
     /// The complete index, as far as it was known.
     pub(crate) complete: u64,
     pub(crate) lineage: Lineage,
+    pub(crate) promise: Option<Promise>,
+}
+
+/// A replica's word that it helps to vacate no other seat (see `recovery::promises`).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Promise {
+    pub seat: Seat,
+    /// The holder that the seat is to get.
+    pub vacancy: Holder,
+    /// Where the log of the replica that asked for it ended.
+    pub asked_at: Position,
+}
+
+/// A standing without a promise has the bytes that it had before version 19.
+#[derive(Serialize, Deserialize)]
+struct StoredStanding {
+    term: u64,
+    vote: Option<Seat>,
+    holder: Holder,
+    doubt: StoredDoubt,
+    seats: BySeat<Known>,
+    complete: u64,
+    lineage: Lineage,
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredDoubt {
+    None,
+    Copied,
+    Forgot,
+    Superseded,
+    WithPromise(Doubt, Promise),
+}
+
+impl From<Standing> for StoredStanding {
+    fn from(standing: Standing) -> Self {
+        let Standing { term, vote, holder, doubt, seats, complete, lineage, promise } = standing;
+        let doubt = match (doubt, promise) {
+            (doubt, Some(promise)) => StoredDoubt::WithPromise(doubt, promise),
+            (Doubt::None, None) => StoredDoubt::None,
+            (Doubt::Copied, None) => StoredDoubt::Copied,
+            (Doubt::Forgot, None) => StoredDoubt::Forgot,
+            (Doubt::Superseded, None) => StoredDoubt::Superseded,
+        };
+        Self { term, vote, holder, doubt, seats, complete, lineage }
+    }
+}
+
+impl From<StoredStanding> for Standing {
+    fn from(stored: StoredStanding) -> Self {
+        let StoredStanding { term, vote, holder, doubt, seats, complete, lineage } = stored;
+        let (doubt, promise) = match doubt {
+            StoredDoubt::WithPromise(doubt, promise) => (doubt, Some(promise)),
+            StoredDoubt::None => (Doubt::None, None),
+            StoredDoubt::Copied => (Doubt::Copied, None),
+            StoredDoubt::Forgot => (Doubt::Forgot, None),
+            StoredDoubt::Superseded => (Doubt::Superseded, None),
+        };
+        Self { term, vote, holder, doubt, seats, complete, lineage, promise }
+    }
 }
 
 impl Standing {

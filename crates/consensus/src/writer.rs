@@ -115,8 +115,8 @@ impl Writer {
             None => true,
             Some((written, at)) => {
                 let has_changed = promises_more(&standing, written);
-                let is_binding = has_changed
-                    && (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
+                let bonds = |it: &Standing| (it.doubt, it.promise, holders(it));
+                let is_binding = has_changed && bonds(&standing) != bonds(written);
                 let is_wanted = (written.complete + 1..=standing.complete)
                     .contains(&self.wanted_complete)
                     || (written.lineage.latest_term() + 1..=standing.lineage.latest_term())
@@ -242,7 +242,7 @@ fn holders(standing: &Standing) -> BySeat<Holder> {
 
 fn promises_more(new: &Standing, old: &Standing) -> bool {
     let mut seats = new.seats.iter().zip(&old.seats);
-    (new.term, new.vote, new.doubt) != (old.term, old.vote, old.doubt)
+    (new.term, new.vote, new.doubt, new.promise) != (old.term, old.vote, old.doubt, old.promise)
         || seats.any(|(new, old)| (new.holder, new.boots) != (old.holder, old.boots))
 }
 

@@ -1,6 +1,8 @@
 //! What a replica does about [versions](tollgate_wire::upgrade).
 
-use tollgate_ledger::{Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, Versions};
+use tollgate_ledger::{
+    Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, VERSION_19, Versions,
+};
 use tollgate_wire::{Refusal, Trouble, upgrade::VersionStatus};
 
 use super::Replica;
@@ -119,6 +121,10 @@ impl<A: Archive> Replica<A> {
         } else if stage != self.versioning.announced {
             self.versioning.announced = stage;
             self.state.out.accepted = Some(stage.accepted);
+            // Only by then has every peer's folder been closed to programs that cannot read a promise.
+            if stage.active >= VERSION_19 {
+                self.consensus.begin_asking_promises();
+            }
         }
     }
 

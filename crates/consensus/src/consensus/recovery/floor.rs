@@ -14,6 +14,7 @@ impl Consensus {
             self.advance_rejoin();
         }
         self.record_owed_commit();
+        self.drop_ended_promise();
         if self.awaits_founders() {
             self.election.joined(self.now);
             self.greet();

@@ -12,12 +12,14 @@
 //! | `reconciled` | when a replica no longer needs its shard to compare books with the others |
 //! | `twins` | a twin of the leader does not help to replace it within its lease |
 //! | `vacancy` | the seat of a lost machine counts as an empty disk |
+//! | `promises` | without an operator, only one seat is vacated at a time |
 //! | `controls` | what the caller may ask and say |
 
 mod controls;
 mod detours;
 mod floor;
 mod forgotten_terms;
+mod promises;
 mod reconciled;
 mod rejoin;
 mod reports;
@@ -33,7 +35,7 @@ pub use self::vacancy::Objection;
 use super::Consensus;
 use crate::entry::BySeat;
 use crate::leadership::Leadership;
-use crate::record::Doubt;
+use crate::record::{Doubt, Promise};
 use crate::{Config, Position, Seat};
 
 pub(super) struct Recovery {
@@ -60,6 +62,9 @@ pub(super) struct Recovery {
     /// The seats that are owed a report, and whether to ask for theirs.
     reports_due: BySeat<Option<Ask>>,
     absence: Option<vacancy::Absence>,
+    canvass: Option<promises::Canvass>,
+    /// What it has promised a peer, which its standing records.
+    promise: Option<Promise>,
     detours: detours::Detours,
     greet_at: Instant,
     hail_at: BySeat<Instant>,
@@ -73,7 +78,7 @@ pub(crate) enum Ask {
 }
 
 impl Recovery {
-    pub fn new(now: Instant, doubt: Doubt, found_last: Position) -> Self {
+    pub fn new(now: Instant, doubt: Doubt, promise: Option<Promise>, found_last: Position) -> Self {
         Self {
             started_at: now,
             unix_time_s: 0,
@@ -89,6 +94,8 @@ impl Recovery {
             boot_write: None,
             reports_due: BySeat::default(),
             absence: None,
+            canvass: None,
+            promise,
             detours: Default::default(),
             greet_at: now,
             hail_at: [now; _],
@@ -142,9 +149,14 @@ impl Recovery {
         self.rejoin.doubt().max(if is_mark_overruled { Doubt::Copied } else { Doubt::None })
     }
 
+    pub fn promise(&self) -> Option<Promise> {
+        self.promise
+    }
+
     /// Another process holds `seat` now.
     pub fn forget(&mut self, seat: Seat) {
         self.rejoin.forget(seat);
+        self.canvass = None;
         self.other_history[usize::from(seat)] = false;
     }
 }

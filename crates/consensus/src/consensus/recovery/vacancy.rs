@@ -58,16 +58,17 @@ impl Consensus {
 
     /// Vacates a seat after [`Config::lost_after`](crate::Config::lost_after). Only time in which this
     /// replica runs and hears all the others counts. When a pause or a cut ends, every seat has long been
-    /// silent, and the last to speak must not be taken for lost.
+    /// silent, and the last to speak must not be taken for lost. Then it needs [promises](super::promises).
     pub(super) fn vacate_if_overdue(&mut self) {
         let Some(limit) = self.config.lost_after.filter(|_| self.config.seats == 5) else { return };
-        let earlier = self.recovery.absence.take();
+        let (earlier, canvass) = (self.recovery.absence.take(), self.recovery.canvass.take());
         let Some(seat) = self.only_absent_seat() else { return };
         let first = Absence { seat, counted_at: self.now, passed: self.least_silence() };
         let Absence { counted_at, passed, .. } =
             earlier.filter(|it| it.seat == seat).unwrap_or(first);
         let passed = passed + (self.now - counted_at).min(2 * self.config.heartbeat);
-        if passed >= limit || planted::bug("lost-as-a-cut-ends") {
+        let is_overdue = passed >= limit || planted::bug("lost-as-a-cut-ends");
+        if is_overdue && self.config.asks_promises && self.has_promises_to_vacate(seat, canvass) {
             self.vacate(&[seat]);
         } else {
             self.recovery.absence = Some(Absence { passed, ..first });
@@ -96,7 +97,7 @@ impl Consensus {
     }
 
     /// For how long no survivor may have heard a seat that is to be vacated.
-    fn least_silence(&self) -> Duration {
+    pub(super) fn least_silence(&self) -> Duration {
         2 * self.config.election_timeout
     }
 

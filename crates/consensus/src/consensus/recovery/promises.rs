@@ -1,0 +1,83 @@
+//! Without an operator, a shard vacates at most one seat at a time.
+//!
+//! A replica that vacates a seat may be cut off before anybody hears of it, and then be taken for lost
+//! itself. So it first needs a synced [`Promise`] from each of the three other survivors, and nobody
+//! promises two seats at once, or one while another is vacant. Any two such groups of four share three
+//! replicas, so a disk that forgets its promise lets no second vacancy through.
+//!
+//! No time ends a promise, since its vacancy may lie on a disk that is away. One of two facts does:
+//!
+//! - The seat's holder has risen to that vacancy, or above it.
+//! - Every seat holds a commit beyond the log of the replica that asked. That one has then spoken since,
+//!   and so has told of any vacancy, and it uses no promise that was made for a shorter log.
+
+use super::Consensus;
+use crate::Seat;
+use crate::entry::BySeat;
+use crate::message::Body;
+use crate::outbox::After;
+use crate::record::Promise;
+
+/// The promise that a replica asks for, and who has given it.
+#[derive(Clone, Copy)]
+pub(super) struct Canvass {
+    promise: Promise,
+    given: BySeat<bool>,
+}
+
+impl Consensus {
+    /// Whether all the other survivors have promised to vacate `seat`. If not, it asks them with each greeting.
+    pub(super) fn has_promises_to_vacate(&mut self, seat: Seat, earlier: Option<Canvass>) -> bool {
+        let mut vacancy = self.roster.holder_of(seat);
+        vacancy.vacate();
+        let promise = Promise { seat, vacancy, asked_at: self.last_position() };
+        if !self.may_promise(promise) {
+            return false;
+        }
+        let earlier = earlier.filter(|it| it.promise == promise);
+        let given = earlier.map(|it| it.given).unwrap_or_default();
+        self.recovery.canvass = Some(Canvass { promise, given });
+        let mut awaited = self.config.peers().filter(|&it| it != seat && !given[usize::from(it)]);
+        if earlier.is_none() || self.now >= self.recovery.greet_at {
+            for peer in awaited.clone() {
+                self.outbox.send(After::Nothing, peer, Body::AskPromise(promise));
+            }
+        }
+        awaited.next().is_none()
+    }
+
+    pub(crate) fn handle_ask_promise(&mut self, from: Seat, promise: Promise) {
+        let is_silent = |seat| self.is_peer(seat) && self.silence(seat) >= self.least_silence();
+        if is_silent(promise.seat) && self.may_promise(promise) {
+            // Of two promises about one seat, it keeps whatever lasts longer.
+            let earlier = self.recovery.promise.unwrap_or(promise);
+            let vacancy = promise.vacancy.max(earlier.vacancy);
+            let asked_at = promise.asked_at.max(earlier.asked_at);
+            self.recovery.promise = Some(Promise { vacancy, asked_at, ..promise });
+            self.outbox.send(After::Everything, from, Body::Promise(promise));
+        }
+    }
+
+    pub(crate) fn handle_promise(&mut self, from: Seat, promise: Promise) {
+        if let Some(canvass) = self.recovery.canvass.as_mut().filter(|it| it.promise == promise) {
+            canvass.given[usize::from(from)] = true;
+        }
+    }
+
+    pub(super) fn drop_ended_promise(&mut self) {
+        self.recovery.promise = self.recovery.promise.filter(|&it| !self.has_ended(it));
+    }
+
+    fn may_promise(&self, promise: Promise) -> bool {
+        let is_bound = self.recovery.promise.is_some_and(|it| it.seat != promise.seat)
+            && !planted::bug("two-promises-at-once");
+        let has_vacancy = self.roster.is_lost() || self.roster.vacancy_count(&self.config) > 0;
+        !is_bound && !has_vacancy && !self.has_ended(promise)
+    }
+
+    fn has_ended(&self, promise: Promise) -> bool {
+        let mut seats = self.roster.known().iter().take(self.config.seats.into());
+        self.roster.holder_of(promise.seat) >= promise.vacancy
+            || seats.all(|it| it.reached > promise.asked_at)
+    }
+}

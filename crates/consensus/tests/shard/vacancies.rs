@@ -1,0 +1,120 @@
+//! Without an operator, a shard goes on without one seat at most.
+
+use tollgate_consensus::Config;
+
+use crate::ms;
+use crate::shard::{Id, Shard};
+
+const A: Id = 0;
+const B: Id = 1;
+const C: Id = 2;
+const OTHERS: [Id; 3] = [C, 3, 4];
+
+/// All five have lost power, and B has not come back. A is the first to be tired of waiting.
+fn waiting_for_b() -> Shard {
+    let config = Config { strict: true, lost_after: Some(ms(2000)), ..Config::new(0, 5) };
+    let mut shard = Shard::found(1, config);
+    shard.machines[A].config.lost_after = Some(ms(1000));
+    (0..5).for_each(|id| shard.crash(id));
+    [A].into_iter().chain(OTHERS).for_each(|id| shard.start(id));
+    shard
+}
+
+/// A has vacated B, and is cut off before anybody has heard of that.
+fn with_a_hidden_vacancy() -> Shard {
+    let mut shard = waiting_for_b();
+    let before = shard.process(A).consensus.holders();
+    while shard.process(A).consensus.holders() == before {
+        shard.run(ms(1) / 10);
+    }
+    shard.cut(&[A], &[B, C, 3, 4]);
+    shard.run(ms(10));
+    assert_eq!([vacated(&shard, A), vacated(&shard, C)], [vec![B], vec![]]);
+    shard
+}
+
+/// The seats that the disk of `id` records as vacant.
+fn vacated(shard: &Shard, id: Id) -> Vec<Id> {
+    (0..5).filter(|&seat| shard.process(id).consensus.vacancies()[seat]).collect()
+}
+
+/// Their records pass through the stored form.
+fn reboot(shard: &mut Shard, ids: &[Id]) {
+    for &id in ids {
+        let mut drive = shard.machines[id].drive.clone();
+        drive.records =
+            postcard::from_bytes(&postcard::to_stdvec(&drive.records).unwrap()).unwrap();
+        shard.restart_with(id, drive);
+    }
+}
+
+/// B returns. The four wait for A, and do not vacate it.
+fn only_b_is_vacated(mut shard: Shard) {
+    shard.start(B);
+    shard.run(ms(5000));
+    assert_eq!(vacated(&shard, C), []);
+    shard.cuts.clear();
+    shard.until("they hear of the vacancy", |it| vacated(it, C) == [B]);
+    shard.commit();
+}
+
+#[test]
+fn a_replica_that_has_vacated_a_seat_unheard_is_not_vacated_in_turn() {
+    only_b_is_vacated(with_a_hidden_vacancy());
+}
+
+#[test]
+fn a_promise_outlasts_a_power_cut() {
+    let mut shard = with_a_hidden_vacancy();
+    reboot(&mut shard, &OTHERS);
+    only_b_is_vacated(shard);
+}
+
+#[test]
+fn two_disks_may_forget_their_promises() {
+    let mut shard = waiting_for_b();
+    shard.run(ms(100));
+    let old = [3, 4].map(|id| (id, shard.machines[id].drive.clone()));
+    let mut shard = with_a_hidden_vacancy();
+    old.into_iter().for_each(|(id, drive)| shard.restart_with(id, drive));
+    only_b_is_vacated(shard);
+}
+
+#[test]
+fn a_promise_does_not_stand_in_an_operators_way() {
+    let mut shard = with_a_hidden_vacancy();
+    shard.start(B);
+    shard.run(ms(1000));
+    assert_eq!(shard.act(C, |it, _| it.consensus.declare_lost(&[A as u8])), Some(Ok(())));
+    shard.commit();
+}
+
+#[test]
+fn a_promise_that_came_to_nothing_ends_once_all_five_have_committed() {
+    let mut shard = waiting_for_b();
+    shard.run(ms(100));
+    let syncs = shard.machines[C].syncs;
+    shard.until("C promises", |it| it.machines[C].syncs > syncs);
+    shard.crash(A);
+    // With its mark it makes no claim, which would end the promise too.
+    shard.machines[B].config.is_vouched_for = true;
+    shard.start_all();
+    shard.commit();
+    shard.run(ms(2000));
+    reboot(&mut shard, &[B, C, 3, 4]);
+    shard.crash(A);
+    shard.commit();
+    assert_eq!(vacated(&shard, C), [A]);
+}
+
+#[test]
+fn no_seat_is_vacated_until_every_peer_can_promise() {
+    let mut shard = waiting_for_b();
+    for id in [A].into_iter().chain(OTHERS) {
+        shard.machines[id].config.asks_promises = false;
+        reboot(&mut shard, &[id]);
+    }
+    assert_eq!(shard.try_commit(ms(5000)), None);
+    shard.act(C, |it, _| it.consensus.begin_asking_promises());
+    shard.commit();
+}
