@@ -242,13 +242,13 @@ pub async fn run_on_threads(
 
 /// Gives the client each revision of the cluster file at `path`.
 async fn follow_file(path: PathBuf, client: Client) {
-    let mut seen = None;
+    let (mut seen, read) = (None, Cluster::reader_for(&path));
     loop {
         let (path, client) = (path.clone(), client.clone());
         let look = move || {
             let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
             if modified != seen {
-                client.learn_cluster(&fs::read_to_string(path).ok()?.parse().ok()?);
+                client.learn_cluster(&read(&path).ok()??);
             }
             modified
         };

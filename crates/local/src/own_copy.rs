@@ -30,12 +30,12 @@ impl OwnCopy {
         Ok(())
     }
 
-    /// Writes it again if it is damaged. A process that starts would take the damage for an operator's edit.
+    /// Writes it again if it is damaged or edited. A process that starts would go by what nobody has checked.
     pub fn repair(&self) -> Result<()> {
         if let Some((path, text, time)) = &mut *self.lock()
-            && !matches!(Cluster::read_sealed(path), Ok(Some(_)))
+            && !matches!(Cluster::read_unedited(path), Ok(Some(_)))
         {
-            tracing::warn!("writing {} again, since it is damaged", path.display());
+            tracing::warn!("writing {} again, since it is damaged or edited", path.display());
             write_whole(path, text)?;
             *time = modified(path);
         }

@@ -22,7 +22,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use tollgate_replica::Session;
-use tollgate_wire::{Cluster, Introduction, Response};
+use tollgate_wire::{BadCluster, Cluster, Introduction, Response};
 use tracing::warn;
 
 use crate::{
@@ -44,7 +44,7 @@ impl SavedCluster {
     /// A damaged file is passed over, since peers know better.
     pub fn read(dir: &Path) -> Self {
         let path = dir.join("cluster.toml");
-        let saved = read_if_sound(&path).map(Arc::new);
+        let saved = if_sound(&path, Cluster::read_sealed(&path)).map(Arc::new);
         // The file of an earlier release has no checksum, so the first flush writes it again.
         let is_sealed =
             |it: &Arc<Cluster>| fs::read_to_string(&path).is_ok_and(|text| text == it.sealed());
@@ -159,8 +159,10 @@ impl ClusterWriter {
 pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
     let newcomer_path = Introduction::path_beside(&path);
     let (mut cluster_seen, mut newcomer_seen) = (None, modified(&newcomer_path));
+    let read = Cluster::reader_for(&path);
     let mut look = move || {
-        let cluster = has_changed(&path, &mut cluster_seen).then(|| read_if_sound(&path)).flatten();
+        let is_news = has_changed(&path, &mut cluster_seen);
+        let cluster = is_news.then(|| if_sound(&path, read(&path))).flatten();
         // One that is read while it is being written is written again, for as long as it is news.
         let newcomer = has_changed(&newcomer_path, &mut newcomer_seen)
             .then(|| fs::read_to_string(&newcomer_path))
@@ -179,10 +181,8 @@ pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
     thread::Builder::new().name("watch".into()).spawn(watch).map(drop)
 }
 
-fn read_if_sound(path: &Path) -> Option<Cluster> {
-    Cluster::read_sealed(path)
-        .inspect_err(|error| warn!(%error, "ignoring {}", path.display()))
-        .ok()?
+fn if_sound(path: &Path, read: Result<Option<Cluster>, BadCluster>) -> Option<Cluster> {
+    read.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()?
 }
 
 fn has_changed(path: &Path, seen: &mut Option<SystemTime>) -> bool {

@@ -68,7 +68,7 @@ struct Common {
 pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
-            common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect()).await?;
+            common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect(), None).await?;
             reshaper.spread().await?;
             reshaper.check_filled().await
         })
@@ -96,7 +96,7 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
 pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
-            let to = common.destination(reshaper, &to).await?;
+            let to = common.destination(reshaper, &to, &replicas).await?;
             reshaper.move_seats(replicas, Some(&to)).await
         })
         .await
@@ -114,7 +114,8 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
             if let Some(with) = &with {
                 let name = with.split('=').next();
                 ensure!(name != Some(&machine), "a successor needs a name of its own");
-                to = Some(common.destination(reshaper, with).await?);
+                let seats = nodes_on(reshaper.cluster(), &machine);
+                to = Some(common.destination(reshaper, with, &seats).await?);
             }
             // An interrupted run may have left replicas there that have yet to catch up.
             if let Some(to) = &to {
@@ -154,19 +155,30 @@ impl Common {
         Ok(Exit::Done)
     }
 
-    /// The name of the machine that `text` means, once the cluster has it.
-    async fn destination(&self, reshaper: &mut Reshaper, text: &str) -> Result<String> {
+    /// The name of the machine that `text` means, once the cluster has it. It is to get `seats`.
+    async fn destination(
+        &self,
+        reshaper: &mut Reshaper,
+        text: &str,
+        seats: &[Node],
+    ) -> Result<String> {
         if !text.contains('=') {
             ensure!(!reshaper.cluster().has_removed(text), "machine {text} has been taken out");
             return Ok(reshaper.machine(text)?.name.clone());
         }
         let MachineSpec(machine) = text.parse()?;
-        self.add(reshaper, vec![machine.clone()]).await?;
+        self.add(reshaper, vec![machine.clone()], Some(seats)).await?;
         Ok(machine.name)
     }
 
-    /// Adds those of `machines` that the cluster does not have yet.
-    async fn add(&self, reshaper: &mut Reshaper, machines: Vec<Machine>) -> Result<()> {
+    /// Adds those of `machines` that the cluster does not have yet, unless it would refuse to give them
+    /// `seats`, or else an even share.
+    async fn add(
+        &self,
+        reshaper: &mut Reshaper,
+        machines: Vec<Machine>,
+        seats: Option<&[Node]>,
+    ) -> Result<()> {
         let mut new = Vec::<Machine>::new();
         for machine in machines {
             ensure!(
@@ -187,6 +199,7 @@ impl Common {
         }
         let file = self.remote.cluster.as_ref();
         let file = file.context("a new machine needs the new cluster file; pass --cluster FILE")?;
+        reshaper.check_addition(&new, seats).await?;
         let mut advice = Vec::new();
         for machine in &new {
             let (name, mut files, mut flags) =

@@ -11,6 +11,7 @@ mod gateways;
 mod growth;
 mod interruptions;
 mod lost;
+mod refusals;
 mod removal;
 mod reunion;
 mod rotation;

@@ -22,6 +22,21 @@ impl Cluster {
     ///
     /// Earlier releases wrote no checksum. If damage has made ours pass for another comment, the rest is sound.
     pub fn read_sealed(path: &Path) -> Result<Option<Self>, BadCluster> {
+        Self::read_checked(path, false)
+    }
+
+    /// Reads a copy only if it bears its checksum. Anything else may be an edit that nobody has accepted.
+    pub fn read_unedited(path: &Path) -> Result<Option<Self>, BadCluster> {
+        Self::read_checked(path, true)
+    }
+
+    /// How a process reads the later revisions of the file that it was started with. If that is the copy
+    /// of `tollgate up`, only what `up` has written there counts.
+    pub fn reader_for(path: &Path) -> fn(&Path) -> Result<Option<Self>, BadCluster> {
+        if Self::read_unedited(path).is_ok() { Self::read_unedited } else { Self::read_sealed }
+    }
+
+    fn read_checked(path: &Path, needs_seal: bool) -> Result<Option<Self>, BadCluster> {
         let unreadable = |error: std::io::Error| BadCluster(error.to_string());
         let bytes = match fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
@@ -29,7 +44,7 @@ impl Cluster {
         };
         let text = text::decode(&bytes).map_err(unreadable)?;
         let (_, rest) = text.split_once('\n').unwrap_or_default();
-        if text.starts_with(SEAL) && text != seal(rest) {
+        if (needs_seal || text.starts_with(SEAL)) && text != seal(rest) {
             return Err(BadCluster("it fails its checksum".into()));
         }
         text.parse().map(Some)
