@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, net::TcpStream};
 
 use rustix::process::Signal;
-use tollgate_local::placement::nodes_on;
-use tollgate_wire::Node;
+use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
+use tollgate_wire::{Machine, Node, tls::SecretsDir};
 
 use super::{SETTINGS, Shared, Site};
 use crate::harness::{Daemon, until};
@@ -14,8 +14,21 @@ const ALL: Shared = &["a", "b", "c", "d", "e"];
 impl Site {
     /// Adds a machine without seats, and does not start it.
     pub(super) async fn list_spare(&self, name: &str) {
-        let add = format!("move 99.0 --to {}", self.spec(name));
-        self.run(&add).await.says(1, "there is no replica 99.0");
+        let spec = self.spec(name);
+        let (host, port) = spec.split_once('=').unwrap().1.split_once(':').unwrap();
+        let (name, gateway_port) = (name.to_owned(), port.parse().unwrap());
+        let machine = Machine { zone: name.clone(), name, host: host.into(), gateway_port };
+        let mut reshaper = self.reshaper().await;
+        let secrets = SecretsDir::new(self.scratch.path().join("secrets"));
+        secrets.certify(reshaper.cluster(), &machine).unwrap();
+        reshaper.add_machines(&[machine]).await.unwrap();
+    }
+
+    pub(super) async fn reshaper(&self) -> Reshaper {
+        let file = |name| Some(self.scratch.path().join(name));
+        let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
+        let remote = Remote { url: String::new(), cluster, token: self.options().token, ca };
+        Reshaper::connect(&remote, Pace { parallel: 1, at_once: false }, drop).await.unwrap()
     }
 
     pub(super) async fn start_spare(&mut self, name: &'static str) {

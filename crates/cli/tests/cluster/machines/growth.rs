@@ -12,7 +12,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_ledger::{Kind, ShardMap, Tier, Transfer, WalletId};
-use tollgate_local::{Folder, Layout, Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
+use tollgate_local::{Folder, Layout, placement::nodes_on, read_cluster};
 use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble};
 
 use super::{MACHINES, NONE, SETTINGS, Shared, Site};
@@ -174,9 +174,7 @@ impl Site {
     async fn found_with_spares() -> (Self, Load) {
         let (mut site, load) = Self::init_with(ALL, 1).await.start().await;
         for name in NEW {
-            // The machine is added before the seat is found not to exist.
-            let add = format!("move 9.0 --to {}", site.spec(name));
-            site.run(&add).await.says(1, "there is no replica 9.0");
+            site.list_spare(name).await;
             site.up(name, "");
         }
         (site, load)
@@ -196,8 +194,7 @@ async fn a_move_leaves_the_last_copy_of_a_payment_that_the_override_gave_up(shar
     let [wiped, behind, paused] = [0, 1, 2].map(holder);
     let wallet = WalletId::new(1).unwrap();
     client.open([wallet]).await.unwrap();
-    let add = format!("move 9.0 --to {}", site.spec("d"));
-    site.run(&add).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let order = Move { seat: node.seat, generation: 0, machine: "d".into(), port: 12_401 };
     let begin = async || client.ask(0, Request::CopyAndMove(order.clone())).await;
     until(begin, Result::is_ok).await.unwrap();
@@ -255,8 +252,7 @@ async fn a_replica_marks_its_folder_although_up_hears_of_the_move_first() {
     let (node, client) = (Node { shard: 0, seat: 2 }, site.client().with_deadline(PATIENCE));
     let name = site.machine_of_seat(node.seat);
     let folder = site.folders(&name).remove(0);
-    let add = format!("move 9.0 --to {}", site.spec("d"));
-    site.run(&add).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let order = Move { seat: node.seat, generation: 0, machine: "d".into(), port: 12_401 };
     let begin = async || client.ask(0, Request::CopyAndMove(order.clone())).await;
     until(begin, Result::is_ok).await.unwrap();
@@ -373,11 +369,7 @@ async fn a_command_is_not_done_if_the_machine_of_an_unfilled_seat_comes_up_at_th
     first.stop(Signal::KILL).await;
 
     // This is the last step of a command that has so far found d down.
-    let file = |name| Some(site.scratch.path().join(name));
-    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
-    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
-    let pace = Pace { parallel: 1, at_once: false };
-    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    let mut reshaper = site.reshaper().await;
     let ended = timeout(Duration::from_secs(3), reshaper.check_filled()).await;
     assert!(!matches!(ended, Ok(Ok(()))));
     load.finish().await;
@@ -397,8 +389,7 @@ async fn a_move_gives_up_once_its_destination_has_been_taken_out() {
 #[tokio::test]
 async fn shrink_calls_off_an_interrupted_move_to_the_machine_that_it_takes_out() {
     let (site, load) = Site::init_with(ALL, 1).await.start().await;
-    let add = format!("move 9.0 --to {}", site.spec("d"));
-    site.run(&add).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 12_401 };
     let (client, request) = (site.client(), Request::CopyAndMove(order));
     until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
@@ -409,17 +400,12 @@ async fn shrink_calls_off_an_interrupted_move_to_the_machine_that_it_takes_out()
 #[tokio::test]
 async fn a_command_is_not_done_if_a_seat_has_reached_the_machine_that_it_has_just_taken_out() {
     let (site, load) = Site::init_with(ALL, 2).await.start().await;
-    let add = format!("move 9.0 --to {}", site.spec("d"));
-    site.run(&add).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let (mut crossed, node) = (site.cluster(), Node { shard: 0, seat: 2 });
     crossed.move_seat(node, "d", 12_401, &[0; 32]);
 
     // These are the steps of `shrink d`. A move that was under way takes effect between them.
-    let file = |name| Some(site.scratch.path().join(name));
-    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
-    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
-    let pace = Pace { parallel: 1, at_once: false };
-    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    let mut reshaper = site.reshaper().await;
     reshaper.remove_machine("d").await.unwrap();
     let (client, request) = (site.client(), Request::reconfigure(crossed));
     until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
@@ -436,17 +422,12 @@ async fn a_command_is_not_done_if_a_seat_has_reached_the_machine_that_it_has_jus
 #[tokio::test]
 async fn a_removal_does_not_wait_for_a_machine_whose_last_seat_has_left_it_meanwhile() {
     let (site, load) = Site::init_with(ALL, 1).await.start().await;
-    let add = format!("move 9.0 --to {}", site.spec("d"));
-    site.run(&add).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let (mut crossed, node) = (site.cluster(), Node { shard: 0, seat: 2 });
     crossed.move_seat(node, "d", 12_401, &[0; 32]);
 
     // These are the steps of `shrink d`. Somebody else's move takes effect between them.
-    let file = |name| Some(site.scratch.path().join(name));
-    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
-    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
-    let pace = Pace { parallel: 1, at_once: false };
-    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    let mut reshaper = site.reshaper().await;
     reshaper.remove_machine("d").await.unwrap();
     let (client, request) = (site.client(), Request::reconfigure(crossed));
     until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
@@ -463,8 +444,7 @@ async fn a_removal_does_not_wait_for_a_machine_whose_last_seat_has_left_it_meanw
 impl Site {
     /// Adds machine d, which never starts, and leaves a move of replica 0.`seat` to it unfinished.
     async fn interrupt_move_to_dead_machine(&self, seat: u8) {
-        let add = format!("move 9.0 --to {}", self.spec("d"));
-        self.run(&add).await.says(1, "there is no replica 9.0");
+        self.list_spare("d").await;
         let order = Move { seat, generation: 0, machine: "d".into(), port: 12_401 };
         let (client, request) = (self.client(), Request::CopyAndMove(order));
         until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
@@ -482,7 +462,7 @@ async fn a_move_waits_for_a_long_copy_of_its_shard_but_not_for_a_dead_joiner() {
     assert_eq!(site.run("bench --setup-only --wallets 220000").await.code, Some(0));
     site.interrupt_move_to_dead_machine(0).await;
     for name in ["e", "f"] {
-        site.run(&format!("move 9.0 --to {}", site.spec(name))).await.says(1, "no replica 9.0");
+        site.list_spare(name).await;
         site.up(name, "");
     }
     let mut first = Daemon::start(site.command("move 0.1 --to e"));
@@ -555,8 +535,7 @@ impl Site {
     async fn with_uncommitted_move() -> Option<Self> {
         let (site, load) = Self::init_with(NONE, 2).await.start().await;
         load.finish().await;
-        let add = format!("move 9.0 --to {}", site.spec("d"));
-        site.run(&add).await.says(1, "there is no replica 9.0");
+        site.list_spare("d").await;
         let client = site.client().with_deadline(Duration::from_millis(500));
         let [leader, followers @ ..] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
         let uncommitted_as_leader = async || match client.ask_node(leader, Request::Status).await {
@@ -647,7 +626,7 @@ async fn nor_while_a_leader_waits_for_its_followers_disks_to_commit_that_move() 
         site.machines.insert(name, Daemon::start(up));
     }
     site.healthy().await;
-    site.run(&format!("move 9.0 --to {}", site.spec("d"))).await.says(1, "there is no replica 9.0");
+    site.list_spare("d").await;
     let client = site.client().with_deadline(Duration::from_millis(500));
     let leader = Node { shard: 0, seat: 0 };
     let knows_d = |it: &_| matches!(it, Ok(Reply::Cluster(copy)) if copy.has_member("d"));
