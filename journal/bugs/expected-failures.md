@@ -8,7 +8,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
-| [A server starts on a slow disk](../../docs/known-issues.md#a-server-starts-on-a-slow-disk) | open, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
+| [A server starts on a slow disk](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |
 | [Leaders fail one after another on slow disks](../../docs/known-issues.md#leaders-fail-one-after-another-on-slow-disks) | open, [bug 95](bug-95-failed-leaders-on-slow-disks.md) | `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` |
 | [A shard needs a replica that is still copying its history](../../docs/known-issues.md#a-shard-needs-a-replica-that-is-still-copying-its-history) | open, [bug 42](bug-42-majority-waits-for-a-copy.md) | `and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`, `a_successor_commits_within_10_s_however_much_has_been_evicted` |
 | [A new cluster does not start](../../docs/known-issues.md#a-new-cluster-does-not-start) | no fix | `or_although_the_third_has_never_started` |
@@ -27,7 +27,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_once` |
-| [Only the leader checks that a capture came in time](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
+| [Only the leader checks that a capture came in time](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A healthy shard refuses a move](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 435](bug-435-moves-refused-on-healthy-shards.md) | `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` |
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
