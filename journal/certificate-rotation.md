@@ -47,3 +47,23 @@ A rotation took 5 to 6 s, of which 4 s are fixed waits. The slowest answer was 1
 - `--valid-for 12m` means twelve minutes, so less than a day is refused.
 
 **Not built.** Nothing renews by itself, since no machine has `ca.key`. A connection that is open outlives its certificate's expiry, because closing it would only hasten the outage. On Kubernetes each step is a rolling restart, since a pod unpacks its secret once.
+
+## A removal ends with one
+
+A removed machine's key stayed good until an operator remembered three more commands, and nothing showed that they had not. `shrink` and `replace` now rotate, and check before they move anything that they will be able to.
+
+**HTTP clients** know nothing of series, so they used to need a new authority.
+
+| design | verdict |
+|---|---|
+| The removal also replaces the authority | It must either break every client that lacks the new file, or stop halfway for the operator's word |
+| `ca.pem` always holds the next authority too | Existing clusters have none, and a second removal breaks the clients that missed the first |
+| The old authority signs the new one | Its certificate forbids intermediates |
+| **`ca.pem` excludes the earlier series' names, by a name constraint** | Chosen. Every certificate already bears its series as a name. A client with the new file refuses old keys, and one with the old file goes on |
+
+Against a gateway with a rotated-out key, curl, Python's `ssl`, Node and rustls all refused it with the new file. Java 17's default trust manager did not, since it ignores the constraints of a root. All of them reached a gateway with a new key, by either file.
+Certificates from before rotations bear no series, so the command says when the authority is that old. Our own programs drop the constraint, so that they can still look at an old certificate and say what is wrong with it.
+
+**How the status knows.** `ca.pem` also bears the number of machines that had been removed when its rotation began, and each gateway gives its own in `/readyz`. Removals are never undone, so a number below the cluster file's means that a key still works. A flag in the cluster file would have said what a command believed, and not what each machine does. The rotations of `f6c168bc` bear no number, and a rolling upgrade waits for a healthy cluster, so before version 19 it is only a warning.
+
+A machine that is down holds the rotation up, until it returns or `--without` names it. Leaving it out unasked would shut out a machine that was only rebooting.

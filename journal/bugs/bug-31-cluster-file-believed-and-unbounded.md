@@ -214,6 +214,8 @@ It is the variant "quarantine every machine that did not confirm, and let an ope
 | A machine that missed both, and is admitted with the folder in which it was deceived, passes the lies on. `cert admit` says to move that folder aside, but cannot check it | `a_deceived_machine_that_is_admitted_with_its_folder_passes_no_lie_on` is expected to fail |
 | That machine can give wrong answers to HTTP clients, and to native clients with an old `ca.pem`, and their tokens can reach the removed machine | None, since [no design ends that](../no-fix.md#the-lies-of-a-removed-machine) for a client that has heard nothing |
 
+A removal now [ends with that rotation](../certificate-rotation.md#a-removal-ends-with-one), and the status is degraded until it has.
+
 ## What remains
 
 All of this holds until the certificates are rotated, and afterwards only as the table above says.

@@ -5,11 +5,13 @@
 mod certificates;
 mod gateways;
 pub mod inspection;
+mod removals;
 
 use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex;
 use tollgate_client::{CaFile, Options};
+use tollgate_ledger::Version;
 use tollgate_wire::{Cluster, Machine, clock};
 
 use self::certificates::Certificates;
@@ -26,23 +28,34 @@ const CERTIFICATES_FRESH: Duration = Duration::from_secs(60);
 /// Looks at every machine now. It shows nobody the token in `options`.
 pub async fn survey(
     cluster: &Cluster,
+    active_version: Option<Version>,
     options: &Options,
     has_gateway: impl Fn(&Machine) -> bool,
 ) -> Machines {
-    describe(tokio::join!(
+    let (gateways, certificates) = tokio::join!(
         gateways::survey(cluster, options.clone(), has_gateway),
         certificates::survey(cluster, options.ca_file.as_ref()),
-    ))
+    );
+    describe(cluster, active_version, gateways, certificates)
 }
 
-fn describe((gateways, mut certificates): (Vec<GatewayStatus>, Certificates)) -> Machines {
+fn describe(
+    cluster: &Cluster,
+    active_version: Option<Version>,
+    gateways: Vec<GatewayStatus>,
+    mut certificates: Certificates,
+) -> Machines {
     certificates.add_companies(&gateways);
-    Machines {
-        advice: Vec::from_iter(gateways::advice(&gateways)),
-        warnings: certificates.warnings(),
-        gateways,
-        certificates: certificates.expiries,
+    let mut advice = Vec::from_iter(gateways::advice(&gateways));
+    let mut warnings = certificates.warnings();
+    match removals::advice(cluster, &gateways, &certificates.unproven) {
+        Some(due) if removals::degrades(active_version) => advice.push(due),
+        Some(due) => {
+            warnings.push(format!("A removed machine's key may still work. {}", due.remedy))
+        }
+        None => {}
     }
+    Machines { advice, warnings, gateways, certificates: certificates.expiries }
 }
 
 impl Machines {
@@ -67,9 +80,15 @@ impl RecentLooks {
         Self { exempt, ..Self::default() }
     }
 
-    /// What is wrong with the gateways, if anything is.
-    pub async fn gateway_advice(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Option<Advice> {
-        gateways::advice(&self.gateways(cluster, ca).await)
+    /// What is wrong, as far as the gateways alone can tell.
+    pub async fn gateway_advice(
+        &self,
+        cluster: &Cluster,
+        active_version: Option<Version>,
+        ca: Option<&CaFile>,
+    ) -> Vec<Advice> {
+        let gateways = self.gateways(cluster, ca).await;
+        describe(cluster, active_version, gateways, Certificates::default()).advice
     }
 
     async fn gateways(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Vec<GatewayStatus> {
@@ -80,11 +99,17 @@ impl RecentLooks {
         recent(&self.gateways, GATEWAYS_FRESH, look).await
     }
 
-    pub async fn survey(&self, cluster: &Cluster, ca: Option<&CaFile>) -> Machines {
-        describe(tokio::join!(
+    pub async fn survey(
+        &self,
+        cluster: &Cluster,
+        active_version: Option<Version>,
+        ca: Option<&CaFile>,
+    ) -> Machines {
+        let (gateways, certificates) = tokio::join!(
             self.gateways(cluster, ca),
             recent(&self.certificates, CERTIFICATES_FRESH, certificates::survey(cluster, ca)),
-        ))
+        );
+        describe(cluster, active_version, gateways, certificates)
     }
 }
 

@@ -12,6 +12,7 @@ use tollgate_wire::{
     tls::{MACHINE_LIFETIME, Rotation, SecretsDir},
 };
 
+pub use self::rotate::Delivery;
 use crate::{exit::Exit, output::println};
 
 const SURVEY_WAIT: Duration = Duration::from_secs(3);
@@ -72,8 +73,7 @@ struct Site {
 
 pub async fn run(Args { action, files }: Args) -> Result<Exit> {
     let (cluster, dir) = files.read()?;
-    let secrets = SecretsDir::new(&dir);
-    let site = Site { rotation: Rotation::open(&secrets)?, cluster, dir, secrets };
+    let site = Site::open(cluster, dir)?;
     match action {
         Action::Rotate(plan) => rotate::run(&site.up_to_date().await?, &plan).await?,
         Action::AddAuthority => site.add_authority()?,
@@ -84,7 +84,33 @@ pub async fn run(Args { action, files }: Args) -> Result<Exit> {
     Ok(Exit::Done)
 }
 
+/// Fails if the removal of these machines could not end with a rotation from the folder `dir`.
+pub async fn check_rotation(
+    cluster: &Cluster,
+    dir: PathBuf,
+    delivery: &Delivery,
+    leaving: &[String],
+) -> Result<()> {
+    rotate::check(&Site::open(cluster.clone(), dir)?, delivery, leaving).await
+}
+
+/// Ends a removal, by having every machine refuse the keys of all that have been removed.
+pub async fn refuse_removed(
+    cluster: &Cluster,
+    dir: PathBuf,
+    delivery: &Delivery,
+    timeout: Duration,
+) -> Result<()> {
+    let site = Site::open(cluster.clone(), dir)?.up_to_date().await?;
+    rotate::refuse_removed(&site, delivery, timeout).await
+}
+
 impl Site {
+    fn open(cluster: Cluster, dir: PathBuf) -> Result<Self> {
+        let secrets = SecretsDir::new(&dir);
+        Ok(Self { rotation: Rotation::open(&secrets)?, cluster, dir, secrets })
+    }
+
     /// An old cluster file may lack a machine, or list one that has been removed and must get no key.
     async fn up_to_date(self) -> Result<Self> {
         Ok(Self { cluster: self.latest(self.cluster.clone()).await?, ..self })

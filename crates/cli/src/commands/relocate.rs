@@ -7,7 +7,10 @@ use tokio::time::timeout;
 use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
 use tollgate_wire::{Cluster, Machine, Node, tls::SecretsDir};
 
-use super::init::{MachineSpec, warn_of_single_points};
+use super::{
+    cert::{self, Delivery},
+    init::{MachineSpec, warn_of_single_points},
+};
 use crate::{exit::Exit, output::println};
 
 #[derive(clap::Args)]
@@ -26,6 +29,8 @@ pub struct ShrinkArgs {
     machines: Vec<String>,
     #[command(flatten)]
     common: Common,
+    #[command(flatten)]
+    rotation: Rotation,
 }
 
 #[derive(clap::Args)]
@@ -49,14 +54,27 @@ pub struct ReplaceArgs {
     with: Option<String>,
     #[command(flatten)]
     common: Common,
+    #[command(flatten)]
+    rotation: Rotation,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "The rotation of certificates that ends a removal")]
+struct Rotation {
+    /// Leave it to a later removal or `tollgate cert rotate`. Until then the removed machine's key
+    /// works, and the cluster is degraded
+    #[arg(long, conflicts_with = "copy")]
+    rotate_later: bool,
+    #[command(flatten)]
+    delivery: Delivery,
 }
 
 #[derive(clap::Args)]
 struct Common {
-    /// The folder with ca.key, for a new machine's certificates [default: beside --cluster]
+    /// The folder with ca.key, for new certificates [default: beside --cluster]
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
-    /// How long to wait for it all. Running the same command again carries on
+    /// How long to wait for the moves, and for each step of a rotation. Running the same command again carries on
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
@@ -75,20 +93,19 @@ pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit>
         .await
 }
 
-pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<Exit> {
+pub async fn shrink(ShrinkArgs { mut machines, common, rotation }: ShrinkArgs) -> Result<Exit> {
+    machines.sort_unstable();
+    machines.dedup();
+    let named = machines.clone();
     common
-        .reshape(async |reshaper| {
-            machines.sort_unstable();
-            machines.dedup();
-            let named = machines.clone();
+        .remove(&named, &rotation, async |reshaper| {
             machines.retain(|name| !is_gone(reshaper.cluster(), name));
             machines.iter().try_for_each(|name| reshaper.machine(name).map(drop))?;
             reshaper.vacate(&machines).await?;
             for name in &machines {
                 reshaper.remove_machine(name).await?;
             }
-            reshaper.announce_removal(&named).await;
-            reshaper.check_removed().await
+            Ok(())
         })
         .await
 }
@@ -102,12 +119,11 @@ pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exi
         .await
 }
 
-pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Result<Exit> {
+pub async fn replace(ReplaceArgs { machine, with, common, rotation }: ReplaceArgs) -> Result<Exit> {
     common
-        .reshape(async |reshaper| {
+        .remove(std::slice::from_ref(&machine), &rotation, async |reshaper| {
             if is_gone(reshaper.cluster(), &machine) {
-                reshaper.announce_removal(&[machine]).await;
-                return reshaper.check_removed().await;
+                return Ok(());
             }
             reshaper.machine(&machine)?;
             let mut to = None;
@@ -123,9 +139,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
             }
             reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
             reshaper.finish_moves().await?;
-            reshaper.remove_machine(&machine).await?;
-            reshaper.announce_removal(&[machine]).await;
-            reshaper.check_removed().await
+            reshaper.remove_machine(&machine).await
         })
         .await
 }
@@ -137,22 +151,59 @@ fn is_gone(cluster: &Cluster, name: &str) -> bool {
 
 impl Common {
     async fn reshape(&self, work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>) -> Result<Exit> {
-        let mut reshaper =
-            Reshaper::connect(&self.remote, self.pace, |news| println!("{news}")).await?;
-        let before = reshaper.cluster().machines.clone();
-        let late = "that took too long; see `tollgate status`, and run this again to carry on";
-        timeout(self.timeout, work(&mut reshaper)).await.ok().context(late)??;
-        let has_removed = before.iter().any(|it| reshaper.cluster().has_removed(&it.name));
-        if has_removed && reshaper.cluster().root_token_hash.is_some() {
-            println!(
-                "Run `tollgate cert rotate` next, so that the machines refuse a removed machine's key.\n\
-                 For HTTP clients to refuse it too, then run `tollgate cert add-authority`, give them \
-                 ca.pem,\nrun `tollgate cert rotate --new-authority`, and give them ca.pem again."
-            );
-        }
+        let mut reshaper = self.connect().await?;
+        self.in_time(work(&mut reshaper)).await?;
         println!("Done.");
         warn_of_single_points(reshaper.cluster());
         Ok(Exit::Done)
+    }
+
+    /// Does the `work` that takes these machines out, and then has their keys refused.
+    async fn remove(
+        &self,
+        names: &[String],
+        Rotation { rotate_later, delivery }: &Rotation,
+        work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>,
+    ) -> Result<Exit> {
+        let mut reshaper = self.connect().await?;
+        let secrets = if *rotate_later { None } else { self.secrets_of(reshaper.cluster())? };
+        if let Some(dir) = secrets.clone() {
+            let checked = cert::check_rotation(reshaper.cluster(), dir, delivery, names).await;
+            checked.context("a removal ends with a rotation, unless you pass --rotate-later")?;
+        }
+        self.in_time(async {
+            work(&mut reshaper).await?;
+            reshaper.announce_removal(names).await;
+            reshaper.check_removed().await
+        })
+        .await?;
+        if let Some(dir) = secrets {
+            let refused = cert::refuse_removed(reshaper.cluster(), dir, delivery, self.timeout);
+            refused.await.context("the removal is done, but the removed key may still work")?;
+        } else if reshaper.cluster().root_token_hash.is_some() {
+            println!("Done. The removed key works until you run `tollgate cert rotate`.");
+        } else {
+            println!("Done.");
+        }
+        warn_of_single_points(reshaper.cluster());
+        Ok(Exit::Done)
+    }
+
+    async fn connect(&self) -> Result<Reshaper> {
+        Reshaper::connect(&self.remote, self.pace, |news| println!("{news}")).await
+    }
+
+    async fn in_time(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let late = "that took too long; see `tollgate status`, and run this again to carry on";
+        timeout(self.timeout, work).await.ok().context(late)?
+    }
+
+    /// The operator's folder of secrets, if the cluster has TLS.
+    fn secrets_of(&self, cluster: &Cluster) -> Result<Option<PathBuf>> {
+        let beside = || Some(self.remote.cluster.as_ref()?.with_file_name("secrets"));
+        let dir = || self.secrets.clone().or_else(beside);
+        let needed = "this needs ca.key, to make new certificates; pass --secrets DIR";
+        cluster.root_token_hash.is_some().then(|| dir().context(needed)).transpose()
     }
 
     /// The name of the machine that `text` means, once the cluster has it. It is to get `seats`.
@@ -204,8 +255,7 @@ impl Common {
         for machine in &new {
             let (name, mut files, mut flags) =
                 (&machine.name, file.display().to_string(), " --insecure");
-            if reshaper.cluster().root_token_hash.is_some() {
-                let dir = self.secrets.clone().unwrap_or_else(|| file.with_file_name("secrets"));
+            if let Some(dir) = self.secrets_of(reshaper.cluster())? {
                 SecretsDir::new(&dir).certify(reshaper.cluster(), machine)?;
                 let dir = dir.display();
                 (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");

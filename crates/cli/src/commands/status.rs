@@ -29,8 +29,8 @@ const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit with 3 unless every shard has a leader that reaches all others, no replica has trouble, and
-    /// every gateway can take payments for every shard
+    /// Exit with 3 unless every shard has a leader that reaches all others, no replica has trouble,
+    /// every gateway can take payments for every shard, and no removed machine's key is accepted
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -84,17 +84,19 @@ pub async fn run(Args { check, exempt, format, remote }: Args) -> Result<Exit> {
         let cluster = client.cluster();
         let is_led = status.iter().flat_map(|it| &it.shards).all(|it| it.leader.is_some());
         let has_gateway = |it: &_| exempt.expects_gateway(&cluster, it);
+        let active_version = status.as_ref().ok().and_then(|it| it.active_version);
+        let machines = machines::survey(&cluster, active_version, &options, has_gateway).await;
         let Machines { gateways, certificates, advice, warnings } =
-            machines::survey(&cluster, &options, has_gateway).await.unless_leaderless(is_led);
+            machines.unless_leaderless(is_led);
         // Once certificates have expired no replica can be asked, and only their warning says why.
         let explain =
             |error| anyhow!("{}", format!("{error:#}\n{}", warnings.join("\n")).trim_end());
         let mut status = status.map_err(explain)?;
-        status.advice.extend(advice);
         status.warnings.extend(warnings);
         // A gateway takes a moment to start, and to find a new leader.
         let may_soon_pass = status.healthy || is_nearly_healthy(&status);
-        status.healthy &= gateways.iter().all(GatewayStatus::is_ready);
+        status.healthy &= advice.is_empty() && gateways.iter().all(GatewayStatus::is_ready);
+        status.advice.extend(advice);
         if !check || status.healthy || !may_soon_pass || start.elapsed() >= PATIENCE {
             break Health { status, gateways, certificates };
         }

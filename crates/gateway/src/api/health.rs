@@ -12,7 +12,7 @@ pub struct Advice {
     /// How much it matters.
     pub severity: Severity,
     /// A stable name: that of a replica's trouble, `unbalanced`, `channel_halted`, `machine_missing`,
-    /// `link_down` or `gateway_not_ready`.
+    /// `link_down`, `gateway_not_ready` or `rotation_due`.
     pub code: String,
     /// What is wrong. There is at least one.
     pub findings: Vec<Finding>,
@@ -66,7 +66,7 @@ pub struct Machines {
     pub gateways: Vec<GatewayStatus>,
     /// Those that the machines which answer are using.
     pub certificates: Vec<Expiry>,
-    /// What is wrong with the gateways. It is empty while a shard has no leader, since none is ready then.
+    /// What is wrong with the gateways or the keys. It is empty while a shard has no leader, since none is ready then.
     pub advice: Vec<Advice>,
     /// Certificates that expire soon, or are refused.
     pub warnings: Vec<String>,
@@ -81,6 +81,8 @@ pub struct GatewayStatus {
     pub url: String,
     /// Why it cannot take payments for every shard. Null if it can.
     pub trouble: Option<String>,
+    #[serde(skip)]
+    pub removals_refused: Option<u32>,
     #[serde(skip)]
     pub company_certificate_expires_ms: Option<u64>,
     #[serde(skip)]

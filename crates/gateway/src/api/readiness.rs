@@ -12,6 +12,10 @@ pub struct Readiness {
     pub shards: u16,
     /// The shards whose leader this gateway does not reach.
     pub unreachable: Vec<u16>,
+    /// The number of removed machines whose keys this machine refuses, if the cluster has TLS and has
+    /// removed any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removals_refused: Option<u32>,
     /// When the company's own certificate becomes valid, in Unix time, if this gateway serves one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub company_certificate_starts_ms: Option<u64>,

@@ -20,7 +20,7 @@ pub struct ClusterStatus {
     /// When the replicas were asked, in Unix time.
     pub at_ms: u64,
     /// Whether every shard has a leader, every replica serves without a `trouble`, every link is up,
-    /// no channel has halted, and every gateway can take payments.
+    /// no channel has halted, every gateway can take payments, and no removed machine's key is accepted.
     pub healthy: bool,
     /// What is wrong and what to do about it, with the most serious first.
     pub advice: Vec<super::Advice>,

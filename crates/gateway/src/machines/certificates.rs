@@ -22,6 +22,8 @@ pub struct Certificates {
     pub expiries: Vec<Expiry>,
     /// The machines whose certificates our `ca.pem` refuses.
     refused: Vec<String>,
+    /// Those that answer, and do not show that they refuse every removed machine's key.
+    pub unproven: Vec<String>,
 }
 
 /// Looks at the replicas of all machines at once.
@@ -33,6 +35,10 @@ pub async fn survey(cluster: &Cluster, ca: Option<&CaFile>) -> Certificates {
     for (name, seen) in members.zip(join_all(looks).await) {
         let shown = || seen.iter().flatten().map(|it| &it.certificate);
         let is_foreign = seen.iter().any(|it| matches!(it, Err(Unseen::Foreign)));
+        let has_all = roots.removals() >= cluster.removals();
+        if cluster.removals() > 0 && seen.iter().flatten().any(|it| !(has_all && it.has_same_ca)) {
+            found.unproven.push(name.clone());
+        }
         if is_foreign || shown().any(|it| roots.has_revoked(it)) {
             found.refused.push(name.clone());
         } else if let Some(first) = shown().min_by_key(|it| it.expires) {

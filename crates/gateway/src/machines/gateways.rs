@@ -46,6 +46,7 @@ pub async fn survey(
         GatewayStatus {
             machine: machine.name.clone(),
             url,
+            removals_refused: checked.as_ref().ok().and_then(|it| it.removals_refused),
             intermediate_expires_ms: checked
                 .as_ref()
                 .ok()

@@ -24,10 +24,12 @@ pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readines
         return Err(Problem::new(Code::Unavailable, "this gateway reaches no shard's leader"));
     }
     let company = gateway.certificates.as_ref().and_then(|it| it.company.as_ref());
+    let certificates = gateway.certificates.as_ref().filter(|_| client.cluster().removals() > 0);
     Ok(Json(Readiness {
         cluster: client.cluster().id.clone(),
         shards,
         unreachable,
+        removals_refused: certificates.map(|it| it.ca.get().removals()),
         company_certificate_starts_ms: company.map(|it| crate::to_unix_ms(it.validity().start)),
         company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.validity().end)),
         intermediate_expires_ms: company

@@ -74,6 +74,11 @@ impl Cluster {
             && self.machine(name).is_none_or(|it| it.host == REMOVED_HOST)
     }
 
+    /// How many machines have ever been taken out.
+    pub fn removals(&self) -> u32 {
+        self.machine_versions.keys().filter(|name| self.has_removed(name)).count() as u32
+    }
+
     /// Whether the machine on which `other` has the seat of `node` has been taken out.
     pub fn has_removed_holder(&self, node: Node, other: &Self) -> bool {
         other.placement(node).is_some_and(|seat| self.has_removed(&seat.machine))

@@ -3,13 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose as Purpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose as Purpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
+    PKCS_ECDSA_P256_SHA256, PublicKeyData, SanType,
 };
 
 use super::{
     Certificate, Kind, REPLICA, Roots, Series, TlsError,
-    certificate::{DAY, series_name},
+    certificate::{DAY, removals_name, series_name},
     replica_name,
 };
 use crate::{Cluster, Machine};
@@ -41,6 +42,7 @@ impl Authority {
             format!("Tollgate {} {}", cluster.id, &blake3::hash(&public_key).to_hex()[..16]);
         let own = Certificate {
             series: 0,
+            removals: 0,
             starts: now - BACKDATING,
             expires: now + AUTHORITY_LIFETIME,
             issuer: subject.clone(),
@@ -65,7 +67,28 @@ impl Authority {
     /// Its own certificate, accepting machines from this series on. The name, key and dates stay the
     /// same, so a client that has an earlier one goes on working.
     pub fn pem(&self, oldest: Series) -> Result<String, TlsError> {
-        Ok(self.params(oldest)?.self_signed(&self.key)?.pem())
+        self.pem_after_removals(oldest, 0)
+    }
+
+    /// Its own certificate, which also says how many removed machines have only earlier series.
+    ///
+    /// A name constraint excludes those series, so that a client which knows nothing of them refuses them too.
+    pub fn pem_after_removals(&self, oldest: Series, removals: u32) -> Result<String, TlsError> {
+        let mut params = self.params(oldest)?;
+        if removals > 0 {
+            params.subject_alt_names.push(SanType::DnsName(removals_name(removals).try_into()?));
+        }
+        let earlier = (0..oldest).map(|series| GeneralSubtree::DnsName(series_name(series)));
+        params.name_constraints = (oldest > 0).then(|| NameConstraints {
+            permitted_subtrees: Vec::new(),
+            excluded_subtrees: earlier.collect(),
+        });
+        Ok(params.self_signed(&self.key)?.pem())
+    }
+
+    /// Whether it is from before rotations, and so has signed certificates that bear no series.
+    pub fn predates_series(&self) -> bool {
+        self.own.expires > self.own.starts + 2 * AUTHORITY_LIFETIME
     }
 
     fn params(&self, oldest: Series) -> Result<CertificateParams, TlsError> {

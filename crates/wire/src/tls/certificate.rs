@@ -21,6 +21,8 @@ pub type Series = u32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub series: Series,
+    /// Of an authority: how many machines had been removed when the rotation to that series began.
+    pub(super) removals: u32,
     pub starts: SystemTime,
     pub expires: SystemTime,
     /// The common names of its holder and of its authority.
@@ -52,7 +54,8 @@ impl Certificate {
             }
         }
         Ok(Self {
-            series: names.iter().find_map(series_in).unwrap_or(0),
+            series: number_in(names, "series-"),
+            removals: number_in(names, "removals-"),
             starts: time(parsed.validity().not_before),
             expires: time(parsed.validity().not_after),
             subject: common_name(parsed.subject()),
@@ -89,9 +92,16 @@ pub(super) fn series_name(series: Series) -> String {
     format!("series-{series}.{REPLICA}")
 }
 
-fn series_in(name: &GeneralName<'_>) -> Option<Series> {
-    let GeneralName::DNSName(name) = name else { return None };
-    name.strip_prefix("series-")?.strip_suffix(REPLICA)?.strip_suffix('.')?.parse().ok()
+pub(super) fn removals_name(removals: u32) -> String {
+    format!("removals-{removals}.{REPLICA}")
+}
+
+fn number_in(names: &[GeneralName<'_>], prefix: &str) -> u32 {
+    let number = |name: &GeneralName<'_>| {
+        let GeneralName::DNSName(name) = name else { return None };
+        name.strip_prefix(prefix)?.strip_suffix(REPLICA)?.strip_suffix('.')?.parse().ok()
+    };
+    names.iter().find_map(number).unwrap_or(0)
 }
 
 fn common_name(name: &X509Name<'_>) -> String {

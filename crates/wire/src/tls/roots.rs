@@ -42,6 +42,8 @@ impl Roots {
             hasher.update(&der);
             store.add(der)?;
         }
+        // They only exclude the earlier series, which `has_revoked` refuses with a clearer error.
+        store.roots.iter_mut().for_each(|root| root.name_constraints = None);
         let fingerprint = format!("tollgate-ca-{}", &hasher.finalize().to_hex()[..32]).into();
         Ok(Self { store: store.into(), authorities, fingerprint })
     }
@@ -74,6 +76,11 @@ impl Roots {
     /// The series of the last rotation that was completed.
     pub fn series(&self) -> Series {
         self.authorities.iter().map(|it| it.series).max().unwrap_or(0)
+    }
+
+    /// How many machines had been removed when that rotation began. Their keys are refused.
+    pub fn removals(&self) -> u32 {
+        self.authorities.iter().map(|it| it.removals).max().unwrap_or(0)
     }
 
     fn authority_of(&self, certificate: &Certificate) -> Option<&Certificate> {

@@ -85,12 +85,19 @@ impl Rotation {
     }
 
     /// Makes `ca.pem` refuse every earlier series, and every authority whose key we have given up.
-    pub fn revoke_before(&self, series: Series) -> Result<(), TlsError> {
-        let mut text = self.dir.authority()?.pem(series)?;
+    /// The machines that `cluster` has removed must have got none of this series.
+    pub fn revoke_before(&self, series: Series, cluster: &Cluster) -> Result<(), TlsError> {
+        let mut text = self.dir.authority()?.pem_after_removals(series, cluster.removals())?;
         if let Some(next) = self.waiting_authority() {
             text += &next.pem(series)?;
         }
         self.write([(CA, text)])
+    }
+
+    /// Whether some certificates of the present authority bear no series, so that only Tollgate's own
+    /// programs can be told to refuse them.
+    pub fn has_unnumbered_certificates(&self) -> Result<bool, TlsError> {
+        Ok(self.dir.authority()?.predates_series())
     }
 
     /// Ends any change of authority. Until then, the command that makes it can be run again.

@@ -32,6 +32,16 @@ pub struct Plan {
     /// Every client must already have the ca.pem that has both
     #[arg(long)]
     new_authority: bool,
+    #[command(flatten)]
+    delivery: Delivery,
+    /// How long to wait for the machines at each step
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+/// How the machines get their new files. `shrink` and `replace` have these flags too.
+#[derive(clap::Args)]
+pub struct Delivery {
     /// A shell command that gives the machines their files. It runs after each step, with their names
     /// in $TOLLGATE_MACHINES. Without it, copy the files yourself while this waits
     #[arg(long, value_name = "COMMAND")]
@@ -47,26 +57,46 @@ pub struct Plan {
     lifetime: Lifetime,
     #[command(flatten)]
     exempt: Exemptions,
-    /// How long to wait for the machines at each step
-    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
-    timeout: Duration,
 }
 
 struct Rollout<'a> {
     site: &'a Site,
-    plan: &'a Plan,
+    plan: &'a Delivery,
+    timeout: Duration,
     machines: Vec<Machine>,
     /// Where the seats were last known to be.
     cluster: Cluster,
 }
 
 pub(super) async fn run(site: &Site, plan: &Plan) -> Result<()> {
+    site.rotation.check_authority(plan.new_authority)?;
+    rotate(Rollout::new(site, &plan.delivery, plan.timeout)?, plan.new_authority).await
+}
+
+/// Fails if a rotation could not begin once these machines had gone.
+pub(super) async fn check(site: &Site, plan: &Delivery, leaving: &[String]) -> Result<()> {
+    site.rotation.check_authority(false)?;
+    let machines = participants(site, &plan.without, leaving)?;
+    let rollout =
+        Rollout { site, plan, timeout: Duration::ZERO, machines, cluster: site.cluster.clone() };
+    rollout.latest_series().await.map(drop)
+}
+
+/// Rotates, unless a rotation since the last removal has come to its last step. Then it only finishes that.
+pub(super) async fn refuse_removed(site: &Site, plan: &Delivery, timeout: Duration) -> Result<()> {
+    let (mut rollout, roots) = (Rollout::new(site, plan, timeout)?, site.secrets.roots()?);
+    if roots.removals() < site.cluster.removals() {
+        println!("Rotating the certificates, so that no removed machine's key is accepted.");
+        return rotate(rollout, false).await;
+    }
+    rollout.deliver_refusal(roots.series()).await
+}
+
+async fn rotate(mut rollout: Rollout<'_>, new_authority: bool) -> Result<()> {
+    let Rollout { site, plan, .. } = rollout;
     let (rotation, dir) = (&site.rotation, site.dir.display());
-    rotation.check_authority(plan.new_authority)?;
-    let machines = participants(site, &plan.without)?;
-    let mut rollout = Rollout { site, plan, machines, cluster: site.cluster.clone() };
     let series = rollout.latest_series().await? + 1;
-    if plan.new_authority {
+    if new_authority {
         println!("Trusting the new authority: each machine needs {dir}/ca.pem.");
         rollout.deliver(ANY_SERIES).await?;
         rotation.switch_authority()?;
@@ -74,21 +104,12 @@ pub(super) async fn run(site: &Site, plan: &Plan) -> Result<()> {
     rotation.issue(&rollout.machines, series, plan.lifetime.get())?;
     println!("Changing to new keys: each machine needs its own {dir}/machines/NAME/.");
     rollout.deliver(series).await?;
-    rotation.revoke_before(series)?;
-    println!("Refusing the old keys: each machine needs the new {dir}/ca.pem.");
-    rollout.deliver(series).await?;
-    rotation.finish_switch()?;
-    let names = rollout.names().join(", ");
-    let when = if plan.unchecked { "Once they have those files" } else { "From now on" };
-    println!("Done. {when}, {names} use series {series}, and refuse every earlier key.");
-    for name in &plan.without {
-        println!("Machine {name} is shut out until you run `tollgate cert admit {name}`.");
-    }
-    Ok(())
+    rotation.revoke_before(series, &site.cluster)?;
+    rollout.deliver_refusal(series).await
 }
 
-/// The members, but for those that the operator leaves out.
-fn participants(site: &Site, without: &[String]) -> Result<Vec<Machine>> {
+/// The members, but for those that the operator leaves out, and those that are `leaving`.
+fn participants(site: &Site, without: &[String], leaving: &[String]) -> Result<Vec<Machine>> {
     let cluster = &site.cluster;
     without.iter().try_for_each(|name| site.member(name).map(drop))?;
     for (number, shard) in cluster.shards.iter().enumerate() {
@@ -101,6 +122,7 @@ fn participants(site: &Site, without: &[String]) -> Result<Vec<Machine>> {
     }
     let mut machines = cluster.machines.clone();
     machines.retain(|it| cluster.has_member(&it.name) && !without.contains(&it.name));
+    machines.retain(|it| !leaving.contains(&it.name));
     for Machine { name, .. } in &machines {
         ensure!(
             !site.rotation.has_left_out(name)?,
@@ -111,7 +133,32 @@ fn participants(site: &Site, without: &[String]) -> Result<Vec<Machine>> {
     Ok(machines)
 }
 
-impl Rollout<'_> {
+impl<'a> Rollout<'a> {
+    fn new(site: &'a Site, plan: &'a Delivery, timeout: Duration) -> Result<Self> {
+        let machines = participants(site, &plan.without, &[])?;
+        Ok(Self { site, plan, timeout, machines, cluster: site.cluster.clone() })
+    }
+
+    /// The last step, once the folder's `ca.pem` refuses all that is older than `series`.
+    async fn deliver_refusal(&mut self, series: Series) -> Result<()> {
+        let (rotation, dir) = (&self.site.rotation, self.site.dir.display());
+        println!("Refusing the old keys: each machine needs the new {dir}/ca.pem.");
+        self.deliver(series).await?;
+        rotation.finish_switch()?;
+        let names = self.names().join(", ");
+        let when = if self.plan.unchecked { "Once they have those files" } else { "From now on" };
+        println!("Done. {when}, {names} use series {series}, and refuse every earlier key.");
+        let blind = if rotation.has_unnumbered_certificates()? { "HTTP" } else { "Java" };
+        println!(
+            "So does each client that you give {dir}/ca.pem, and one with an older copy still works.\n\
+             For {blind} clients to refuse those keys, also replace the authority: see docs/certificates.md."
+        );
+        for name in &self.plan.without {
+            println!("Machine {name} is shut out until you run `tollgate cert admit {name}`.");
+        }
+        Ok(())
+    }
+
     fn names(&self) -> Vec<&str> {
         self.machines.iter().map(|it| it.name.as_str()).collect()
     }
@@ -157,10 +204,7 @@ impl Rollout<'_> {
                 sleep(SETTLING).await;
                 return self.refresh().await;
             }
-            ensure!(
-                start.elapsed() < self.plan.timeout,
-                "{AGAIN}. It was waiting because:{awaited}"
-            );
+            ensure!(start.elapsed() < self.timeout, "{AGAIN}. It was waiting because:{awaited}");
             let is_long = start.elapsed() >= QUIET_WAIT;
             if is_long && awaited != told {
                 note(format_args!("Waiting, because:{awaited}"));
