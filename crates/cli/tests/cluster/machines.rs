@@ -27,7 +27,8 @@ use tollgate_local::{birth, placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Node, Reply, Request, Role};
 
 use crate::harness::{
-    Daemon, Load, Ran, SETTINGS, Scratch, in_both_layouts, processes_in, tollgate, until,
+    Daemon, Load, Ran, SETTINGS, Scratch, copy_folder, in_both_layouts, processes_in, tollgate,
+    until,
 };
 
 const MACHINES: [&str; 3] = ["a", "b", "c"];
@@ -310,6 +311,7 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back(shared: Shared) {
     let (mut site, load) = Site::found(shared).await;
     site.stop("c", Signal::KILL).await;
     site.run("replace a").await.says(1, "bring more back first");
+    copy_folder(&site.scratch.path().join("secrets"), &site.scratch.path().join("old"));
 
     let mut replacing =
         Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
@@ -318,7 +320,7 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back(shared: Shared) {
     assert_eq!(replacing.ended().await, Some(0));
     assert!(site.cluster().machine("c").is_none() && nodes_on(&site.cluster(), "d").len() == 3);
 
-    site.up("c", "--cluster first.toml");
+    site.up("c", "--cluster first.toml --secrets old");
     assert_eq!(site.machines.get_mut("c").unwrap().ended().await, Some(0));
 
     // Now nothing commits without the newcomer.

@@ -481,8 +481,8 @@ async fn replace_calls_off_a_move_although_its_destination_and_its_source_are_bo
     let source = site.machine_of_seat(2);
     site.stop(&source, Signal::KILL).await;
     until(async || site.client().ask(0, Request::Grants).await, Result::is_ok).await.unwrap();
-    site.run("replace d").await.says(0, "is called off").says(0, "Done");
-    for command in ["replace d", "shrink d"] {
+    site.run("replace d --rotate-later").await.says(0, "is called off").says(0, "Done");
+    for command in ["replace d --rotate-later", "shrink d --rotate-later"] {
         site.run(command).await.says(0, "Done");
     }
     site.run(&format!("replace {source}")).await.says(0, "Done");

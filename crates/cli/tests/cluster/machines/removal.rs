@@ -31,8 +31,9 @@ impl Site {
 
     async fn with_c_replaced(shared: Shared) -> (Self, Told) {
         let (mut site, load) = Self::init_with(shared, 2).await.start().await;
-        let mut replacing =
-            Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+        let mut replacing = Daemon::start(
+            site.command(&format!("replace c --with {} --rotate-later", site.spec("d"))),
+        );
         replacing.prints("tollgate up --machine d").await;
         site.up("d", "");
         assert_eq!(replacing.ended().await, Some(0));
@@ -71,8 +72,9 @@ impl Site {
     /// Replaces machine c by d. Then c runs a server whose file says that all of shard 0 has moved
     /// to it, and whose epoch is so high that nobody tells it better.
     async fn replace_c_and_let_it_lie(&mut self) -> Daemon {
-        let mut replacing =
-            Daemon::start(self.command(&format!("replace c --with {}", self.spec("d"))));
+        let mut replacing = Daemon::start(
+            self.command(&format!("replace c --with {} --rotate-later", self.spec("d"))),
+        );
         replacing.prints("tollgate up --machine d").await;
         self.up("d", "");
         assert_eq!(replacing.ended().await, Some(0));

@@ -1,5 +1,7 @@
 //! `tollgate cert`, on machines that each have their own copy of their secrets.
 
+mod removals;
+
 use std::{
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -10,7 +12,7 @@ use tollgate_client::{CaFile, new_key};
 use tollgate_wire::tls::{Rotation, SecretsDir};
 
 use super::*;
-use crate::harness::{copy_folder, files_in};
+use crate::harness::files_in;
 
 /// Stands in for `scp`, which writes over a file in the same way.
 const COPY: &str = "for name in $TOLLGATE_MACHINES; do mkdir -p etc-$name/machines; \
@@ -302,7 +304,10 @@ async fn a_rotation_gives_up_once_a_machine_has_been_removed_or_added() {
     site.list_spare("d").await;
     site.stop("c", Signal::TERM).await;
     let binary = env!("CARGO_BIN_EXE_tollgate");
-    for change in ["replace d".into(), format!("move 9.0 --to {} || true", site.spec("e"))] {
+    for change in [
+        "replace d --rotate-later".into(),
+        format!("move 0.0 --to {} --timeout 10s || true", site.spec("e")),
+    ] {
         let copy = format!("{binary} {change}");
         site.rotate("--timeout 60s", &copy).await.says(1, "has been added or removed");
     }
@@ -312,8 +317,11 @@ async fn a_rotation_gives_up_once_a_machine_has_been_removed_or_added() {
 async fn a_rotation_notices_an_added_machine_that_has_no_seat_yet() {
     let (site, load) = Site::init_with(ALL, 1).await.start().await;
     load.finish().await;
-    let add =
-        format!("{} move 9.0 --to {} || true", env!("CARGO_BIN_EXE_tollgate"), site.spec("d"));
+    let add = format!(
+        "{} move 0.0 --to {} --timeout 10s || true",
+        env!("CARGO_BIN_EXE_tollgate"),
+        site.spec("d")
+    );
     site.rotate("--timeout 60s", &add).await.says(1, "has been added or removed");
 }
 
@@ -326,27 +334,4 @@ async fn a_machine_that_could_not_be_added_before_a_rotation_can_be_added_after_
     until(async || site.run(&expand).await, |it| it.stderr.contains("no leader took")).await;
     site.run("cert rotate").await.says(0, "Done");
     site.add_spare("d").await;
-}
-
-#[tokio::test]
-async fn the_steps_that_a_removal_names_shut_the_machine_out_of_any_http_client() {
-    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
-    load.finish().await;
-    site.add_spare("d").await;
-    site.copy_to("d").await;
-    let (url, dir) = (site.url("d", "/healthz"), site.scratch.path().to_owned());
-    write_cluster(&dir.join("kept.toml"), &site.cluster()).unwrap();
-    site.stop("d", Signal::TERM).await;
-    let advice = site.run("shrink d").await.says(0, "").stdout.clone();
-    let _removed =
-        Daemon::start(site.command("gateway --machine d --cluster kept.toml --secrets etc-d"));
-    let ask =
-        async || trusting(&site.options().ca_pem.unwrap()).build().unwrap().get(&url).send().await;
-    until(&ask, Result::is_ok).await.unwrap();
-
-    for step in advice.split('`').filter_map(|it| it.strip_prefix("tollgate cert ")) {
-        site.run(&format!("cert {step}")).await.says(0, "");
-    }
-    let refusal = format!("{:?}", ask().await.unwrap_err());
-    assert!(refusal.contains("InvalidCertificate"), "{refusal}");
 }
