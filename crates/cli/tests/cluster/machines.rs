@@ -178,6 +178,29 @@ impl Site {
     async fn healthy(&self) {
         until(async || self.run("status --check").await, |status| status.code == Some(0)).await;
     }
+
+    /// Waits until all is well, except that a removal's rotation may be due.
+    async fn healthy_but_for_a_rotation(&self) {
+        let each = |list: &Value, is_well: &dyn Fn(&Value) -> bool| {
+            list.as_array().unwrap().iter().all(is_well)
+        };
+        let serves =
+            |it: &Value| it["up"] == true && it["trouble"].is_null() && it["role"] != "rejoining";
+        let is_led = |it: &Value| {
+            let is_linked = it["links_down"] == json!([]) && it["halted"] == json!([]);
+            !it["leader"].is_null() && is_linked && each(&it["replicas"], &serves)
+        };
+        let is_well = |it: Value| {
+            each(&it["shards"], &is_led)
+                && each(&it["gateways"], &|it| it["trouble"].is_null())
+                && each(&it["advice"], &|it| it["code"] == "rotation_due")
+        };
+        until(
+            async || self.run("status --json").await,
+            |it| it.code == Some(0) && is_well(it.json()),
+        )
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -352,7 +352,7 @@ async fn a_command_that_is_run_again_is_not_done_while_a_seat_that_it_moved_is_u
     }
 
     site.up("d", "");
-    site.healthy().await;
+    site.healthy_but_for_a_rotation().await;
     site.run("shrink c").await.says(0, "Done");
     load.finish().await;
 }
@@ -665,7 +665,7 @@ async fn a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down
         .says(1, "these shards have no leader, and may yet commit a move to a removed machine: 0;");
     let cluster = site.cluster();
     assert!(cluster.has_removed("d") && nodes_on(&cluster, "d").is_empty());
-    site.healthy().await;
+    site.healthy_but_for_a_rotation().await;
     site.run("replace d").await.says(0, "Done");
 }
 

@@ -123,7 +123,7 @@ async fn forged_moves_destroy_no_payment(shared: Shared) {
     for name in ["a", "b", "d"] {
         site.up(name, "");
     }
-    site.healthy().await;
+    site.healthy_but_for_a_rotation().await;
     told.check(&site.client()).await;
 }
 
@@ -145,7 +145,7 @@ async fn a_machine_hears_of_a_removal_before_it_starts_a_server(shared: Shared) 
         site.machines.get_mut("b").unwrap().prints("and a gateway").await;
         let file = read_cluster(&folder.join("cluster.toml")).unwrap();
         assert!(file.has_removed("c"), "its servers were started with a file that has c");
-        site.healthy().await;
+        site.healthy_but_for_a_rotation().await;
         site.assert_undeceived("b").await;
     }
     told.check(&site.client()).await;
@@ -288,7 +288,7 @@ async fn a_server_that_was_paused_during_a_removal_is_not_deceived(shared: Share
     sleep(Duration::from_millis(700)).await;
     signal(&site, &["a", "d", "e", "f"], Signal::CONT);
     site.assert_undeceived("b").await;
-    site.healthy().await;
+    site.healthy_but_for_a_rotation().await;
     for name in ["a", "b", "d", "e", "f"] {
         site.assert_undeceived(name).await;
     }

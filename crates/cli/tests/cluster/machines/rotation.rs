@@ -306,7 +306,7 @@ async fn a_rotation_gives_up_once_a_machine_has_been_removed_or_added() {
     let binary = env!("CARGO_BIN_EXE_tollgate");
     for change in [
         "replace d --rotate-later".into(),
-        format!("move 0.0 --to {} --timeout 10s || true", site.spec("e")),
+        format!("replace c --with {} --rotate-later --timeout 10s || true", site.spec("e")),
     ] {
         let copy = format!("{binary} {change}");
         site.rotate("--timeout 60s", &copy).await.says(1, "has been added or removed");
