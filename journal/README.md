@@ -625,6 +625,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [477](bugs/bug-477-misleading-answers.md) | Answers that were true, and misled |
 | [478](bugs/bug-478-unknown-shown-as-nothing.md) | What was unknown was shown as nothing |
 | [479](bugs/bug-479-second-url-failed-a-call.md) | A second URL made a call fail |
+| [470](bugs/bug-470-funded-chain-rejected.md) | A funded payment in a chain was rejected |
 | [471](bugs/bug-471-malformed-payroll-paid.md) | A malformed payroll was paid |
 | [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself |
 | [474](bugs/bug-474-refused-edit-stayed.md) | An edit that `up` had refused stayed in the folder |

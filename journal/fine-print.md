@@ -32,14 +32,14 @@ No legs or more than 16, a leg to the payer, and a sum above 2^64-1 are a 422 `i
 
 `after` takes up to 8 IDs. It is needed only for a funding that has not been acknowledged yet. Until it has been, a resend should repeat `after`,
 because nothing remembers what an earlier request named. It is no part of the transfer's identity, so a resend may also name others. It is no condition either:
-a transfer that has its money goes at once, whatever became of those that it names. Only a transfer that has been accepted or is waiting, and
+a transfer that has its money goes at once, whatever became of those that it names. Only a transfer that has been accepted, is waiting or has been refused, and
 that pays this wallet is waited for. Any other ID is ignored, and the answer does not say why: one that is unknown or expired,
-that pays another wallet, or that lacks the money and expects none. So in a chain of payments, send each when the one before
+or that pays another wallet. So in a chain of payments, send each when the one before
 it has been acknowledged, or put them in one batch.
 
-Put the funding first. A row that names an earlier row, and is paid by it, stays in the gateway until that row
-is answered, and its payer's later rows stay behind it. If the funding is answered with a 429 or a 503, or its key is dated too far ahead, the row is not sent, even if
-it has other money, and is answered `funds_pending`. So is a row that is still waiting 4 s after the batch arrived, as at the end of a
+Put the funding first. A row that is short stays in the gateway until the earlier rows that pay its payer
+are answered, and its payer's later rows stay behind it. If a funding is answered with a 429 or a 503, or its key is dated too far ahead, the row
+is answered `funds_pending`. So is a row that is still waiting 4 s after the batch arrived, as at the end of a
 very long chain. That answer says nothing of an earlier sending of the row. Send the undecided rows again, in the same order.
 If the funding's token is refused, the row is not sent either, and gets the same 401 or 403. The payer's later rows are never sent ahead of one that is not, and get the same code.
 A row that names a later row does not wait for it.

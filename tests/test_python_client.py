@@ -280,6 +280,19 @@ def test_a_row_is_not_sent_while_its_funding_in_an_earlier_chunk_is_undecided(de
     assert set(words(dev.client().batch(rows))) == {"completed"}
 
 
+def test_a_row_that_names_nothing_waits_for_an_earlier_chunk_only_if_it_is_short(dev):
+    employer, bob, shop = dev.wallet(0, 5), dev.wallet(1, 10), dev.wallet(1)
+    salary = Payment(key="salary", payer=employer, payee=bob, amount=5)
+    tea = Payment(key="tea", payer=bob, payee=shop, amount=1)
+    rent = Payment(key="rent", payer=bob, payee=shop, amount=14)
+    rows = [salary, *payroll(dev, 999), tea, rent]
+    dev.fault("lose-majority", 0)
+    results = words(dev.client(deadline_s=OUTAGE_DEADLINE_S).batch(rows))
+    assert results[-2:] == ["completed", "funds_pending"]
+    dev.fault("heal", 0)
+    assert set(words(dev.client().batch(rows))) == {"completed"}
+
+
 @pytest.mark.parametrize("chunks", [(0, 0, 1), (0, 1, 1), (0, 1, 2)])
 def test_a_payers_later_row_does_not_overtake_one_that_waits_for_its_funding(dev, chunks):
     employer, bob, shop = dev.wallet(0, 5), dev.wallet(1, 10), dev.wallet(1)

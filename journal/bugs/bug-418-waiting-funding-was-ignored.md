@@ -12,3 +12,5 @@ A payment that only waits for its turn also counts as coming to its payees for u
 **Cost.** Unfunded payments that name each other are rejected after `funds_wait_ms`, where it took about 20 ms. If a delayed payment is refused and not sent again, a spend that it would have covered gets `funds_pending` for those 2 s. [Bug 454](bug-454-kept-places-jammed-each-other.md) has since ended that, and shortened the wait for unnamed fundings.
 
 **Tests.** `a_funding_that_is_itself_waiting_is_waited_for` and the three stories after it, in `crates/sim/tests/stories/funding.rs`.
+
+[Bug 470](bug-470-funded-chain-rejected.md) has since replaced this fix.

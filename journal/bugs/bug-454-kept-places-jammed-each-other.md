@@ -48,3 +48,5 @@ An announced spend waits only while something that was heard of before it is lef
 **Cost.** A spend that holds up another is rejected if it does not name its funding, and that stays unacknowledged for longer than this wait. In `288e0d4b` no funding waited behind an overdraft, so it would have paid such a spend. The last row stays three times slower, since `after` now waits for fundings that are themselves waiting.
 
 **Tests.** `two_overdrafts_do_not_wait_for_what_each_holds_up` and the four stories after it, `a_spend_that_names_such_a_payment_is_told_to_try_again_too`, and `an_overdraft_does_not_wait_for_a_payment_that_was_refused`. Each fails without its part of the fix. No story covers the withdrawal after a cancel.
+
+[Bug 470](bug-470-funded-chain-rejected.md) has since replaced this fix.

@@ -8,6 +8,7 @@ import { idOf, isOutcomeOf, type PaymentBody } from "./requests.js";
 import type { Router } from "./router.js";
 
 const CHUNK_ROWS = 1000;
+const AFTER_MAX = 8;
 /** A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead. */
 const DATED_KEY = /^(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}$/;
 
@@ -27,6 +28,9 @@ class Row {
     readonly body: PaymentBody,
     /** The earlier rows that it names in `after` or `refund_of`, and that pay its payer. */
     readonly fundings: readonly Row[],
+    /** All the rows that pay its payer, and how many of them come before it. */
+    readonly incoming: Incoming,
+    readonly earlierIncoming: number,
   ) {}
 
   get error(): TollgateError | undefined {
@@ -53,6 +57,20 @@ class Row {
   fail(error: TollgateError): TollgateError {
     this.result = this.error?.effect === "unknown" ? withEffect(error, "unknown") : error;
     return this.result;
+  }
+}
+
+/** The rows that pay one wallet, in order. */
+class Incoming {
+  readonly rows: Row[] = [];
+  #decided = 0;
+
+  /** The place of the first that is neither decided nor among those `sent`. */
+  firstMissing(sent: ReadonlySet<Row>): number {
+    while (this.rows[this.#decided]?.isDecided) this.#decided++;
+    let at = this.#decided;
+    for (let row; (row = this.rows[at]) && (row.isDecided || sent.has(row));) at++;
+    return at;
   }
 }
 
@@ -110,13 +128,18 @@ export async function sendBatch(
 
 function link(bodies: readonly PaymentBody[]): Row[] {
   const earlier = new Map<string, Row>();
+  const incoming = new Map(bodies.map(({ from }) => [from, new Incoming()]));
   return bodies.map((body) => {
     const named = (body.after ?? [])
       .concat(body.refund_of ?? [])
       .map((id) => id.replace(/~.*/, ""));
     const fundings = named.flatMap((id) => earlier.get(`${id} ${body.from}`) ?? []);
-    const row = new Row(body, fundings);
-    for (const { to = "" } of body.legs ?? [body]) earlier.set(`${idOf(body)} ${to}`, row);
+    const own = incoming.get(body.from) ?? new Incoming();
+    const row = new Row(body, fundings, own, own.rows.length);
+    for (const { to = "" } of body.legs ?? [body]) {
+      earlier.set(`${idOf(body)} ${to}`, row);
+      incoming.get(to)?.rows.push(row);
+    }
     return row;
   });
 }
@@ -145,6 +168,21 @@ function lacksFunding(row: Row): boolean {
   return row.error?.code === "funds_pending" || row.fundings.some((each) => !each.isDecided);
 }
 
+/**
+ * The gateway knows of the fundings in one request alone. So a row names itself if another earlier
+ * row that pays its payer is undecided, and is then not rejected for lack of funds.
+ */
+function bodiesOf(rows: readonly Row[]): PaymentBody[] {
+  const sent = new Set(rows);
+  const payers = [...new Set(rows.map((row) => row.incoming))];
+  const missing = new Map(payers.map((each) => [each, each.firstMissing(sent)]));
+  return rows.map(({ body, incoming, earlierIncoming }) => {
+    const named = body.after ?? [];
+    if ((missing.get(incoming) ?? 0) >= earlierIncoming || named.length > AFTER_MAX) return body;
+    return { ...body, after: [...named.slice(0, AFTER_MAX - 1), idOf(body)] };
+  });
+}
+
 function request(rows: readonly Row[]): Request<{ results: (Outcome | Problem)[] }> {
   const isAnswerOf = ({ body }: Row, answer: Outcome | Problem | undefined): boolean => {
     if (!answer) return false;
@@ -153,7 +191,7 @@ function request(rows: readonly Row[]): Request<{ results: (Outcome | Problem)[]
   return {
     method: "POST",
     path: "/v1/transfers/batch",
-    body: JSON.stringify({ transfers: rows.map((row) => row.body) }),
+    body: JSON.stringify({ transfers: bodiesOf(rows) }),
     answer: batchResults,
     matches: ({ results }) => rows.every((row, at) => isAnswerOf(row, results[at])),
     putsOff: ({ results }) => results.every(({ status }) => status === 429 || status === 503),

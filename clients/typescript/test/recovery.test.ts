@@ -191,6 +191,25 @@ test("a batch sends its healthy rows although the other gateways are silent", as
   await assertOthersAreAnswered([first, silent, `${silent}/too`], []);
 });
 
+test("a row names itself while a funding in an earlier request is undecided", async () => {
+  const named = new Map<string, string[] | undefined>();
+  const url = await serve(async (request, response) => {
+    const { transfers } = (await json(request)) as {
+      transfers: { key: string; after?: string[] }[];
+    };
+    const results = transfers.map(({ key, after }) => {
+      named.set(key, after);
+      return { ...NOT_FOUND, ...(key === "k0" && { code: "capped", status: 429 }) };
+    });
+    response.end(JSON.stringify({ results }));
+  });
+  const payers = [1, ...Array<number>(999).fill(2), 2, 3];
+  const rows = payers.map((from, n) => ({ key: `k${n}`, from, to: n ? 4 : 2, amount: 1 }));
+  await connect({ url }).batch(rows);
+  const afters = ["k1", "k1000", "k1001"].map((key) => named.get(key));
+  assert.deepEqual(afters, [undefined, ["2:k1000"], undefined]);
+});
+
 test("a forbidden row holds up no row of a later request", async () => {
   await assertOthersAreAnswered([await serveBatches({ code: "forbidden", status: 403 })], ["1:k"]);
 });

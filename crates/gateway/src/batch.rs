@@ -1,30 +1,27 @@
 //! Sends the rows of a batch, each as soon as it may go.
 //!
-//! A shard waits only for a funding that has been accepted, and rejects for good a payment whose
-//! funding it cannot find. So a row that names an earlier row in `after` or `refund_of`, and is paid by it, stays
-//! in the gateway until that row is answered. Its payer's later rows stay behind it, so that they
-//! cannot take its money. If it is not sent after all, neither are they. Every other row goes at once.
+//! A row that earlier rows may fund goes when its [`payer`] allows. Every other row goes at once.
 //!
-//! Only fundings are awaited in the order of their answers. The others are awaited in the batch's
+//! Only fundings and trials are awaited in the order of their answers. The others are awaited in the batch's
 //! order, and each answer is written out as it arrives, so a row holds little while it is under way.
 
+mod payer;
 mod read;
 
 pub use read::read_in_one_pass;
-use std::{
-    collections::{HashMap, HashSet, VecDeque},
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tollgate_client::Client;
 use tollgate_ledger::WalletId;
 
+use self::payer::{Payer, Row, Step};
 use crate::{
     answers::Answers,
-    api::{Code, Effect, Outcome, Problem, Text},
-    submission::{Collected, Sent, Submission},
+    api::{Effect, Outcome, Problem, Text},
+    submission::{Collected, Submission},
 };
 
 /// The whole batch has one deadline. A row is not sent with less than this much of it left.
@@ -34,17 +31,19 @@ const ROWS_PER_READING: usize = 64;
 
 type Answer = Result<Outcome, Problem>;
 
-/// A row that has not been sent yet.
-struct Row {
+/// The answer to a row that others wait for.
+struct Awaited {
     index: usize,
-    submission: Submission,
-    /// The indexes of the earlier rows that it names and that pay its payer.
-    fundings: Vec<usize>,
+    /// The payers of later rows that it pays.
+    funded: Vec<WalletId>,
+    /// The row, if it was only on trial.
+    tried: Option<Row>,
+    answer: Answer,
 }
 
 /// How far a row has got.
 enum Stage {
-    /// It waits for a funding, or is one that others wait for.
+    /// It waits for a funding, is on trial, or is one that others wait for.
     Waiting,
     Sent(Collected),
     Answered(Box<Answer>),
@@ -102,35 +101,45 @@ async fn send(
 ) -> Vec<Stage> {
     let mut now = Instant::now();
     let (deadline, mut hasty) = (now + client.deadline(), client.clone());
-    let named: HashSet<_> = rows.iter().flatten().flat_map(Submission::fundings).cloned().collect();
-    let mut stages = Vec::with_capacity(rows.len());
-    let mut waiting: HashMap<WalletId, VecDeque<Row>> = HashMap::new();
-    let mut unsent: HashMap<WalletId, Problem> = HashMap::new();
-    // Gives a future of the answer if another row may wait for it.
-    let mut start = |row: Row, stages: &mut [Stage], now: Instant| {
-        let (index, transfer) = (row.index, &row.submission.transfer);
-        let funded = named.contains(&transfer.id).then(|| Vec::from_iter(transfer.payees()));
-        let payer = transfer.id.wallet;
+    let valid =
+        || rows.iter().enumerate().filter_map(|(at, row)| Some((at, &row.as_ref().ok()?.transfer)));
+    let last_rows: HashMap<_, _> = valid().map(|(index, it)| (it.id.wallet, index)).collect();
+    let refunded: HashSet<_> =
+        valid().filter_map(|(_, it)| Some(it.refund_of()?.transfer.clone())).collect();
+    let funded_by = |row: &Row| {
+        let pays_later = |payee: &WalletId| last_rows.get(payee) > Some(&row.index);
+        Vec::from_iter(row.submission.transfer.payees().filter(pays_later))
+    };
+    // Gives a future of the answer if another row waits for it.
+    let mut start = |row: Row, step: Step, stages: &mut [Stage], now: Instant| {
+        let (index, funded) = (row.index, funded_by(&row));
         let time_left = deadline.saturating_duration_since(now);
-        if let Some(problem) = row.refusal(stages, unsent.get(&payer), time_left) {
-            unsent.entry(payer).or_insert_with(|| problem.clone());
-            let Some(funded) = funded else {
-                stages[index] = Stage::Answered(Box::new(Err(problem)));
-                return None;
-            };
-            return Some(await_funding(client, index, funded, Err(problem)));
-        }
         if hasty.deadline() != time_left {
             hasty = client.with_deadline(time_left);
         }
-        let Some(funded) = funded else {
-            stages[index] = Stage::Sent(row.submission.send_to(&hasty, answers, index));
-            return None;
+        let (sent, tried) = match step {
+            Step::Send if funded.is_empty() => {
+                stages[index] = Stage::Sent(row.submission.send_to(&hasty, answers, index));
+                return None;
+            }
+            Step::Send => (Ok(row.submission.send(&hasty)), None),
+            Step::Try(behind) => {
+                (Ok(row.submission.on_trial(behind.as_ref()).send(&hasty)), Some(row))
+            }
+            Step::Refuse(problem) => {
+                let id = Some(Box::new(Text(row.submission.transfer.id)));
+                (Err(Problem { id, ..problem.without_effect() }), None)
+            }
         };
-        Some(await_funding(client, index, funded, Ok(row.submission.send(&hasty))))
+        // Tokio's budget would have the set poll all of its rows again after every hundred or so. The loops
+        // that use the set yield instead.
+        Some(unconstrained(Box::pin(async move {
+            Awaited { index, funded, tried, answer: async { sent?.answer(client).await }.await }
+        })))
     };
 
-    let (mut indexes, mut awaited) = (HashMap::new(), FuturesUnordered::new());
+    let (mut stages, mut awaited) = (Vec::with_capacity(rows.len()), FuturesUnordered::new());
+    let (mut payers, mut payments) = (HashMap::<WalletId, Payer>::default(), HashMap::default());
     for (index, row) in rows.into_iter().enumerate() {
         // Single transfers share this thread, and must not wait for a whole payroll.
         consume_budget().await;
@@ -145,47 +154,52 @@ async fn send(
             }
         };
         stages.push(Stage::Waiting);
-        let (transfer, payer) = (&submission.transfer, submission.transfer.id.wallet);
-        let earlier = submission.fundings().map(|id| indexes.get(&(id.clone(), payer)));
-        let fundings: Vec<usize> = earlier.flatten().copied().collect();
-        if named.contains(&transfer.id) {
-            indexes.extend(transfer.payees().map(|payee| ((transfer.id.clone(), payee), index)));
+        let transfer = &submission.transfer;
+        if submission.names_itself() {
+            payers.entry(transfer.id.wallet).or_default();
         }
-        let row = Row { index, submission, fundings };
-        if row.fundings.is_empty() && !waiting.contains_key(&payer) {
-            awaited.extend(start(row, &mut stages, now));
-        } else {
-            waiting.entry(payer).or_default().push_back(row);
+        let payment = transfer.refund_of().and_then(|it| payments.get(&it.transfer).copied());
+        if refunded.contains(&transfer.id) {
+            payments.entry(transfer.id.clone()).or_insert(index);
         }
+        let row = Row { index, submission, refunded: payment, is_short: false };
+        let funded = funded_by(&row);
+        match payers.get_mut(&row.submission.transfer.id.wallet) {
+            Some(payer) => payer.hold(row),
+            None => awaited.extend(start(row, Step::Send, &mut stages, now)),
+        }
+        funded.into_iter().for_each(|payee| payers.entry(payee).or_default().expect_funding(index));
     }
-    drop(indexes);
 
-    while let Some((index, funded, answer)) = awaited.next().await {
-        consume_budget().await;
-        stages[index] = Stage::Answered(Box::new(answer));
-        for payee in funded {
-            let Some(queue) = waiting.get_mut(&payee) else { continue };
-            while let Some(row) = queue.pop_front_if(|row| row.is_ready(&stages)) {
-                awaited.extend(start(row, &mut stages, Instant::now()));
+    // The payers that have news.
+    let mut woken = Vec::from_iter(payers.keys().copied());
+    loop {
+        for wallet in woken.drain(..) {
+            let now = Instant::now();
+            let payer = payers.get_mut(&wallet).expect("it has been seen");
+            for (row, step) in payer.release(now + TIME_LEFT_MIN <= deadline) {
+                awaited.extend(start(row, step, &mut stages, now));
                 consume_budget().await;
             }
         }
+        let Some(Awaited { index, funded, tried, answer }) = awaited.next().await else {
+            return stages;
+        };
+        consume_budget().await;
+        let answer = if let Some(row) = tried {
+            let wallet = row.submission.transfer.id.wallet;
+            woken.push(wallet);
+            payers.get_mut(&wallet).expect("it held the row").end_trial(row, answer)
+        } else {
+            Some(answer)
+        };
+        let Some(answer) = answer else { continue };
+        for payee in &funded {
+            payers.get_mut(payee).expect("it expects the row").note_funding(index, &answer);
+        }
+        woken.extend(funded);
+        stages[index] = Stage::Answered(Box::new(answer));
     }
-    stages
-}
-
-/// Gives a row's index, the wallets that it pays, and its answer.
-fn await_funding(
-    client: &Client,
-    index: usize,
-    funded: Vec<WalletId>,
-    sent: Result<Sent, Problem>,
-) -> impl Future<Output = (usize, Vec<WalletId>, Answer)> {
-    // Tokio's budget would have a set poll all of its rows again after every hundred or so. The loops
-    // that use the set yield instead.
-    unconstrained(Box::pin(
-        async move { (index, funded, async { sent?.answer(client).await }.await) },
-    ))
 }
 
 impl Stage {
@@ -199,46 +213,5 @@ impl Stage {
             },
             Self::Answered(answer) => answer.map(|outcome| answers.put(index, &outcome)),
         }
-    }
-
-    fn answered(&self) -> Option<&Answer> {
-        match self {
-            Self::Answered(answer) => Some(answer),
-            Self::Waiting | Self::Sent(_) => None,
-        }
-    }
-}
-
-impl Row {
-    fn is_ready(&self, stages: &[Stage]) -> bool {
-        self.fundings.iter().all(|&funding| stages[funding].answered().is_some())
-    }
-
-    /// Why a row that is ready is not sent after all. The caller can send it again as it is.
-    /// `unsent` is the answer to the first row of its payer that was not sent.
-    fn refusal(
-        &self,
-        stages: &[Stage],
-        unsent: Option<&Problem>,
-        time_left: Duration,
-    ) -> Option<Problem> {
-        let problems =
-            || self.fundings.iter().filter_map(|&at| stages[at].answered()?.as_ref().err());
-        let pending = |detail| Problem::new(Code::FundsPending, detail);
-        // Each shard commits a revocation by itself, so this row's might still take the token.
-        let denial = problems().chain(unsent).find(|it| it.code == Code::Unauthenticated);
-        let problem = if let Some(denial) = denial {
-            denial.clone()
-        } else if problems().any(|it| it.is_transient() || it.refuses_early_key()) {
-            pending("an earlier row that it names is not decided; send both again")
-        } else if time_left < TIME_LEFT_MIN {
-            pending("the batch ran out of time while it waited for earlier rows; send it again")
-        } else if unsent.is_some() {
-            pending("an earlier row of its payer still waits for its funding; send both again")
-        } else {
-            return None;
-        };
-        let id = Some(Box::new(Text(self.submission.transfer.id.clone())));
-        Some(Problem { id, ..problem.without_effect() })
     }
 }

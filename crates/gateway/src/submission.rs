@@ -4,7 +4,7 @@ use futures::future::select_all;
 use smallvec::SmallVec;
 use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
 use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
-use tollgate_wire::after_flaw;
+use tollgate_wire::{Trial, after_flaw};
 
 use crate::{
     answers::Answers,
@@ -45,9 +45,15 @@ impl Submission {
         Self::new(request.into_transfer(header)?, tier, downgrade, after)
     }
 
-    /// The transfers that it names as paying its payer.
-    pub fn fundings(&self) -> impl Iterator<Item = &TransferId> {
-        self.after.iter().chain(self.transfer.refund_of().map(|it| &it.transfer))
+    /// In a batch, this says that a funding outside the batch is undecided.
+    pub fn names_itself(&self) -> bool {
+        self.after.contains(&self.transfer.id)
+    }
+
+    /// A copy to send on [trial](Trial), behind an earlier transfer of its payer.
+    pub fn on_trial(&self, behind: Option<&TransferId>) -> Self {
+        let after = Trial { behind }.to_after(&self.transfer.id);
+        Self { transfer: self.transfer.clone(), after, ..*self }
     }
 
     /// Sends it at once. The client library follows a ticket by itself, so a revert is committed and

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletId};
-use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, after_flaw};
+use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, Trial, after_flaw};
 
 use crate::{
     budgets::{Budgets, Class},
@@ -76,7 +76,8 @@ pub fn check_transfer(
     transfer: &Transfer,
     after: &[TransferId],
 ) -> Result<(), Refusal> {
-    match transfer.flaw().or_else(|| after_flaw(after)) {
+    let after_flaw = || after_flaw(after).filter(|_| Trial::of(&transfer.id, after).is_none());
+    match transfer.flaw().or_else(after_flaw) {
         Some(flaw) => Err(Refusal::Invalid(flaw.into())),
         None => check_wallets(books, &[transfer.id.wallet]),
     }

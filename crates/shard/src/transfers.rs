@@ -9,18 +9,18 @@ use tollgate_ledger::{
     Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, WalletId,
 };
 use tollgate_speculation::Offer;
-use tollgate_wire::{Refusal, Reply, Settings};
+use tollgate_wire::{Refusal, Reply, Settings, Trial};
 
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Heard, Outlook, RefusedHolds, Review},
+    admission::{Admission, Decision, Delay, Hope, Review},
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
     payees::Payees,
     peer::{
         Disagreement, Priority, Receipts,
-        message::{ChannelItem, DelayNotice, FundingItem, FundingQuery},
+        message::{ChannelItem, DelayNews, DelayNotice, FundingItem, FundingQuery},
     },
     read_index::Deferred,
     reads::Task,
@@ -39,7 +39,6 @@ pub(crate) struct Transfers {
     inflight: InFlightTable,
     refunds: Refunds,
     payees: Payees,
-    refused_holds: RefusedHolds,
     retention: Retention,
     /// As of the last poll.
     wall_ms: u64,
@@ -61,11 +60,10 @@ impl Transfers {
             commons.proposer.extend(retention.advance([]));
         }
         Self {
-            admission: Admission::new(cx.now),
+            admission: Admission::new(cx.now, cx.books),
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
             refunds: Refunds::new(cx.now, term),
             payees: Payees::default(),
-            refused_holds: RefusedHolds::default(),
             retention,
             wall_ms,
             doubt_ms: 0,
@@ -134,9 +132,8 @@ impl Transfers {
     }
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
-        self.admission.trim(cx.now);
+        self.admission.trim();
         self.payees.trim(cx.now);
-        self.refused_holds.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace());
@@ -189,7 +186,7 @@ impl Transfers {
             None if self.admission.follows_overflow(&submission) => {
                 Ok(Decision::Refused(Refusal::Overloaded))
             }
-            None => self.decide(cx, commons, &mut submission, Heard::ALL),
+            None => self.decide(cx, commons, &mut submission),
         };
         let delay = match tried {
             Ok(decision) => return self.conclude(cx, commons, submission, decision),
@@ -200,8 +197,7 @@ impl Transfers {
         match commons.budgets.admit_payment(submission.sender.caller, id.wallet, class, bytes) {
             Ok(permit) => {
                 self.inflight.open(id.clone(), None);
-                self.admission.join(cx.now, &commons.peers, submission, delay, permit);
-                self.send_notices(cx, commons);
+                self.admission.join(cx.now, submission, permit);
             }
             Err(refusal) => {
                 if let Class::ThrottledPayment | Class::FundedPayment | Class::PaymentAfterFunding =
@@ -219,11 +215,15 @@ impl Transfers {
         cx: &mut Context,
         commons: &mut Commons,
         submission: &mut Submission,
-        cutoff: Heard,
     ) -> Result<Decision, Delay> {
         let token = commons.tokens.check_token(cx, submission.sender.caller);
         if let Err(refusal) = token.and_then(|()| commons.recovery.check_idle()) {
             return Ok(Decision::Refused(refusal));
+        }
+        if let Some(Trial { behind: Some(earlier) }) = submission.trial()
+            && self.is_undecided(cx, earlier)
+        {
+            return Ok(Decision::Refused(Refusal::FundsPending(None)));
         }
         let Submission { transfer, sender, .. } = &*submission;
         let mut tally = None;
@@ -256,7 +256,7 @@ impl Transfers {
             return Ok(Decision::Refused(Refusal::FundsPending(None)));
         }
         commons.speculate(cx.now, |speculation, peers| {
-            let decision = self.admission.decide(cx, speculation, peers, submission, cutoff)?;
+            let decision = self.admission.decide(cx, speculation, peers, submission)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
                 speculation.count_refund(tally, self.refunds.voucher(&submission.transfer));
                 self.refunds.accept(&submission.transfer, tally);
@@ -266,17 +266,30 @@ impl Transfers {
     }
 
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
-        if transfer.is_hold() && !cx.books.is_recovering() {
-            self.refused_holds.note(cx.now, &transfer.id);
+        if !(transfer.is_hold() && cx.books.is_recovering()) {
+            self.admission.note_refused(cx.now, transfer);
         }
     }
 
-    /// Whether this hold's authorisation has just been told to try again, and has not done so.
+    /// Whether this ID is unused, or its transfer only waits.
+    fn is_undecided(&self, cx: &Context, id: &TransferId) -> bool {
+        self.admission.is_waiting(id)
+            || !self.inflight.contains(id) && !cx.books.knows(id, cx.archive)
+    }
+
+    /// Why a transfer that has not been accepted may yet pay `payee`, or else grant a hold.
+    fn hope(&self, cx: &Context, id: &TransferId, payee: Option<WalletId>) -> Option<Hope> {
+        self.admission.hope(cx.now, id, payee).filter(|_| {
+            self.is_undecided(cx, id)
+                && self.key_rules().check_unexpired(cx.books, cx.archive, id).is_ok()
+        })
+    }
+
+    /// Whether this hold's authorisation has been told to try again, and has not done so.
     fn awaits_resend_of(&self, cx: &Context, hold: &TransferId) -> bool {
-        self.refused_holds.may_contain(hold)
+        cx.books.hold(hold).is_none()
             && !self.inflight.contains(hold)
-            && cx.books.hold(hold).is_none()
-            && !cx.books.knows(hold, cx.archive)
+            && self.hope(cx, hold, None).is_some()
     }
 
     #[inline(always)]
@@ -288,7 +301,6 @@ impl Transfers {
         decision: Decision,
     ) {
         if !matches!(decision, Decision::Refused(_)) {
-            self.admission.note_decided(&submission.transfer.id);
             self.retention.note_accepted(&submission.transfer.id);
         }
         match decision {
@@ -336,7 +348,7 @@ impl Transfers {
         submission: Submission,
         refusal: Refusal,
     ) {
-        cx.counters.refused += 1;
+        cx.counters.refused += u64::from(submission.trial().is_none());
         self.note_refused(cx, &submission.transfer);
         cx.answer(submission.sender.caller, Err(refusal));
         let id = submission.transfer.id;
@@ -410,7 +422,7 @@ impl Transfers {
             }
             self.check_load(cx, commons)?;
         }
-        let displaced = self.interrupt(cx.now, commons, &id);
+        let displaced = self.interrupt(cx.now, &id);
         if !self.inflight.contains(&id) {
             self.retention.note_accepted(&id);
             self.inflight.open(id, None);
@@ -423,9 +435,9 @@ impl Transfers {
 
     /// Frees the ID of a transfer that is merely waiting, for a ticket or a cancel that steady resends
     /// could otherwise put off for ever. Returns all who waited for it, with its sender as a resender.
-    fn interrupt(&mut self, now: Instant, commons: &Commons, id: &TransferId) -> Vec<Inquiry> {
+    fn interrupt(&mut self, now: Instant, id: &TransferId) -> Vec<Inquiry> {
         if self.inflight.is_unaccepted(id)
-            && let Some(submission) = self.admission.remove(now, &commons.peers, id)
+            && let Some(submission) = self.admission.remove(now, id)
         {
             let joined =
                 self.inflight.abandon(id).map(|watcher| Inquiry { id: id.clone(), watcher });
@@ -437,8 +449,7 @@ impl Transfers {
     pub fn inquire(&mut self, cx: &mut Context, commons: &mut Commons, inquiry: Inquiry) {
         // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
         let is_ticket = matches!(inquiry.watcher.interest(), Interest::Ticket(_));
-        let displaced =
-            if is_ticket { self.interrupt(cx.now, commons, &inquiry.id) } else { Vec::new() };
+        let displaced = if is_ticket { self.interrupt(cx.now, &inquiry.id) } else { Vec::new() };
         let keys = self.key_rules();
         let need = self.inflight.inquire(cx, &commons.peers, keys, inquiry);
         self.meet(cx, commons, need);
@@ -492,7 +503,7 @@ impl Transfers {
         let review = &mut Review::new(roll.review(now, &mut commons.peers), settings);
         roll.poll_over().for_each(|wallet| self.admission.wake(now, wallet));
         while let Some(mut waiter) = self.admission.next_due(now, review, &commons.speculation) {
-            let tried = self.decide(cx, commons, &mut waiter.submission, waiter.cutoff);
+            let tried = self.decide(cx, commons, &mut waiter.submission);
             let Commons { peers, budgets, .. } = commons;
             let settled = self.admission.settle(now, review, peers, budgets, waiter, tried);
             if let Some((submission, decision)) = settled {
@@ -500,7 +511,6 @@ impl Transfers {
             }
         }
         roll.update(now, &review.short, &review.done);
-        self.send_notices(cx, commons);
         self.send_queries(cx, commons);
     }
 }
@@ -594,52 +604,60 @@ impl Transfers {
         cx: &Context,
         commons: &mut Commons,
         peer: ShardId,
-        mut query: FundingQuery,
+        query: FundingQuery,
         confirmed: bool,
     ) {
-        let coming = self.await_funding(cx.now, commons, &mut query);
+        let hope = self.hope(cx, &query.id, Some(query.payee));
+        let coming = self.await_funding(cx.now, commons, &query, hope);
         self.send_queries(cx, commons);
-        commons.peers.get_mut(peer).reply(cx.now, query, coming, confirmed);
+        let refusal = (hope == Some(Hope::Refused)).then(|| DelayNotice {
+            id: query.id.clone(),
+            payee: query.payee,
+            news: DelayNews::Refused,
+        });
+        let mut peer = commons.peers.get_mut(peer);
+        peer.reply(cx.now, query, coming, confirmed);
+        if let Some(notice) = refusal {
+            peer.link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
+        }
     }
 
-    pub fn take_notice(&mut self, now: Instant, notice: &DelayNotice) {
-        self.admission.take_notice(now, notice);
-    }
-
-    fn send_notices(&mut self, cx: &Context, commons: &mut Commons) {
-        for notice in self.admission.drain_notices() {
-            let link = &mut commons.peers.get_mut(cx.books.shard_map().shard_of(notice.payee)).link;
-            link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
+    pub fn take_notice(&mut self, DelayNotice { id, payee, news }: &DelayNotice) {
+        if let DelayNews::Refused = news {
+            self.admission.note_funding_refused(id, *payee);
         }
     }
 
     /// Sends the queries for other shards, and answers those for this one.
     fn send_queries(&mut self, cx: &Context, commons: &mut Commons) {
-        while let Some(mut query) = self.admission.poll_query() {
+        while let Some(query) = self.admission.poll_query() {
             if let Some(peer) = cx.books.remote(query.id.wallet) {
                 let query = FundingItem::Query(query);
                 commons.peers.get_mut(peer).link.send(cx.now, Priority::Awaited, query);
             } else {
                 // Its payee has counted the amount since it was accepted. A "no" needs no read index,
                 // because a rejection commits only if this is still the leader.
-                let coming = self.await_funding(cx.now, commons, &mut query).map(|_| Amount::ZERO);
-                self.admission.take_reply(cx.now, &query, coming);
+                let hope = self.hope(cx, &query.id, Some(query.payee));
+                let coming = self.await_funding(cx.now, commons, &query, hope);
+                self.admission.take_reply(cx.now, &query, coming.map(|_| Amount::ZERO));
+                if hope == Some(Hope::Refused) {
+                    self.admission.note_funding_refused(&query.id, query.payee);
+                }
             }
         }
     }
 
     /// If the transfer in a query may still arrive, hurries it and all that it rests on, and gives
-    /// the part of its amount that no offer has announced. If nobody can tell yet, the "no" is left unconfirmed.
+    /// the part of its amount that no offer has announced.
     fn await_funding(
         &mut self,
         now: Instant,
         commons: &mut Commons,
-        query: &mut FundingQuery,
+        query: &FundingQuery,
+        hope: Option<Hope>,
     ) -> Option<Amount> {
-        match self.admission.outlook(&query.id, query.payee) {
-            Outlook::Good => return Some(Amount::ZERO),
-            Outlook::Unsure => query.confirm = false,
-            Outlook::Bad => {}
+        if hope.is_some() {
+            return Some(Amount::ZERO);
         }
         let (unannounced, rests_on) = self.inflight.await_credit(&query.id, query.payee)?;
         commons.proposer.mark_urgent();

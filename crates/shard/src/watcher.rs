@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::{Asset, HoldState, Kind, Reason, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
-use tollgate_wire::{Answer, Latency, Refusal, Reply, Ticket};
+use tollgate_wire::{Answer, Latency, Refusal, Reply, Ticket, Trial};
 
 use crate::{Caller, Context, Haste, budgets::Permit, request::PATIENCE};
 
@@ -28,6 +28,15 @@ impl Submission {
             Kind::Payment(_) | Kind::Split => asked,
             Kind::Issue | Kind::Redemption | Kind::Hold { .. } => Tier::Safe,
         }
+    }
+
+    pub fn trial(&self) -> Option<Trial<'_>> {
+        Trial::of(&self.transfer.id, &self.after)
+    }
+
+    /// The transfers whose money it may need.
+    pub fn fundings(&self) -> &[TransferId] {
+        if self.trial().is_some() { &[] } else { &self.after }
     }
 
     /// The ID is somebody else's, so the sender can only ask what has become of it.

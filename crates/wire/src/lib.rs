@@ -29,6 +29,7 @@ pub mod text;
 mod ticket;
 pub mod tls;
 mod token;
+mod trial;
 mod trouble;
 pub mod upgrade;
 
@@ -58,4 +59,5 @@ pub use status::{
 pub use ticket::{BadTicket, Recipient, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice, Weights};
+pub use trial::Trial;
 pub use trouble::{DiskEvidence, Trouble};

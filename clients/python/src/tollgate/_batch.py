@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import re
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Iterable, Sequence
 
 from ._types import Json, Outcome, Payment, TollgateError, payee_of
 
 # A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead.
 _DATED_KEY = re.compile(r"(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}")
+_AFTER_MAX = 8
 
 _FUNDING_UNDECIDED = {
     "code": "funds_pending",
@@ -30,6 +32,11 @@ UNCOMMITTED = {
 }
 
 
+def _payees(payment: Payment) -> list[str]:
+    only = payee_of(payment.payee, payment.refund_of)
+    return [str(to) for to, _ in payment.legs] if payment.legs else [str(only)]
+
+
 def _fundings(payments: Sequence[Payment]) -> dict[int, list[int]]:
     """For each row that names any, the earlier rows that it names, and that pay its payer."""
     fundings: dict[int, list[int]] = {}
@@ -40,9 +47,8 @@ def _fundings(payments: Sequence[Payment]) -> dict[int, list[int]]:
         if ids := (*payment.after, payment.refund_of) if payment.refund_of else payment.after:
             named = [(str(id).partition("~")[0], str(payment.payer)) for id in ids]
             fundings[row] = [earlier[each] for each in named if each in earlier]
-        only = payee_of(payment.payee, payment.refund_of)
-        for payee in [to for to, _ in payment.legs] if payment.legs else [only]:
-            earlier[f"{payment.payer}:{payment.key}", str(payee)] = row
+        for payee in _payees(payment):
+            earlier[f"{payment.payer}:{payment.key}", payee] = row
     return fundings
 
 
@@ -57,6 +63,11 @@ class Batch:
         # For each payer, in order, the rows that were left waiting for a funding.
         self._waiting: dict[str, list[int]] = {}
         self._fundings = _fundings(payments)
+        # For each payer, in order, the rows that pay it, without some that are decided.
+        self._incoming: dict[str, deque[int]] = {str(it.payer): deque() for it in payments}
+        for row, payment in enumerate(payments):
+            for payee in self._incoming.keys() & _payees(payment):
+                self._incoming[payee].append(row)
 
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""
@@ -114,6 +125,23 @@ class Batch:
                 self._set_waiting(row, False)
         return sorted(selected)
 
+    def to_json(self, rows: Sequence[int]) -> list[Json]:
+        """The rows of one request.
+
+        The gateway knows of the fundings in that request alone. So a row names itself if another
+        earlier row that pays its payer is undecided, and is then not rejected for lack of funds.
+        """
+        sent = set(rows)
+        payers = {str(self._payments[row].payer) for row in rows}
+        missing = {payer: self._first_missing(payer, sent) for payer in payers}
+        bodies = [self._payments[row].to_json() for row in rows]
+        for row, body in zip(rows, bodies, strict=True):
+            payment = self._payments[row]
+            named = body.get("after") or []
+            if missing[str(payment.payer)] < row and len(named) <= _AFTER_MAX:
+                body["after"] = [*named[: _AFTER_MAX - 1], f"{payment.payer}:{payment.key}"]
+        return bodies
+
     def should_retry(self, row: int) -> bool:
         """Whether the row's last try failed for a passing reason."""
         result = self.results[row]
@@ -126,6 +154,14 @@ class Batch:
             for row in rows
             if row not in self._unanswered and self.results[row].status == 503
         }
+
+    def _first_missing(self, payer: str, sent: set[int]) -> int:
+        """The first row that pays `payer`, and is neither decided nor among those `sent`."""
+        rows = self._incoming[payer]
+        while rows and self._is_decided(rows[0]):
+            rows.popleft()
+        missing = (row for row in rows if row not in sent and not self._is_decided(row))
+        return next(missing, len(self._payments))
 
     def _note_failure(self, row: int) -> None:
         result = self.results[row]
@@ -144,9 +180,9 @@ class Batch:
             rows.insert(at, row)
 
     def _is_decided(self, row: int) -> bool:
-        result = self.results[row]
-        if isinstance(result, Outcome):
-            return True
+        result = self.results.get(row)
+        if not isinstance(result, TollgateError):
+            return result is not None
         # This client sends none of the others again, but its caller may.
         is_refused_for_now = result.code in ("capped", "unauthenticated")
         is_dated = _DATED_KEY.fullmatch(str(self._payments[row].key)) is not None

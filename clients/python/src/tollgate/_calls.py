@@ -221,7 +221,7 @@ class Calls:
             encode(payment.to_json())
         batch, left = Batch(payments), list(range(len(payments)))
         deadline = Deadline(self._sender.deadline_s)
-        while (last_sent_at := await self._send_rows(payments, batch, left, deadline)) is not None:
+        while (last_sent_at := await self._send_rows(batch, left, deadline)) is not None:
             left = [row for row in left if batch.should_retry(row)]
             if deadline.allows_try() and (payers := batch.unreached_payers(left)):
                 await self._sender.find_better_for(payers, deadline)
@@ -389,16 +389,14 @@ class Calls:
         request = Request("POST", path, matching.is_for_transfer, body, wallet)
         return Outcome.from_json(await self._sender.call(request, deadline))
 
-    async def _send_rows(
-        self, payments: Sequence[Payment], batch: Batch, rows: list[int], deadline: Deadline
-    ) -> float | None:
+    async def _send_rows(self, batch: Batch, rows: list[int], deadline: Deadline) -> float | None:
         """Tries each of the rows once, a chunk at a time. Says when its last request began."""
         sent_at = None
         for start in range(0, len(rows), _BATCH_SIZE):
             end = start + _BATCH_SIZE
             if not (chunk := batch.select(rows[start:end])):
                 continue
-            sent_at, body = monotonic(), {"transfers": [payments[row].to_json() for row in chunk]}
+            sent_at, body = monotonic(), {"transfers": batch.to_json(chunk)}
             request = Request("POST", "transfers/batch", matching.is_for_batch, body)
             try:
                 answers = (await self._sender.send(request, deadline))["results"]

@@ -100,7 +100,7 @@ pub async fn cancel(
 ///
 /// A batch is not atomic: each payment has its own outcome or problem. Each needs its own `key`,
 /// which makes the whole batch safe to send again. An `Idempotency-Key` header is refused. A payment
-/// that names an earlier one in `after` is sent once that one is answered.
+/// that lacks the money waits for the earlier ones that pay its payer.
 /// Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
     responses((status = 200, description = "A result for each", body = BatchResults)))]

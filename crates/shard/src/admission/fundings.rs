@@ -13,7 +13,7 @@ use tollgate_ledger::{Amount, ShardId, TransferId};
 use crate::peer::message::FundingQuery;
 
 /// How long a funding that was sent together with its spend is given to reach its own shard.
-pub(super) const GRACE: Duration = Duration::from_millis(20);
+const GRACE: Duration = Duration::from_millis(20);
 /// When a query that has no reply is made again. It may have been lost with its link.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
@@ -22,11 +22,13 @@ const REPEAT_AFTER: Duration = Duration::from_millis(100);
 pub(super) enum Prospect {
     /// It has arrived, or never will.
     Nothing,
+    /// It has been told to try again, so nothing comes of it until its sender does.
+    Refused,
     /// Its shard, which is this one, cannot be asked.
     Unreachable(ShardId),
     /// Its shard has said that nothing is coming, and has yet to confirm that.
     Unconfirmed,
-    /// It has been accepted, and may still arrive.
+    /// It has been accepted or is waiting, and may still arrive.
     Live,
     /// Its shard has not replied since the waiter arrived.
     Unanswered,
@@ -52,6 +54,8 @@ struct Funding {
     ruled_out: Option<Instant>,
     /// Whether the last reply said that it may still arrive.
     is_live: bool,
+    /// Whether that was only because it has been told to try again.
+    is_refused: bool,
     /// Its amount, while it is live and neither its offer nor its receipt has come.
     coming: Amount,
 }
@@ -81,6 +85,13 @@ impl Fundings {
         self.set_coming(id, Amount::ZERO);
     }
 
+    /// Follows a reply which said that it may still arrive.
+    pub fn note_refused(&mut self, id: &TransferId) {
+        if let Some(funding) = self.named.get_mut(id) {
+            funding.is_refused = true;
+        }
+    }
+
     /// Takes the transfers behind the wallet's pending value, and gives those that are new.
     pub fn note_lots(&mut self, lots: Vec<TransferId>) -> Vec<TransferId> {
         let known = std::mem::replace(&mut self.lots, lots);
@@ -96,7 +107,7 @@ impl Fundings {
     ) -> bool {
         let Some(funding) = self.named.get_mut(&query.id) else { return false };
         funding.answered = funding.answered.max(Some(asked));
-        funding.is_live = coming.is_some();
+        (funding.is_live, funding.is_refused) = (coming.is_some(), false);
         if query.confirm && !funding.is_live {
             funding.ruled_out = funding.ruled_out.max(Some(asked));
         }
@@ -122,6 +133,8 @@ impl Fundings {
             Prospect::Unreachable(shard)
         } else if funding.answered < Some(since) {
             Prospect::Unanswered
+        } else if funding.is_refused && funding.answered >= Some(since + GRACE) {
+            Prospect::Refused
         } else if funding.is_live {
             Prospect::Live
         } else {

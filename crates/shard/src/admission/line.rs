@@ -47,10 +47,6 @@ pub(super) struct Line {
     reserved_by_visited: Reservations,
     /// The number of the place that is kept for each refused transfer.
     kept: HashMap<Transfer, u64>,
-    /// The number of the last place whose transfer has had its money, and waited only for its turn.
-    last_held_up: u64,
-    /// When a delayed payment to this wallet was last told to try again.
-    pub funding_refused_at: Option<Instant>,
     /// The tokens of funded transfers that found no room, until all that were ahead of them have left.
     pub overflowed_by: BTreeSet<TokenId>,
     pub fundings: Fundings,
@@ -113,8 +109,6 @@ impl Line {
             reserved_by_all: Reservations::default(),
             reserved_by_visited: Reservations::default(),
             kept: HashMap::default(),
-            last_held_up: 0,
-            funding_refused_at: None,
             overflowed_by: BTreeSet::new(),
             fundings: Fundings::default(),
             has_news: false,
@@ -206,16 +200,6 @@ impl Line {
         }
         let ahead = if self.is_in_step { &self.reserved_by_visited } else { &self.reserved_by_all };
         ahead.against(transfer)
-    }
-
-    /// The transfer that is being visited waits only for its turn.
-    pub fn note_held_up(&mut self) {
-        self.last_held_up = self.last_held_up.max(self.visiting);
-    }
-
-    /// Whether the transfer that is being visited has had such a one behind it.
-    pub fn is_holding_up(&self) -> bool {
-        self.visiting < self.last_held_up
     }
 
     /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.

@@ -11,16 +11,12 @@
 //! | `line` | One wallet's waiting transfers in order |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
-//! | `outlooks` | What is said of them to the transfers that name them |
-//! | `delayed` | The payments to this shard that only wait for their turn |
-//! | `refused_holds` | The authorisations that have just been told to try again |
+//! | `undecided` | Which transfers wait or have been refused, for those that name them |
 
-mod delayed;
 mod fundings;
 mod line;
-mod outlooks;
-mod refused_holds;
 mod reservations;
+mod undecided;
 mod waiter;
 
 use std::{
@@ -29,28 +25,22 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Account, Amount, Books, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
-use tollgate_wire::{RETRY_AFTER, Refusal, Settings};
+use tollgate_wire::{Refusal, Settings, Trial};
 
 use self::{
-    delayed::Delayed,
     fundings::Prospect,
     line::Line,
-    outlooks::Outlooks,
+    undecided::Undecided,
     waiter::{Course, Waiter},
 };
-pub(crate) use self::{
-    delayed::Heard, outlooks::Outlook, refused_holds::RefusedHolds, waiter::Delay,
-};
+pub(crate) use self::{undecided::Hope, waiter::Delay};
 use crate::{
     Caller, Context,
     budgets::{Budgets, Permit},
-    peer::{
-        Peers,
-        message::{DelayNews, DelayNotice, FundingQuery},
-    },
-    request::{PATIENCE, peers_paid},
+    peer::{Peers, message::FundingQuery},
+    request::peers_paid,
     roll::Progress,
     watcher::Submission,
 };
@@ -107,22 +97,17 @@ pub(crate) struct Admission {
     /// When each line is next reviewed.
     agenda: BTreeSet<(Instant, WalletId)>,
     queries: Vec<FundingQuery>,
-    outlooks: Outlooks,
-    delayed: Delayed,
-    /// For the payees on other shards.
-    notices: Vec<DelayNotice>,
+    undecided: Undecided,
 }
 
 impl Admission {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, books: &Books) -> Self {
         Self {
             began: now,
             lines: HashMap::default(),
             agenda: BTreeSet::new(),
             queries: Vec::new(),
-            outlooks: Outlooks::default(),
-            delayed: Delayed::default(),
-            notices: Vec::new(),
+            undecided: Undecided::new(now, books),
         }
     }
 
@@ -133,10 +118,9 @@ impl Admission {
         speculation: &mut Speculation,
         peers: &Peers,
         submission: &mut Submission,
-        cutoff: Heard,
     ) -> Result<Decision, Delay> {
-        let Submission { transfer, downgrade, sender, .. } = submission;
-        let mut mode = self.mode(speculation, transfer, cutoff);
+        let Submission { transfer, downgrade, after, sender } = submission;
+        let mut mode = self.mode(speculation, transfer);
         mode.by = sender.caller.token;
         let dependents = speculation.dependent_count();
         let verdict = loop {
@@ -166,6 +150,9 @@ impl Admission {
             Verdict::Spared(reason) => Ok(Decision::Refused(Refusal::Recovering(reason))),
             Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
+            Verdict::Blocked(Obstacle::Shortfall) if Trial::of(&transfer.id, after).is_some() => {
+                Ok(Decision::Refused(Refusal::FundsPending(None)))
+            }
             Verdict::Blocked(obstacle) => {
                 // A shard that is out of reach frees no room within the wait.
                 let is_out_of_reach = |peer| peers.is_halted(peer) || peers.is_absent(cx.now, peer);
@@ -181,15 +168,12 @@ impl Admission {
     }
 
     /// What the transfers that wait ahead of this one mean for it.
-    fn mode(&self, speculation: &Speculation, transfer: &Transfer, cutoff: Heard) -> Mode {
+    fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
         let wallet = transfer.id.wallet;
-        let delayed = self.delayed.due_to(wallet, cutoff);
-        let Some(line) = self.lines.get(&wallet) else {
-            return Mode { delayed, ..Mode::default() };
-        };
+        let Some(line) = self.lines.get(&wallet) else { return Mode::default() };
         let unshown = speculation.unshown(wallet).map(|(_, amount)| amount);
         let coming = unshown.fold(line.fundings.coming(), Amount::saturating_add);
-        Mode { coming, delayed, ..line.reserved(transfer) }
+        Mode { coming, ..line.reserved(transfer) }
     }
 
     /// Whether a transfer in line is to grant this hold, or to draw on it.
@@ -238,107 +222,43 @@ impl Admission {
     }
 
     /// Puts a transfer in its wallet's line.
-    pub fn join(
-        &mut self,
-        now: Instant,
-        peers: &Peers,
-        submission: Submission,
-        delay: Delay,
-        permit: Permit,
-    ) {
+    pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
         let wallet = submission.transfer.id.wallet;
-        let prospect =
-            if submission.after.is_empty() { Prospect::Nothing } else { Prospect::Unanswered };
-        let mut waiter = Waiter::new(now, submission, permit);
-        waiter.is_named =
-            self.outlooks.set(&waiter.submission.transfer, delay.outlook(prospect, true));
-        self.announce(now, peers, &mut waiter, delay);
+        self.undecided.note_waiting(&submission.transfer);
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
-        line.fundings.name(&waiter.submission.after);
-        line.join(waiter);
+        line.fundings.name(submission.fundings());
+        line.join(Waiter::new(now, submission, permit));
         self.schedule(wallet, now);
     }
 
-    /// Has its payees expect a waiter, if only its turn holds it up, or a funding that waits for its own.
-    fn announce(&mut self, now: Instant, peers: &Peers, waiter: &mut Waiter, delay: Delay) {
-        let transfer = &waiter.submission.transfer;
-        let is_delayed = match delay {
-            Delay::Blocked(Obstacle::Turn) => true,
-            Delay::Blocked(Obstacle::PendingFunds | Obstacle::DelayedFunds) => {
-                !self.delayed.due_to(transfer.id.wallet, waiter.cutoff).is_zero()
-            }
-            Delay::Blocked(_) | Delay::Capped(_) | Delay::Payment(_) => false,
-        };
-        if is_delayed && !std::mem::replace(&mut waiter.is_announced, true) {
-            waiter.cutoff = waiter.cutoff.min(self.delayed.heard());
-            self.tell_payees(now, peers, transfer, DelayNews::Waiting);
+    pub fn is_waiting(&self, id: &TransferId) -> bool {
+        self.undecided.is_waiting(id)
+    }
+
+    /// What `payee`, or else a capture, can hope for from this ID, provided that it has not been decided.
+    pub fn hope(&self, now: Instant, id: &TransferId, payee: Option<WalletId>) -> Option<Hope> {
+        self.undecided.hope(now, id, payee)
+    }
+
+    /// This transfer has been told to try again.
+    pub fn note_refused(&mut self, now: Instant, transfer: &Transfer) {
+        self.undecided.note_refused(now, transfer);
+    }
+
+    /// The shard of a transfer that `payee`'s waiters name has told it to try again.
+    pub fn note_funding_refused(&mut self, id: &TransferId, payee: WalletId) {
+        if let Some(line) = self.lines.get_mut(&payee) {
+            line.fundings.note_refused(id);
         }
     }
 
-    /// Gives each the `news` of what `transfer` would pay it.
-    fn tell_payees(
-        &mut self,
-        now: Instant,
-        peers: &Peers,
-        transfer: &Transfer,
-        news: impl Fn(Amount) -> DelayNews,
-    ) {
-        for payee in transfer.payees() {
-            let paid = transfer.postings().filter(|it| it.to == Account::Wallet(payee));
-            let amount = paid.map(|it| it.amount).fold(Amount::ZERO, Amount::saturating_add);
-            let notice = DelayNotice { id: transfer.id.clone(), payee, news: news(amount) };
-            if peers.shard_of(payee) == peers.own() {
-                self.take_notice(now, &notice);
-            } else {
-                self.notices.push(notice);
-            }
-        }
-    }
-
-    pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: &DelayNotice) {
-        match *news {
-            DelayNews::Waiting(amount) => self.delayed.note(id, *payee, amount, now + PATIENCE),
-            DelayNews::Rejected => _ = self.delayed.remove(id, *payee),
-            DelayNews::Refused => {
-                if self.delayed.remove(id, *payee)
-                    && let Some(line) = self.lines.get_mut(payee)
-                {
-                    line.funding_refused_at = Some(now);
-                }
-            }
-        }
-        if self.lines.contains_key(payee) {
-            self.wake(now, *payee);
-        }
-    }
-
-    pub fn drain_notices(&mut self) -> impl Iterator<Item = DelayNotice> {
-        self.notices.drain(..)
-    }
-
-    /// What a spend of `payee` can hope for from the transfer with this ID, which has not been accepted.
-    pub fn outlook(&mut self, id: &TransferId, payee: WalletId) -> Outlook {
-        self.outlooks.ask(id, payee)
-    }
-
-    /// A transfer has been accepted or rejected, whatever was said of an earlier sending.
-    #[inline]
-    pub fn note_decided(&mut self, id: &TransferId) {
-        self.outlooks.remove(id);
-    }
-
-    pub fn trim(&mut self, now: Instant) {
-        self.outlooks.trim(now);
-        self.delayed.trim(now);
+    pub fn trim(&mut self) {
+        self.undecided.trim();
     }
 
     /// Takes the transfer with this ID out of its line, if it is waiting.
-    pub fn remove(&mut self, now: Instant, peers: &Peers, id: &TransferId) -> Option<Submission> {
+    pub fn remove(&mut self, now: Instant, id: &TransferId) -> Option<Submission> {
         let waiter = self.lines.get_mut(&id.wallet)?.remove(id)?;
-        self.outlooks.remove(id);
-        if waiter.is_announced {
-            self.tell_payees(now, peers, &waiter.submission.transfer, |_| DelayNews::Refused);
-        }
         self.wake(now, id.wallet);
         Some(self.leave(waiter))
     }
@@ -347,7 +267,6 @@ impl Admission {
     #[inline]
     pub fn note_payment(&mut self, now: Instant, id: &TransferId, posting: Posting) {
         let Account::Wallet(to) = posting.to else { return };
-        self.delayed.remove(id, to);
         if let Some(line) = self.lines.get_mut(&to) {
             line.fundings.note_announced(id);
             self.wake(now, to);
@@ -396,7 +315,7 @@ impl Admission {
             }
             review.visited += 1;
             if let Some(waiter) = self.line(wallet).visit(now) {
-                review.visited += waiter.submission.after.len();
+                review.visited += waiter.submission.fundings().len();
                 return Some(waiter);
             }
         }
@@ -418,12 +337,9 @@ impl Admission {
             Ok(decision) => decision,
             Err(delay) => {
                 let prospect = self.prospect(now, &waiter.submission, peers);
-                let is_early = now < waiter.submission.sender.since + review.funds_wait;
-                let outlook = delay.outlook(prospect, is_early);
-                waiter.is_named |= self.outlooks.set(&waiter.submission.transfer, outlook);
-                self.announce(now, peers, &mut waiter, delay);
                 let has_asked = waiter.needs_roll_call();
-                let course = self.course(now, review, peers, &mut waiter, delay, prospect);
+                let course =
+                    waiter.course(now, delay, prospect, review.funds_wait, review.roll, peers);
                 if waiter.needs_roll_call() && !has_asked {
                     review.short.push(wallet);
                 }
@@ -434,24 +350,13 @@ impl Admission {
                         {
                             self.line(wallet).keep(kept);
                         }
-                        // Short ones that name each other must not keep up each other's hopes.
-                        if delay != Delay::Blocked(Obstacle::Shortfall)
-                            || prospect != Prospect::Live
-                        {
-                            self.outlooks.refused(
-                                &waiter.submission.transfer.id,
-                                now + RETRY_AFTER + review.funds_wait,
-                            );
-                        }
                         Decision::Refused(refusal)
                     }
                     Course::Reject => Decision::Unfunded,
                     Course::Wait => {
                         review.awaits_lots |= matches!(
                             delay,
-                            Delay::Blocked(
-                                Obstacle::PendingFunds | Obstacle::DelayedFunds | Obstacle::Turn
-                            )
+                            Delay::Blocked(Obstacle::PendingFunds | Obstacle::Turn)
                         );
                         self.line(wallet).push(waiter);
                         return None;
@@ -459,55 +364,13 @@ impl Admission {
                 }
             }
         };
-        let transfer = &waiter.submission.transfer;
-        self.outlooks.left(&transfer.id);
-        let news = match decision {
-            Decision::Rejected | Decision::Unfunded => Some(DelayNews::Rejected),
-            Decision::Refused(_) => Some(DelayNews::Refused),
-            // Its offer or its receipt tells them.
-            Decision::Tentative(_) | Decision::Posted => None,
-        };
-        if let Some(news) = news.filter(|_| waiter.is_announced) {
-            self.tell_payees(now, peers, transfer, |_| news);
-        }
         self.line(wallet).has_moved = true;
         Some((self.leave(waiter), decision))
     }
 
-    /// The course of the waiter that is being visited, in view of the delayed payments that it needs.
-    fn course(
-        &mut self,
-        now: Instant,
-        &Review { roll, funds_wait, .. }: &Review,
-        peers: &Peers,
-        waiter: &mut Waiter,
-        delay: Delay,
-        prospect: Prospect,
-    ) -> Course {
-        let line = self.line(waiter.submission.transfer.id.wallet);
-        if delay == Delay::Blocked(Obstacle::Turn) {
-            line.note_held_up();
-        }
-        // One that waits for a named funding would free nobody by giving up.
-        let is_holding_up = (line.is_holding_up() || waiter.is_named) && prospect != Prospect::Live;
-        if delay == Delay::Blocked(Obstacle::DelayedFunds)
-            && waiter.gives_up_on_delayed(now, is_holding_up, funds_wait, roll)
-        {
-            return Course::Wait;
-        }
-        let awaits_resend = waiter.has_needed_delayed
-            && !is_holding_up
-            && line.funding_refused_at >= Some(waiter.submission.sender.since);
-        let course = waiter.course(now, delay, prospect, funds_wait, roll, peers);
-        if course == Course::Reject && awaits_resend {
-            self.outlooks.set(&waiter.submission.transfer, Outlook::Good);
-            return Course::Refuse(Refusal::FundsPending(None));
-        }
-        course
-    }
-
     fn leave(&mut self, Waiter { submission, .. }: Waiter) -> Submission {
-        self.line(submission.transfer.id.wallet).fundings.release(&submission.after);
+        self.undecided.note_left(&submission.transfer.id);
+        self.line(submission.transfer.id.wallet).fundings.release(submission.fundings());
         submission
     }
 
@@ -534,7 +397,7 @@ impl Admission {
     fn prospect(&mut self, now: Instant, submission: &Submission, peers: &Peers) -> Prospect {
         let (wallet, since) = (submission.transfer.id.wallet, submission.sender.since);
         let mut best = Prospect::Nothing;
-        for id in &submission.after {
+        for id in submission.fundings() {
             let shard = peers.shard_of(id.wallet);
             let fundings = &mut self.line(wallet).fundings;
             let prospect =

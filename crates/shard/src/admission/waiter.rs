@@ -7,8 +7,8 @@
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
 //!
-//! Any other wait for money ends in `FundsPending`. A funding that is itself waiting is waited for too,
-//! unless its [outlook](Delay::outlook) is bad.
+//! Any other wait for money ends in `FundsPending`. So does that for a funding which is itself waiting or
+//! has been refused, and therefore that of transfers which name each other.
 
 use std::time::{Duration, Instant};
 
@@ -16,12 +16,7 @@ use tollgate_ledger::ShardId;
 use tollgate_speculation::{Cap, Obstacle};
 use tollgate_wire::{RETRY_AFTER, Refusal};
 
-use super::{
-    delayed::Heard,
-    fundings::{GRACE, Prospect},
-    line::Kept,
-    outlooks::Outlook,
-};
+use super::{fundings::Prospect, line::Kept};
 use crate::{
     budgets::{Budgets, Class, Permit},
     peer::Peers,
@@ -49,23 +44,11 @@ pub(crate) enum Delay {
 }
 
 impl Delay {
-    /// That of a transfer which waits for this, and has `prospect` from what it names. Transfers that name
-    /// each other would be unsure for ever, so only one that `is_early` in its wait passes on that doubt.
-    pub(super) fn outlook(self, prospect: Prospect, is_early: bool) -> Outlook {
-        match prospect {
-            _ if self != Self::Blocked(Obstacle::Shortfall) => Outlook::Good,
-            Prospect::Live => Outlook::Good,
-            Prospect::Unanswered | Prospect::Unreachable(_) => Outlook::Unsure,
-            Prospect::Unconfirmed if is_early => Outlook::Unsure,
-            Prospect::Unconfirmed | Prospect::Nothing => Outlook::Bad,
-        }
-    }
-
     /// The budget in which a submission waits out this delay, and the bytes that it takes there. Overdrafts
     /// have one of their own, so they cannot crowd out payments whose money is known to be coming.
     pub fn needs(self, submission: &Submission) -> (Class, usize) {
         let class = match self {
-            Self::Blocked(Obstacle::Shortfall) if submission.after.is_empty() => {
+            Self::Blocked(Obstacle::Shortfall) if submission.fundings().is_empty() => {
                 Class::UnfundedPayment
             }
             Self::Blocked(Obstacle::Shortfall) | Self::Payment(_) => Class::PaymentAfterFunding,
@@ -75,7 +58,6 @@ impl Delay {
             }
             Self::Blocked(
                 Obstacle::PendingFunds
-                | Obstacle::DelayedFunds
                 | Obstacle::ReservedFunds
                 | Obstacle::HeldFunds
                 | Obstacle::Turn,
@@ -99,15 +81,6 @@ pub(crate) struct Waiter {
     pub(super) placed_at: Instant,
     /// The number of the roll call that it needs, once it has asked for one.
     roll_call: Option<u64>,
-    /// Whether its payees have been told to expect it.
-    pub(super) is_announced: bool,
-    /// Whether a spend has named it in `after`.
-    pub(super) is_named: bool,
-    /// Which delayed payments it waits for.
-    pub cutoff: Heard,
-    /// Whether it has needed any, and until when it may hold up others for them.
-    pub(super) has_needed_delayed: bool,
-    holds_up_until: Option<Instant>,
 }
 
 /// What to do about a transfer that was tried in vain.
@@ -121,18 +94,7 @@ pub(super) enum Course {
 
 impl Waiter {
     pub(super) fn new(now: Instant, submission: Submission, permit: Permit) -> Self {
-        Self {
-            submission,
-            _permit: permit,
-            retry_at: now,
-            placed_at: now,
-            roll_call: None,
-            is_announced: false,
-            is_named: false,
-            cutoff: Heard::ALL,
-            has_needed_delayed: false,
-            holds_up_until: None,
-        }
+        Self { submission, _permit: permit, retry_at: now, placed_at: now, roll_call: None }
     }
 
     /// What stays in the line now that it is refused after this `delay`. `wait` is `funds_wait_ms`.
@@ -149,7 +111,7 @@ impl Waiter {
             // If one kept place could lead to the next, a busy wallet might never pay again.
             Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) => return None,
             // Nor would wallets that pay each other, if each kept a place for what the others hold up.
-            Delay::Blocked(Obstacle::DelayedFunds) => return None,
+            Delay::Blocked(Obstacle::Shortfall) if !is_shard_away => return None,
             // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
             Delay::Blocked(Obstacle::Shortfall | Obstacle::Expiry | Obstacle::HeldFunds)
             | Delay::Payment(_) => self.placed_at + wait,
@@ -171,30 +133,6 @@ impl Waiter {
         self.roll_call.is_some()
     }
 
-    /// It needs delayed payments. Says whether it gives up on them, and must be tried without.
-    ///
-    /// They are usually behind an overdraft, whose roll call takes about as long as its own. So if it
-    /// `is_holding_up` others, it waits for twice that.
-    pub(super) fn gives_up_on_delayed(
-        &mut self,
-        now: Instant,
-        is_holding_up: bool,
-        wait: Duration,
-        roll: Progress,
-    ) -> bool {
-        self.has_needed_delayed = true;
-        if !roll.is_over(*self.roll_call.get_or_insert(roll.next_call)) {
-            return false;
-        }
-        let since = self.submission.sender.since;
-        let patience = (2 * (now - since)).max(GRACE).min(wait);
-        if now < *self.holds_up_until.get_or_insert(since + patience) || !is_holding_up {
-            return false;
-        }
-        (self.cutoff, self.retry_at) = (Heard::NONE, now);
-        true
-    }
-
     /// Decides whether it waits on, after it has been tried in vain. `wait` is `funds_wait_ms`.
     pub(super) fn course(
         &mut self,
@@ -209,12 +147,7 @@ impl Waiter {
         self.retry_at = now + ((now - since) / RETRY_SHARE).clamp(RETRY_MIN, RETRY_MAX);
 
         let refusal = match delay {
-            Delay::Blocked(
-                Obstacle::Shortfall
-                | Obstacle::PendingFunds
-                | Obstacle::DelayedFunds
-                | Obstacle::Turn,
-            ) => {
+            Delay::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds | Obstacle::Turn) => {
                 let short = delay == Delay::Blocked(Obstacle::Shortfall);
                 return self.wait_for_money(now, short, prospect, wait, roll, peers);
             }
@@ -271,6 +204,8 @@ impl Waiter {
                 return Course::Reject;
             }
             Prospect::Unreachable(away) if short && is_over => return pending(Some(away)),
+            // To wait for a resend would only hold up the rest of its line.
+            Prospect::Refused if short => return pending(None),
             _ if is_overdue => return pending(missing()),
             Prospect::Unanswered | Prospect::Unconfirmed if short => {}
             _ if is_over && now >= since + wait && !short && planted::bug("late-money-rejects") => {
@@ -278,6 +213,7 @@ impl Waiter {
             }
             _ if is_over && now >= since + wait => return pending(missing()),
             Prospect::Nothing
+            | Prospect::Refused
             | Prospect::Unreachable(_)
             | Prospect::Unconfirmed
             | Prospect::Live

@@ -105,10 +105,11 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
+    /// Follows a reply if the transfer may arrive only because it has been told to try again.
     Delayed(DelayNotice),
 }
 
-/// A payment to the receiver's shard only waits for its turn.
+/// News of a payment to the receiver's shard that has not been accepted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DelayNotice {
     pub id: TransferId,
@@ -118,10 +119,11 @@ pub(crate) struct DelayNotice {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum DelayNews {
-    /// It would bring the payee this much.
+    /// Only `f6c168bc` sends this, and it is ignored.
     Waiting(Amount),
     /// It has left its line undecided, and may be sent again.
     Refused,
+    /// Only `f6c168bc` sends this, and it is ignored.
     Rejected,
 }
 

@@ -1,9 +1,9 @@
 //! Questions between leaders about one transfer that somebody is waiting for.
 //!
-//! The reply says whether the transfer is accepted or waits with hope, is uncommitted, and pays the wallet that asks. It
+//! The reply says whether the transfer is accepted, waiting or refused, is uncommitted, and pays the wallet that asks. It
 //! travels behind the transfer's offer or receipt, so "no" means that whatever the transfer brings
-//! has arrived. It is the same "no" for an ID that is unknown, expired, unfunded, decided, or paying
-//! another wallet, and the books are not consulted, so a query reveals and records nothing.
+//! has arrived. It is the same "no" for an ID that is unknown, expired, decided, or paying
+//! another wallet, and a query records nothing.
 //!
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has
 //! accepted. So the asker asks again for confirmation, which is given only after a read index.

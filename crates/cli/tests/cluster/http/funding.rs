@@ -93,7 +93,7 @@ fn payment(key: &str, from: WalletId, to: WalletId, amount: u64, after: &[String
 }
 
 /// Sends a batch, and gives each row's `code`, or its `status` if it has none.
-async fn send_batch(http: &Http, rows: &[Value]) -> Vec<String> {
+pub(super) async fn send_batch(http: &Http, rows: &[Value]) -> Vec<String> {
     let answer = http.post("/v1/transfers/batch", json!(rows)).await.ok();
     let word = |row: &Value| row.get("code").unwrap_or(&row["status"]).as_str().unwrap().into();
     answer["results"].as_array().unwrap().iter().map(word).collect()

@@ -1,0 +1,78 @@
+//! Batches whose rows pay each other's payers, and name nothing.
+
+use serde_json::{Value, json};
+use tollgate_ledger::WalletId;
+use tollgate_local::Action;
+
+use super::{Http, funding::send_batch};
+use crate::harness::{Dev, until};
+
+fn row(key: &str, from: WalletId, to: WalletId, amount: u64) -> Value {
+    json!({"key": key, "from": from, "to": to, "amount": amount})
+}
+
+/// Sends a batch until each row is decided.
+async fn decide(http: &Http, rows: &[Value]) -> Vec<String> {
+    let is_decided = |word: &String| word == "completed" || word == "rejected";
+    until(async || send_batch(http, rows).await, |words| words.iter().all(is_decided)).await
+}
+
+/// Bug 470. The money is split twelve ways, gathered again, and then passed on behind overdrafts.
+#[tokio::test]
+async fn a_row_is_paid_with_what_any_number_of_earlier_rows_bring() {
+    let dev = Dev::start(3, 1).await;
+    let (http, source, mut holder) =
+        (Http::new(&dev), dev.wallet(0, 120).await, dev.wallet(1, 0).await);
+    let (mut legs, mut rows) = (Vec::new(), Vec::new());
+    for number in 0..12 {
+        let wallet = dev.wallet(number % 3, 0).await;
+        legs.push(json!({"to": wallet, "amount": 10}));
+        rows.push(row("gather", wallet, holder, 10));
+    }
+    rows.insert(0, json!({"key": "split", "from": source, "legs": legs}));
+    let mut expected = vec!["completed"; rows.len()];
+    for number in 0..9 {
+        let next = dev.wallet(number % 3, 0).await;
+        rows.extend([row("over", holder, source, 500), row("on", holder, next, 120)]);
+        expected.extend(["rejected", "completed"]);
+        holder = next;
+    }
+    assert_eq!(decide(&http, &rows).await, expected);
+    assert_eq!(dev.finals([holder]).await, [120]);
+}
+
+#[tokio::test]
+async fn only_a_row_that_is_short_waits_for_them_and_its_payers_later_rows() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 5).await);
+    let (bob, shop) = (dev.wallet(1, 10).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    let rows = [
+        row("salary", employer, bob, 5),
+        row("tea", bob, shop, 1),
+        row("cake", bob, shop, 2),
+        row("rent", bob, shop, 12),
+        row("coffee", bob, shop, 7),
+    ];
+    let is_through = |words: &Vec<String>| words[1..].iter().all(|word| word != "unavailable");
+    assert_eq!(
+        until(async || send_batch(&http, &rows).await, is_through).await,
+        ["unavailable", "completed", "completed", "funds_pending", "funds_pending"]
+    );
+    dev.fault(Action::Heal, 0).await.unwrap();
+    assert_eq!(decide(&http, &rows).await[3..], ["completed", "rejected"]);
+}
+
+#[tokio::test]
+async fn a_row_that_names_itself_is_paid_or_keeps_its_key() {
+    let dev = Dev::start(1, 1).await;
+    let (http, bob, shop) = (Http::new(&dev), dev.wallet(0, 10).await, dev.wallet(0, 0).await);
+    let rows = [("tea", 1), ("rent", 12)].map(|(key, amount)| {
+        let mut row = row(key, bob, shop, amount);
+        row["after"] = json!([format!("{bob}:{key}")]);
+        row
+    });
+    let is_through = |words: &Vec<String>| words.iter().all(|word| word != "unavailable");
+    let words = until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(words, ["completed", "funds_pending"]);
+}

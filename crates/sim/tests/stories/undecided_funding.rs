@@ -1,0 +1,62 @@
+//! A spend is not rejected while a funding that it names is undecided, and one on trial never is for its funds.
+
+stories! {
+    a_refused_funding_is_not_forgotten_however_late_its_resend_is: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        heal
+        wait 9000ms
+        pay bob carol 60 safe after alice:1       => refused, FundsPending
+        pay carol dave 50 safe after bob:1        => refused, FundsPending
+        pay dave alice 60 safe after carol:1      => refused, FundsPending
+        pay alice bob 70 safe as 1                => completed
+        pay bob carol 60 safe as 1 after alice:1  => completed
+        pay carol dave 50 safe as 1 after bob:1   => completed
+        pay dave alice 60 safe as 2 after carol:1 => completed
+    "
+    nor_does_a_new_leader_rule_it_out_at_once: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        heal
+        hand over leader of alice to seat 1
+        pay bob carol 60 safe after alice:1       => refused, FundsPending
+        pay alice bob 70 safe as 1                => completed
+        pay bob carol 60 safe as 1 after alice:1  => completed
+    "
+    a_funding_that_looks_like_an_overdraft_is_waited_for_too: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        stall dave towards alice for 200ms
+        pay dave alice 80 fast                    => debited
+        send alice bob 70 safe
+        pay bob carol 60 safe after alice:1       => completed
+    "
+    a_chain_of_true_overdrafts_is_rejected_without_a_retry: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 1
+        send alice bob 50 safe ; send bob carol 50 safe after alice:1 ; send carol dave 50 safe after bob:1
+        wait 100ms
+        heard carol:1                             => rejected, insufficient_funds
+    "
+    a_spend_of_a_refused_funding_holds_up_no_other_payment: "
+        fund alice 1; fund bob 10; fund carol 1; fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        send bob carol 60 safe after alice:1 ; send bob carol 10 safe
+        wait 50ms
+        heard bob:1                               => refused, FundsPending
+        heard bob:2                               => completed
+    "
+    a_trial_pays_what_has_its_money_and_decides_nothing_else: "
+        fund alice 100; fund bob 10; fund carol 1
+        pay bob carol 4 safe trial                => completed
+        pay bob carol 50 safe trial after  bob:1  => refused, FundsPending
+        pay bob carol 6 safe trial after  bob:2   => refused, FundsPending
+        pay alice bob 50 safe                     => completed
+        pay bob carol 50 safe as 2                => completed
+        pay bob carol 6 safe as 3 trial after  bob:2 => completed
+    "
+}
