@@ -168,7 +168,7 @@ stories! {
         fund frank 100
         fund bob 1
         stall alice towards bob for 50ms ; send frank bob 900 safe   # the others share the next roll call
-        send frank bob 500 safe ; send frank erin 80 safe ; send erin alice 70 safe ; send alice bob 60 safe
+        send frank bob 500 safe ; send frank erin 80 safe ; send erin alice 70 safe after frank:3 ; send alice bob 60 safe after erin:1
         status frank:2                           => rejected, insufficient_funds
         status alice:1                           => completed
         status erin:1                            => completed
@@ -180,18 +180,20 @@ stories! {
         fund dave 1
         stall alice towards dave for 100ms ; stall dave towards alice for 100ms
         stall alice towards carol for 100ms      # dave's roll call ends after bob's
-        send dave alice 500 safe ; send dave bob 1 instant ; send bob alice 2 instant
+        send dave alice 500 safe ; send dave bob 1 instant ; send bob alice 2 instant after dave:2
         status dave:1                            => rejected, insufficient_funds
         status bob:1                             => completed
     "
-    two_payments_that_name_each_other_are_both_rejected: "
+    two_payments_that_name_each_other_are_both_told_to_try_again: "
         fund alice 1
         fund bob 1
         stall alice towards bob for 100ms
         send alice bob 50 safe after bob:1
         send bob alice 50 safe after alice:1
-        status alice:1                           => rejected, insufficient_funds
-        status bob:1                             => rejected, insufficient_funds
+        status alice:1                           => refused, FundsPending
+        status bob:1                             => refused, FundsPending
+        pay alice bob 50 safe as 1               => rejected, insufficient_funds
+        pay bob alice 50 safe as 1 after alice:1 => rejected, insufficient_funds
     "
     a_leader_that_cannot_confirm_its_office_rules_nothing_out: "
         fund alice 100

@@ -146,7 +146,7 @@ stories! {
         pay dave alice 600 instant              => tentative
         send alice carol 700 safe
         send alice bob 100 safe
-        pay bob carol 110 safe                  => refused, FundsPending
+        pay bob carol 110 safe after alice:2    => refused, FundsPending
         pay bob carol 10 safe                   => completed
     "
     a_spend_that_names_such_a_payment_is_told_to_try_again_too: "
@@ -155,7 +155,7 @@ stories! {
         pay dave alice 600 instant              => tentative
         send alice dave 700 safe
         send alice bob 100 safe
-        pay bob carol 110 safe                  => refused, FundsPending
+        pay bob carol 110 safe after alice:2    => refused, FundsPending
         pay carol dave 111 safe after bob:1     => refused, FundsPending
     "
     two_overdrafts_do_not_wait_for_what_each_holds_up: "
@@ -163,8 +163,10 @@ stories! {
         stall carol towards alice for 30ms ; stall carol towards bob for 30ms
         send alice carol 150 safe ; send alice bob 60 safe ; send bob carol 150 safe ; send bob alice 60 safe
         wait 150ms
-        heard alice:1                           => rejected, insufficient_funds
-        heard alice:2                           => completed
+        heard bob:1                             => rejected, insufficient_funds
+        heard bob:2                             => completed
+        heard alice:1                           => completed
+        heard alice:2                           => rejected, insufficient_funds
     "
     nor_if_one_of_them_names_the_other: "
         fund alice 100; fund bob 100; fund carol 1
@@ -188,7 +190,7 @@ stories! {
     but_a_spend_that_holds_up_another_outwaits_its_fundings_roll_call: "
         fund alice 1; fund bob 10; fund carol 1; fund dave 100
         stall carol towards dave for 90ms ; stall carol towards bob for 60ms
-        send dave alice 500 safe ; send dave bob 80 instant ; send bob alice 70 instant ; send bob alice 5 instant
+        send dave alice 500 safe ; send dave bob 80 instant ; send bob alice 70 instant after dave:2 ; send bob alice 5 instant
         status dave:1                           => rejected, insufficient_funds
         status bob:1                            => completed
         status bob:2                            => completed
