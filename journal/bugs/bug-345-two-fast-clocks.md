@@ -29,3 +29,17 @@ So no commit is dated more than a second ahead, and a clock that is over two sec
 **What remains has no fix.** Let the last commit be at 0, and three seats of five read 30, 60 and 60. That is one clock 30 s slow after a pause of 60 s, or two clocks 30 s fast after a pause of 30 s. Nothing tells them apart, since no monotonic clock outlasts a reboot. Nor can two seats of three tell which of their clocks is drifting. The shard takes 30. If that is wrong, events are dated early, though not before the last commit, so a balance for a time between 30 and 60 includes later payments. Open streams outlast their tokens by as much. To take 60 would expire holds and close periods for good, and to wait would stop all payments for one wrong clock.
 
 **Tests.** Those of `clocks.rs` and `wrong_clocks.rs` in `crates/replica`, and `only_what_depends_on_a_doubtful_time_waits`. What remains is the expected failure `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit`.
+
+## Complete periods
+
+The dates stay wrong, but a period need not go by them. From version 19 a leader logs `Op::Doubt` when its range opens, and no time from then on is complete. When the range closes, its time either runs on or jumps ahead. Its monotonic clock measures that jump, which is how early each event of the stretch was dated, and it logs that in `Op::EndDoubt`. A search for a time in the stretch subtracts it. So the period is complete and right, and nothing is recorded if the earliest clock was the right one.
+
+| what we considered | why not |
+|---|---|
+| Ask only the present doubt, at each read | The wrong answer is given after the doubt has ended |
+| Never call such a time complete | Two clocks that are eight days fast would spoil eight days, though every date was right |
+| Place events by the latest time | Those two clocks would put today's payments into next week for good |
+
+**Cost.** A new leader cannot measure a stretch that it inherits, and neither can one whose time jumped within it. Those times never become complete, up to the commit that ends the doubt. That includes any outage before that commit. A statement can list an event whose date lies before its period.
+
+**Tests.** Those of `ledger/src/doubt.rs` and `shard/src/dating.rs`, and `nor_does_it_put_a_payment_into_a_complete_period_that_had_ended_before`.

@@ -33,7 +33,7 @@ impl PeriodArgs {
 pub fn note_if_incomplete(period: Period, is_complete: bool) {
     if period.to_ms.is_some() && !is_complete {
         note(
-            "The period is not complete: it may get more events until something later has been committed.",
+            "The period is not complete: it may get more events until something later has been committed, or its shard's clocks were in doubt.",
         );
     }
 }

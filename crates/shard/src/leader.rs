@@ -25,6 +25,7 @@ use crate::{
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     commons::Commons,
     cuts::{self, Cuts},
+    dating::Dating,
     handover::Handover,
     holds::{self, HoldRequests},
     inflight::Need,
@@ -61,6 +62,7 @@ pub struct Leader {
     reads: Reads,
     subscriptions: Subscriptions,
     cuts: Cuts,
+    dating: Dating,
     admin: Admin,
     holds: HoldRequests,
     runs: Runs,
@@ -104,6 +106,7 @@ impl Leader {
             term,
             settings: settings.clone(),
             room: Room::WalletsAndHolds,
+            dating: Dating::new(cx.books),
             transfers: Transfers::new(cx, &mut commons, wall_ms, term, settings),
             roll: RollCalls::new(now, term, &commons.peers),
             commons,
@@ -238,6 +241,7 @@ impl Leader {
     pub fn set_clock_doubt(&mut self, doubt_ms: u64) {
         self.commons.speculation.set_clock_doubt(doubt_ms);
         self.transfers.set_clock_doubt(doubt_ms);
+        self.dating.set_doubt(doubt_ms);
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -735,6 +739,8 @@ impl Leader {
             | Op::Begin(..)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::Doubt
+            | Op::EndDoubt(_)
             | Op::Keep(..)
             | Op::RecordedBy(..)
             | Op::Configure(_)
@@ -933,6 +939,9 @@ impl Leader {
         log: &mut dyn Log,
         sums: &dyn Sums,
     ) -> bool {
+        if let Some(op) = self.dating.poll(cx.now, wall_ms, cx.books) {
+            self.commons.proposer.push_urgent(op);
+        }
         self.intake.note_poll(cx.now);
         while let Some((from, message)) = self.intake.next() {
             self.take_message(cx, from, message);

@@ -431,6 +431,8 @@ impl Speculation {
             | Op::Cut(_)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::Doubt
+            | Op::EndDoubt(_)
             | Op::RefuseClose(_)
             | Op::Recover(_)
             | Op::Keep(..)

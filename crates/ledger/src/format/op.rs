@@ -66,6 +66,8 @@ enum StoredOp {
     RefuseClose(WalletId),
     Run(Vec<crate::RunFact>),
     Recover(Vec<Recovered>),
+    Doubt,
+    EndDoubt(Option<u64>),
 }
 
 #[derive(Serialize, Deserialize)]

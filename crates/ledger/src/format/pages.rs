@@ -56,6 +56,7 @@ mod tag {
     pub const UNCOUNTED_CLOSINGS: Tag = 20;
     pub const UNCOUNTED_REFUNDS: Tag = 24;
     pub const KNOWN_RETURNS: Tag = 27;
+    pub const DOUBTS: Tag = 28;
     pub const STAGE: Tag = 30;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
@@ -178,6 +179,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref terms,
         ref assets,
         ref setbacks,
+        ref doubts,
         ref has_uncounted_freezes,
         ref has_uncounted_closings,
         ref has_uncounted_refunds,
@@ -208,6 +210,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::TERMS, terms);
     page.put(tag::ASSETS, assets);
     page.put(tag::SETBACKS, setbacks);
+    page.put(tag::DOUBTS, doubts);
     page.put(tag::UNCOUNTED_FREEZES, has_uncounted_freezes);
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
     page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
@@ -246,6 +249,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         terms: page.take(tag::TERMS)?,
         assets: page.take(tag::ASSETS)?,
         setbacks: page.take(tag::SETBACKS)?,
+        doubts: page.take(tag::DOUBTS)?,
         has_uncounted_freezes: page.take(tag::UNCOUNTED_FREEZES)?,
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
         has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,

@@ -207,3 +207,9 @@ fn openings_closings_and_recovered_outcomes_keep_their_bytes() {
     let bytes = [34, 6, 0, 3, 0, 1, 3, 2, 3, 1, 3, 0, 0, 4, 3, 1, 1, b'a', 1, 5, 1, 9, 1, 4];
     assert_eq!(postcard::to_stdvec(&op).unwrap(), bytes);
 }
+
+#[test]
+fn a_doubt_keeps_its_bytes() {
+    let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(Some(9))];
+    assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1, 9]));
+}

@@ -1,6 +1,6 @@
 //! A shard with a retention, whose leader's clock is wrong while its followers' are right.
 
-use tollgate_ledger::{Grant, Scope, TokenLimits, VERSION_19};
+use tollgate_ledger::{Grant, Period, Scope, TokenLimits, VERSION_19};
 use tollgate_wire::{Call, Refusal, Reply, Request, Token};
 
 use super::{trio::*, *};
@@ -73,6 +73,30 @@ fn a_clock_that_may_be_slow_refuses_no_right_key() {
     shard.leave_leader_behind(60_000);
     assert!(shard.issue(0), "{:?}", shard.answer);
     assert!(!shard.issue(60_000));
+}
+
+/// Bug 345.
+#[test]
+fn nor_does_it_put_a_payment_into_a_complete_period_that_had_ended_before() {
+    let mut shard = Shard::with_a_seat_unheard();
+    shard.leave_leader_behind(1_800);
+    let before = shard.replicas[0].books().last_event();
+    let to_ms = Some(START_MS + shard.elapsed_ms + shard.skipped_ms - 500);
+    let span = |shard: &Shard| {
+        let leader = &shard.replicas[0];
+        let mut search = leader.books().search_span(Period { from_ms: None, to_ms });
+        while let Some(number) = search.needs() {
+            search.take(leader.archive().read(number, 1)[0].at_ms);
+        }
+        search.found().map(|span| span.is_complete.then_some(span.through)).unwrap()
+    };
+    assert!(shard.issue(0));
+    shard.pass(1_400);
+    assert!(shard.issue(0));
+    assert_eq!(span(&shard), None, "the shard's time has passed that end, but is in doubt");
+    shard.unheard = None;
+    shard.pass(400);
+    assert_eq!(span(&shard), Some(before));
 }
 
 #[test]

@@ -35,6 +35,16 @@ impl Oracle {
         let end = to_ms.and_then(|at_ms| heights.fall(at_ms));
         let start = from_ms.map(|at_ms| heights.fall(at_ms).unwrap_or(books.last_event()));
         let span = start.unwrap_or(0) + 1..=end.unwrap_or(books.last_event());
+        // The heights go by events' dates, which were not the times in a stretch of doubt.
+        if let Some(doubt) = from_ms.into_iter().chain(to_ms).find_map(|it| books.doubt_about(it)) {
+            let is_complete = matches!(result, Ok(Reply::Statement(page)) if page.is_complete);
+            ensure!(
+                !is_complete || doubt.error_ms.is_some(),
+                "statement",
+                "{query:?} is in {doubt:?}"
+            );
+            return Ok(());
+        }
         let is_right = match result {
             Ok(Reply::Statement(page)) => {
                 let lines = self.lines_of(shard, query.wallet);
