@@ -29,6 +29,14 @@ struct Opening {
     created: usize,
 }
 
+/// What a change that is [asked for twice](Admin::admit_change) is about.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Subject {
+    Shard,
+    Wallet(WalletId),
+    Token(TokenHash),
+}
+
 #[derive(Default)]
 pub(crate) struct Admin {
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
@@ -37,7 +45,7 @@ pub(crate) struct Admin {
     /// One for each uncommitted `RefuseClose`, in log order.
     refused_closings: VecDeque<(Permit, WalletId, Refusal)>,
     /// What has been asked for once since the last change was proposed.
-    asked: VecDeque<(Instant, (Session, Request))>,
+    asked: VecDeque<(Instant, (Session, Subject, Request))>,
     /// Whether a `Set` is uncommitted.
     is_setting: bool,
     /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
@@ -124,7 +132,7 @@ impl Admin {
         }
         check_overrides(cx.books, &changes).map_err(Refusal::Invalid)?;
         let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
-        self.admit_change(cx.now, caller.session, Request::Set(changes.clone()))?;
+        self.admit_change(cx.now, caller.session, Subject::Shard, Request::Set(changes.clone()))?;
         self.begin(permit, None);
         // Commands send an empty one only to wait for the log.
         if !changes.is_empty() {
@@ -166,9 +174,9 @@ impl Admin {
         let change =
             Request::GrantWithin((grant.clone(), limits.clone().unwrap_or_default()).into());
         if could_undo(cx.books, &grant, root) {
-            self.admit_change(cx.now, caller.session, change)?;
+            self.admit_change(cx.now, caller.session, Subject::Token(grant.token), change)?;
         } else {
-            self.forget_askings_about(&change);
+            self.forget_askings_about(Subject::Token(grant.token));
         }
         self.begin(permit, None);
         self.record(cx.now, commons, caller, describe_grant(&grant));
@@ -205,11 +213,12 @@ impl Admin {
         &mut self,
         now: Instant,
         session: Session,
+        subject: Subject,
         change: Request,
     ) -> Result<(), Refusal> {
-        let request = (session, change);
+        let request = (session, subject, change);
         if self.asked.iter().any(|(_, asked)| *asked == request) {
-            self.forget_askings_about(&request.1);
+            self.forget_askings_about(subject);
             return Ok(());
         }
         if self.asked.len() == ASKED_MAX {
@@ -220,15 +229,9 @@ impl Admin {
         Err(Refusal::Undecided)
     }
 
-    /// Makes all who would change the same thing as `change` start over.
-    #[expect(clippy::wildcard_enum_match_arm, reason = "the rest change the whole shard")]
-    pub fn forget_askings_about(&mut self, change: &Request) {
-        let subject = |it: &Request| match it {
-            Request::Freeze(wallet, _) | Request::Close(wallet) => (Some(*wallet), None),
-            Request::GrantWithin(rights) => (None, Some(rights.0.token)),
-            _ => (None, None),
-        };
-        self.asked.retain(|(_, (_, other))| subject(other) != subject(change));
+    /// Makes all who would change this start over.
+    pub fn forget_askings_about(&mut self, subject: Subject) {
+        self.asked.retain(|(_, (_, other, _))| *other != subject);
     }
 
     /// The op that records the cluster file `next`, in which one of this shard's seats has moved, or

@@ -21,7 +21,7 @@ use tollgate_wire::{
 use crate::{
     Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room,
     Session, Sums, TokenId,
-    admin::{self, Admin},
+    admin::{self, Admin, Subject},
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     commons::Commons,
     cuts::{self, Cuts},
@@ -431,9 +431,9 @@ impl Leader {
         self.admin.record(now, &mut self.commons, caller, what);
     }
 
-    /// Fails unless this is the second time of [asking](Request::is_asked_twice).
+    /// Fails unless this is the second time of [asking](Request::is_asked_twice) for a change to the whole shard.
     pub fn admit_change(&mut self, caller: Caller, change: Request) -> Result<(), Refusal> {
-        self.admin.admit_change(self.polled_at, caller.session, change)
+        self.admin.admit_change(self.polled_at, caller.session, Subject::Shard, change)
     }
 
     /// Proposes the cluster file `next`, in which one of this shard's seats has moved, or has a joiner.
@@ -864,7 +864,12 @@ impl Leader {
             return Ok(None);
         }
         self.admin.check_close_version(cx.books, id, version)?;
-        self.admit_change(permit.caller, Request::Close(id))?;
+        self.admin.admit_change(
+            cx.now,
+            permit.caller.session,
+            Subject::Wallet(id),
+            Request::Close(id),
+        )?;
         self.admin.close(cx, &mut self.commons, permit, id).map(|()| None)
     }
 
@@ -896,7 +901,7 @@ impl Leader {
                 let version = if let Request::CloseAfter(_, named) = request { named } else { 0 };
                 let result = self.close(cx, permit, (id, version), cost);
                 if result.as_ref().is_err_and(|it| *it != Refusal::Undecided) {
-                    self.admin.forget_askings_about(&request);
+                    self.admin.forget_askings_about(Subject::Wallet(id));
                 }
                 return result;
             }

@@ -61,6 +61,23 @@ fn a_burst_of_changes_that_are_asked_twice_makes_progress() {
     });
 }
 
+/// Bug 480.
+#[test]
+fn a_refused_closing_makes_its_own_wallet_start_over_and_nothing_else() {
+    let id = "2".parse().unwrap();
+    lead(&Op::Open(vec![id]), |leader, cx| {
+        let mut close = |leader: &mut Leader, version| {
+            let permit = leader.commons.budgets.admit(caller(0), Class::Wallets, 0).unwrap();
+            leader.first_step(cx, &None, permit, Request::CloseAfter(id, version), &mut 0)
+        };
+        let set = |leader: &mut Leader| leader.admit_change(caller(1), Request::Set(Vec::new()));
+        assert_eq!(set(leader), Err(Refusal::Undecided));
+        assert_eq!(close(leader, 0), Err(Refusal::Undecided));
+        assert_eq!(close(leader, 7), Err(Refusal::StaleClose(0)));
+        assert_eq!((set(leader), close(leader, 0)), (Ok(()), Err(Refusal::Undecided)));
+    });
+}
+
 #[test]
 fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
