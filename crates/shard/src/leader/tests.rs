@@ -52,10 +52,15 @@ fn there_is_no_checkpoint_after_the_last_number() {
 
 #[test]
 fn a_burst_of_changes_that_are_asked_twice_makes_progress() {
-    lead(&Op::Cut(1), |leader, _| {
+    lead(&Op::Cut(1), |leader, cx| {
         let mut left = Vec::from_iter((1..=2_000).filter_map(WalletId::new));
         for _ in 0..4 {
-            left.retain(|&id| leader.admit_change(caller(0), Request::Close(id)).is_err());
+            left.retain(|&id| {
+                leader
+                    .admin
+                    .admit_change(cx.now, 0, Subject::Wallet(id), Request::Close(id))
+                    .is_err()
+            });
         }
         assert_eq!(left.len(), 0);
     });
