@@ -35,6 +35,7 @@ impl Shard {
         let (name, host, zone) = ("m".into(), "127.0.0.1".into(), "z".into());
         file.machines = vec![Machine { name, host, zone, gateway_port: 1 }];
         file.shards[0].seats = (2..5).map(|port| Placement::first("m", port)).collect();
+        file.first_version = Some(tollgate_ledger::VERSION_19);
         file.settings.retention_hours = Some(RETENTION_MS as f64 / 3.6e6);
         let replicas = [0, 1, 2].map(|seat| {
             let (node, snapshot) = (Node { shard: 0, seat }, Position::default());

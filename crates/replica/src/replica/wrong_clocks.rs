@@ -1,6 +1,6 @@
 //! A shard with a retention, whose leader's clock is wrong while its followers' are right.
 
-use tollgate_ledger::{Grant, Period, Scope, TokenLimits, VERSION_19};
+use tollgate_ledger::{Grant, Period, Scope, TokenLimits};
 use tollgate_wire::{Call, Refusal, Reply, Request, Token};
 
 use super::{trio::*, *};
@@ -8,7 +8,7 @@ use super::{trio::*, *};
 impl Shard {
     /// One whose leader has heard only one follower in its term.
     fn with_a_seat_unheard() -> Self {
-        let mut shard = Self::founded_at(Some(VERSION_19), 0);
+        let mut shard = Self::new(0);
         shard.unheard = Some(2);
         shard.pass(3_000);
         let now = shard.now();
