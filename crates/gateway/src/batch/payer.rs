@@ -50,6 +50,8 @@ pub(super) struct Payer {
     /// How many are on trial, and the first of those.
     trials: usize,
     first_trial: Option<usize>,
+    /// Whether its shard has called a trial invalid, as a leader of `f6c168bc` always does.
+    lacks_trials: bool,
     /// The answer to every row that is left, once one has been given up.
     refusal: Option<Problem>,
 }
@@ -77,7 +79,7 @@ impl Payer {
     /// Takes the answer to a trial. Gives it back if it is the row's, and otherwise holds the row again.
     pub fn end_trial(&mut self, mut row: Row, answer: Answer) -> Option<Answer> {
         self.trials -= 1;
-        // A replica of `f6c168bc` calls every trial invalid.
+        self.lacks_trials |= answer.as_ref().is_err_and(|it| it.code == Code::InvalidInput);
         let has_failed = |it: &Problem| matches!(it.code, Code::FundsPending | Code::InvalidInput);
         match answer {
             Err(problem) if has_failed(&problem) && problem.effect == Some(Effect::None) => {
@@ -131,7 +133,7 @@ impl Payer {
 
     fn may_try(&self, row: &Row) -> bool {
         let is_decided = |at| !self.unanswered.contains(&at) && !self.undecided.contains(&at);
-        !row.is_short && row.refunded.is_none_or(is_decided)
+        !self.lacks_trials && !row.is_short && row.refunded.is_none_or(is_decided)
     }
 
     fn begin_trials(&mut self, steps: &mut Vec<(Row, Step)>) {
