@@ -33,3 +33,5 @@ The index drops keys by their dates, and takes no undated ones once it has begun
 ## What is left
 
 A payroll of an earlier release has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers cannot be told from a new payroll.
+
+The price is speed, which is not on the critical path. On a busy machine, one try each, 300,000 rows took 12.5 s where the old command took 4.3 s, and a second run of the paid file 11.9 s against 3.1 s. Each row is now recorded, compared twice and looked up by itself, where the old command read the payer's history in pages.

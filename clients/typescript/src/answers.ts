@@ -187,6 +187,19 @@ export const lifecycleEvent = z.object({
 });
 export type LifecycleEvent = z.infer<typeof lifecycleEvent>;
 
+/** Part of a run was recorded. It has one of `page`, `row` and `revision`, for a recovery. */
+export const runEvent = z.object({
+  type: z.literal("run"),
+  name: text,
+  owner: exact.nullable(),
+  page: z.unknown().optional(),
+  row: z.unknown().optional(),
+  revision: z.unknown().optional(),
+  shard: count,
+  number: count,
+  at_ms: count,
+});
+
 export const transferEvent = z.object({
   type: z.enum([
     ...legStatus.options,
@@ -225,6 +238,7 @@ export const streamEvent = z.discriminatedUnion("type", [
   transferEvent,
   freezeEvent,
   lifecycleEvent,
+  runEvent,
   z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),
   z.object({ type: z.literal("stalled"), shard: count }),
   z.object({ type: z.literal("cursor") }),

@@ -10,6 +10,7 @@ mod hold;
 mod problem;
 mod readiness;
 mod run;
+mod run_event;
 mod scalar;
 mod status;
 mod transfer;
@@ -22,6 +23,7 @@ pub use hold::{Hold, HoldRequest, HoldStatus};
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use run::{Run, RunConflict, RunRequest, RunRow, RunRowRequest, RunStatus};
+pub use run_event::{RecordedRow, RunEvent, RunPage, RunRevision};
 pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText, asset_or_default};
 pub use status::{

@@ -24,7 +24,7 @@ use crate::{
 pub const RUN_PAGE_ROWS: usize = 64;
 
 /// A run's name, which is unique among its owner's runs.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunId {
     /// The wallet that stands for the firm. Without one, the run is the cluster's own.
     pub owner: Option<WalletId>,

@@ -88,8 +88,10 @@ impl Composer {
         Committed::of(place, fact, self.wallet).filter(|told| match told {
             // A new term reverts payments that may never get a `reverted` of their own.
             Committed::Term(_) => self.types.includes(EventType::Reverted),
-            // Millions of wallets may be opened at once, so a receiver must ask for these.
-            Committed::Lifecycle(it) => self.types.named().any(|name| name == it.r#type),
+            // Millions of these may come at once, so a receiver must ask for them.
+            Committed::Lifecycle(_) | Committed::Run(_) => {
+                self.types.named().any(|name| Some(name) == told.r#type())
+            }
             _ => self.types.admits(told),
         })
     }

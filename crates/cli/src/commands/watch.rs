@@ -120,6 +120,12 @@ fn line(
         Committed::Event(event) => return Some(format.event(event)),
         Committed::Freeze(freeze) => about(&[freeze.wallet]),
         Committed::Lifecycle(change) => about(&change.wallets),
+        Committed::Run(api::RunEvent { name, revision, .. }) => match revision {
+            Some(it) => format!("{time}  {:9}  {} has revision {}", told.name(), name.0, it.number),
+            // Its rows are many, and only a recovery needs them.
+            None if !format.json => return None,
+            None => String::new(),
+        },
         Committed::Term(api::NewTerm { term, .. }) => {
             let text = "what it had not committed by now is reverted";
             format!("{time}  term {term:<4}  shard {shard} has a new leader; {text}")

@@ -2,8 +2,7 @@
 
 use indexmap::IndexMap;
 use tollgate_ledger::{
-    Key, RUN_PAGE_ROWS, RunEntry, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19,
-    with_encoding,
+    Key, RUN_PAGE_ROWS, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
@@ -134,16 +133,13 @@ fn pages(rows: &[RunRow]) -> Vec<(usize, Vec<RunRow>)> {
 }
 
 impl Client {
-    /// Writes a run's `entries`, in the order of their events, into a cluster whose backup may lack them.
+    /// Writes a run's `records`, in their order, into a cluster whose backup may lack them.
     ///
-    /// It passes over a page that they have only a part of. It is refused as `Conflict` if the run has gone
-    /// another way, and as `Expired` if its name has.
-    pub async fn recover_run(&self, id: &RunId, entries: Vec<RunEntry>) -> Result<(), Error> {
+    /// It is refused as `Conflict` if the run has gone another way, and as `Expired` if its name has expired.
+    pub async fn recover_run(&self, id: &RunId, records: Vec<RunRecord>) -> Result<(), Error> {
         let run = Recorded::new(Requests { client: self, observer: &() }, id);
-        let records = entries.chunk_by(|_, next| matches!(next, RunEntry::Row(_)));
-        let records = records.filter_map(|it| RunRecord::gather(&mut it.iter().cloned()));
         let (pages, revisions): (Vec<_>, Vec<_>) =
-            records.partition(|it| matches!(it, RunRecord::Page { .. }));
+            records.into_iter().partition(|it| matches!(it, RunRecord::Page { .. }));
         let write = |record| run.ask(RunAction::Recover(record));
         run.requests.each(("recovering", PAGES_AT_ONCE), pages, write).await?;
         run.requests.each(("recovering", 1), revisions, write).await.map(drop)

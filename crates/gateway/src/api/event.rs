@@ -12,7 +12,7 @@ use tollgate_ledger::{
 use tollgate_wire::{Notice, Statement};
 use utoipa::ToSchema;
 
-use super::{Movement, Positive, Status, Sum, Text};
+use super::{Movement, Positive, RunEvent, Status, Sum, Text};
 
 /// What happened to a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +50,8 @@ pub enum EventType {
     Opened,
     /// A wallet was closed. This too is the type of a `Lifecycle`.
     Closed,
+    /// Part of a run was recorded. This is the type of a `RunEvent`.
+    Run,
 }
 
 impl EventType {
@@ -72,6 +74,7 @@ impl EventType {
             Self::Unfrozen => "unfrozen",
             Self::Opened => "opened",
             Self::Closed => "closed",
+            Self::Run => "run",
         }
     }
 
@@ -91,7 +94,8 @@ impl EventType {
             | Self::Frozen
             | Self::Unfrozen
             | Self::Opened
-            | Self::Closed => None,
+            | Self::Closed
+            | Self::Run => None,
         }
     }
 }
@@ -318,12 +322,12 @@ pub struct Lifecycle {
 /// A committed event, as streams, webhooks and exports tell it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are the large one")]
 pub enum Committed {
     Event(Event),
     Term(NewTerm),
     Freeze(Freeze),
     Lifecycle(Lifecycle),
+    Run(RunEvent),
 }
 
 impl Committed {
@@ -342,7 +346,8 @@ impl Committed {
             Fact::Freeze(wallet, frozen, _) => Self::Freeze(Freeze::new(place, wallet, frozen)),
             Fact::Opened(wallets, asset) => lifecycle(EventType::Opened, place, &wallets, asset),
             Fact::Closed(wallet) => lifecycle(EventType::Closed, place, &[wallet], Asset::DEFAULT),
-            Fact::Kept(..) | Fact::Run(_) => return None,
+            Fact::Run(fact) => Self::Run(RunEvent::new(place, *fact)),
+            Fact::Kept(..) => return None,
         })
     }
 
@@ -351,7 +356,8 @@ impl Committed {
         match self {
             Self::Event(Event { r#type, .. })
             | Self::Freeze(Freeze { r#type, .. })
-            | Self::Lifecycle(Lifecycle { r#type, .. }) => Some(*r#type),
+            | Self::Lifecycle(Lifecycle { r#type, .. })
+            | Self::Run(RunEvent { r#type, .. }) => Some(*r#type),
             Self::Term(_) => None,
         }
     }

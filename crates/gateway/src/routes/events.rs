@@ -25,7 +25,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Place, Positive, Problem},
+    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Place, Positive, Problem, RunEvent},
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
@@ -61,12 +61,12 @@ pub struct Subscription {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 #[schema(as = StreamData)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is an event")]
 enum Data {
     Event(Event),
     Term(NewTerm),
     Freeze(Freeze),
     Lifecycle(Lifecycle),
+    Run(RunEvent),
     Marker(Marker),
     Error(Problem),
 }
@@ -78,6 +78,7 @@ impl From<Committed> for Data {
             Committed::Term(it) => Self::Term(it),
             Committed::Freeze(it) => Self::Freeze(it),
             Committed::Lifecycle(it) => Self::Lifecycle(it),
+            Committed::Run(it) => Self::Run(it),
         }
     }
 }
@@ -96,7 +97,8 @@ enum Marker {
 /// Follow events
 ///
 /// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`,
-/// that of `term` a `NewTerm`, that of `frozen` or `unfrozen` a `Freeze`, and that of `opened` or `closed` a `Lifecycle`.
+/// that of `term` a `NewTerm`, that of `frozen` or `unfrozen` a `Freeze`, that of `opened` or `closed` a `Lifecycle`,
+/// and that of `run` a `RunEvent`.
 /// `cursor` comes first and then at least every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.

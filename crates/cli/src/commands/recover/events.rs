@@ -97,6 +97,7 @@ fn wallets(fact: &Fact) -> Vec<WalletId> {
         }
         Fact::Freeze(wallet, ..) | Fact::Closed(wallet) => vec![*wallet],
         Fact::Opened(wallets, _) => wallets.clone(),
+        Fact::Run(fact) => fact.run.owner.into_iter().collect(),
         _ => Vec::new(),
     }
 }

@@ -7,6 +7,7 @@ mod driver;
 mod events;
 mod old_export;
 mod plan;
+mod runs;
 mod stream;
 
 use std::path::PathBuf;
@@ -55,9 +56,13 @@ pub async fn run(Args { events, format, remote }: Args) -> Result<Exit> {
     let driver = Driver::begin(&client).await?;
     let gaps = events.gaps(driver.restored_through());
     let mut plan = Plan::new(&events, driver.restored_through())?;
+    let runs = runs::gather(&events, driver.restored_through());
     drop(events);
     plan.look_up_refunded(&client).await?;
-    let Report { recovered, present, refused, in_doubt, in_doubt_count } = driver.run(plan).await?;
+    let refused_runs = runs::send(&client, runs).await?;
+    let Report { recovered, present, mut refused, in_doubt, in_doubt_count } =
+        driver.run(plan).await?;
+    refused.extend(refused_runs);
 
     for (shard, first, last) in gaps.iter().take(SHOWN_MAX) {
         warn(format_args!("the files lack events {first} to {last} of shard {shard}"));

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_gateway::api::{
-    Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Sum, TransferKind,
+    Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, RunEvent, Sum, TransferKind,
 };
 use tollgate_ledger::{
     Amount, Asset, Capture, Fact, Hold, HoldEnd, Kind, LegPlace, PartId, Reason, Release, Step,
@@ -52,6 +52,11 @@ fn add(json: &Value, events: &mut Events) -> Result<()> {
                 .map(|it| (it.place, Fact::Term(it.term, 0, Vec::new())))?,
             name @ ("frozen" | "unfrozen") => Freeze::deserialize(json)
                 .map(|it| (it.place, Fact::Freeze(it.wallet.into(), name == "frozen", 0)))?,
+            "run" => {
+                let event = RunEvent::deserialize(json)?;
+                let fact = event.fact().context("it needs one of `page`, `row` and `revision`")?;
+                (event.place, Fact::Run(fact.into()))
+            }
             name @ ("opened" | "closed") => {
                 let Lifecycle { wallets, asset, place, .. } = Lifecycle::deserialize(json)?;
                 let wallets = Vec::from_iter(wallets.into_iter().map(Into::into));

@@ -297,3 +297,32 @@ async fn a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_onc
     group.pay("11,900001,10\n", "--key jan").await;
     assert_eq!(group.paid().await, [10, 0, 0], "both have paid");
 }
+
+#[tokio::test]
+async fn a_run_that_the_backup_lacks_is_recovered_from_its_events() {
+    let (kept, group) = (TempDir::new().unwrap(), Group::of(Dev::start(2, 1).await).await);
+    let [backup, events] = ["backup", "events"].map(|name| kept.path().join(name));
+    let (first, flags) = ("10,900001,1\n".repeat(100), "--key jan --owner 11");
+    let (all, amend) = (format!("{first}11,900002,20\n"), format!("{flags} --amend"));
+    group.0.run(&format!("backup {}", backup.display())).await.says(0, "");
+    group.pay(&first, flags).await.says(0, "");
+    group.pay(&all, &amend).await.says(0, "");
+    group.0.run(&format!("export {}", events.display())).await.says(0, "");
+
+    let group = Group(replace(group.0, &backup).await);
+    let lines = std::fs::read_to_string(events.join("events.jsonl")).unwrap();
+    let torn = kept.path().join("torn.jsonl");
+    let whole = lines.lines().filter(|it| !it.contains(r#""first_key":"jan.to900001_64""#));
+    std::fs::write(&torn, Vec::from_iter(whole).join("\n")).unwrap();
+    group.0.run(&format!("recover {}", torn.display())).await.says(0, "the files lack events");
+    for _ in 0..2 {
+        let ran = group.0.run(&format!("recover {}", events.display())).await;
+        assert!(!ran.says(0, "0 refused").stderr.contains("lack"), "{ran:?}");
+    }
+    group.0.run("set --reset recovering").await.says(0, "");
+    let corrected = format!("{first}12,900003,20\n");
+    group.pay(&corrected, &amend).await.says(3, "not in the file  completed earlier  11:");
+    group.pay("12,900002,20\n", "--key Jan --owner 11").await.says(3, "run jan has the same payee");
+    group.pay(&all, flags).await.says(0, "paid earlier: 101 rows");
+    assert_eq!(group.paid().await, [100, 20, 0]);
+}
