@@ -6,12 +6,16 @@
 //! the simulator both drive it. A server has a host for each of its event loops, and those have a few
 //! things [in common](Shared). A process that runs a single replica is one host with a set of one.
 //!
-//! Its driver makes any number of `handle_*` calls, which only queue their input, and then one
-//! [`Host::poll`]. That gives a turn to each replica that has input or a timer due, and looks at no
-//! other. The replicas do not know that they have neighbours.
+//! A server makes any number of `handle_*` calls, which only queue their input, and then calls
+//! [`Host::ready`]. That gives a turn to each replica that has input or a timer due, and looks at no
+//! other. [`Ready::carry_out`] then does their work through the server's [`Effects`], in the one
+//! order that there is. The replicas do not know that they have neighbours.
 
 mod budget;
+mod cluster_saves;
+mod driver;
 mod echo;
+mod effects;
 mod file_check;
 mod gossip;
 mod group_commit;
@@ -27,11 +31,13 @@ use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Read, Write};
 use tollgate_ledger::Unsummed;
-use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
-use tollgate_wire::{Cluster, LoopId, Node, Response};
+use tollgate_replica::{PeerMessage, Session, Snapshot, TokenId};
+use tollgate_wire::{Cluster, LoopId, Node};
 
 pub use self::{
     budget::{FROZEN_MAX, Pools},
+    driver::Ready,
+    effects::{Effects, Responses},
     gossip::GossipFilter,
     host::Host,
     shared::{Note, Shared},
@@ -47,15 +53,14 @@ pub trait Clock {
     fn wall_ms(&self) -> u64;
 }
 
-/// Work for whoever drives a host, who drains it in the order of these fields.
+/// The work of one poll. The order of its fields means nothing: a server gets it only as a [`Ready`].
 #[derive(Debug, Default)]
 pub struct Output {
-    /// The cluster file has changed. Go by it at once, and save it before any of the snapshots below.
+    /// The cluster file has changed.
     pub cluster_changed: bool,
-    /// The cluster files of moves that have committed. Save each with the host's copy, before any of
-    /// the snapshots below, and only then give it to [`Host::handle_cluster`].
+    /// The cluster files of moves that have committed, which the host is given once they are saved.
     pub moves: Vec<Cluster>,
-    /// Some books have accepted this version. Give the folder its format before anything below leaves.
+    /// Some books have accepted this version.
     pub accepted: Option<tollgate_ledger::Version>,
     /// From now on the mark is to vouch for these replicas.
     pub vouched_for: Vec<Node>,
@@ -63,26 +68,25 @@ pub struct Output {
     pub notes: Vec<(LoopId, Note)>,
     /// For replicas on other servers. Any may be lost, repeated or overtaken.
     pub peers: Vec<Envelope>,
-    /// For clients, in order within each session unless their [`Haste`] says otherwise.
-    pub clients: Vec<(Session, Response, Haste)>,
+    /// For clients. Only one that waits for the cluster file may be overtaken.
+    pub clients: Responses,
     /// The valid tokens with which clients have just called.
     pub tokens: Vec<(Session, TokenId)>,
-    /// Tokens that a replica has just learnt are revoked. This is later news than `tokens`.
+    /// Tokens that a replica has just learnt are revoked.
     pub revoked: Vec<TokenId>,
     /// A fault of dev clusters: from now on, each sync is to take this much longer.
     pub disk_slowness: Option<Duration>,
-    /// To append with one sync, and report with [`Shared::end_sync`]. A server has one batch at a time,
-    /// with the writes of all its hosts.
+    /// To append with one sync. A server has one batch at a time, with the writes of all its hosts.
     pub batch: Vec<(Node, Write)>,
-    /// To read from the log, and report with [`Host::handle_read`]. A replica has one at a time.
+    /// To read from the log. A replica has one at a time.
     pub reads: Vec<(Node, Read)>,
-    /// To save, and report with [`Host::handle_snapshot_ended`]. A replica has one at a time.
+    /// To save. A replica has one at a time.
     pub snapshots: Vec<SnapshotOrder>,
-    /// To [add up](Books::cut) on another thread, and report with [`Host::handle_summed`].
+    /// To add up on another thread.
     pub books_to_sum: Vec<(Node, Unsummed)>,
-    /// To keep in those replicas' folders, before the batch is written.
+    /// To keep in those replicas' folders.
     pub tails: Vec<(Node, tollgate_replica::SavedTail)>,
-    /// These replicas have been dropped. Close their sessions and their ports.
+    /// These replicas have been dropped.
     pub stopped: Vec<(Node, Stop)>,
 }
 

@@ -1,4 +1,4 @@
-//! An event loop: read everything that is ready, tell the host, poll it once, write.
+//! An event loop: read everything that is ready, tell the host, poll it once, and carry out its work.
 //!
 //! Batching falls out of that order. Whatever arrives during one turn is the next turn's batch, so
 //! nothing waits for a batch to fill, and the busier the server is the less each transfer costs.
@@ -6,6 +6,8 @@
 //! A shared server can also keep a least gap between its turns, as a network card does between its
 //! interrupts. All that its replicas send to one server within that gap shares a packet, and all
 //! that they write shares a sync. That saves CPU and costs latency, so there is none by default.
+
+mod effects;
 
 use std::{
     mem,
@@ -19,12 +21,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use tollgate_host::{Clock, Envelope, GossipFilter, Host, Output, Stop};
-use tollgate_replica::{Haste, PeerMessage, Replica};
+use tollgate_host::{Clock, GossipFilter, Host};
+use tollgate_replica::{PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Store};
-use tollgate_wire::{LoopId, Machine, Node, Reply, clock};
+use tollgate_wire::{LoopId, Machine, Node, clock};
 use tracing::{info, warn};
 
+use self::effects::Turn;
 use crate::{
     Answer, Exit, Order,
     events::{Event, Notifier},
@@ -35,7 +38,7 @@ use crate::{
     net::{Incoming, PeerId},
     overload::Overload,
     saved_cluster::ClusterWriter,
-    socket_thread::{self, Sockets},
+    socket_thread::Sockets,
 };
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
@@ -63,8 +66,6 @@ pub struct EventLoop {
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
     pub is_disk_full: bool,
-    /// Empty between turns.
-    pub output: Output,
     pub network: Sockets<PeerMessage>,
     pub gossip: GossipFilter<Option<PeerId>>,
     pub overload: Overload,
@@ -100,7 +101,7 @@ impl EventLoop {
     fn finish(&mut self) -> Result<()> {
         self.network.get().finish(clock::now() + FINISH_MAX)?;
         // A file that was read during a loan may have ended the loop before the host announced it.
-        self.cluster_writer.save(self.host.cluster());
+        self.cluster_writer.file.add(&self.host.cluster_to_save());
         self.cluster_writer.file.flush()
     }
 
@@ -123,22 +124,12 @@ impl EventLoop {
             if !self.network.is_lent() {
                 self.receive(now)?;
             }
-            self.host.poll(&SystemClock, &mut self.output, |_, _| {});
-            self.take_input()?;
-            self.follow_cluster();
-            self.follow_version(now)?;
-            if !self.output.vouched_for.is_empty() {
-                self.store.vouch_for(&mem::take(&mut self.output.vouched_for))?;
-            }
-            // The log's thread should start before the sockets are written, and this one only after.
-            let can_wait = !self.host.has_leader();
-            if !can_wait {
-                self.store(false)?;
-            }
-            self.send();
-            self.cluster_writer.poll();
-            let sent_at = clock::now();
-            let has_synced = self.store(can_wait)?;
+            let ready = self.host.ready(&SystemClock, |_, _| {});
+            // Senders were admitted by the cluster file and the version as they were before that poll.
+            self.take_input(ready.changes_admission())?;
+            let mut turn = Turn { server: self, began: now, sent_at: now, has_moved: false };
+            let has_synced = ready.carry_out(&mut turn)?;
+            let Turn { sent_at, has_moved, .. } = turn;
             self.overload.note_delay(sent_at, now);
             note_if_slow(sent_at - now, clock::now() - sent_at);
             if self.is_shared {
@@ -152,7 +143,7 @@ impl EventLoop {
                 }
                 check_mark_at = now + MARK_CHECK_INTERVAL;
             }
-            if self.bury_stopped()? {
+            if has_moved || self.is_machine_elsewhere() {
                 return Ok(Exit::Moved);
             }
             match stop_by {
@@ -235,11 +226,7 @@ impl EventLoop {
                 }
                 Some(Event::ClusterSaved(result)) => {
                     result?;
-                    let saved = self.cluster_writer.note_saved();
-                    saved.moves.iter().for_each(|file| self.host.handle_cluster(file));
-                    for (session, response) in saved.answers {
-                        self.output.clients.push((session, response, Haste::Now));
-                    }
+                    self.host.handle_cluster_saved();
                 }
                 Some(Event::Order(order, answer)) => _ = answer.send(self.obey(&order)?),
                 Some(Event::WhoIsLoading(answer)) => {
@@ -299,7 +286,7 @@ impl EventLoop {
     }
 
     fn receive(&mut self, now: Instant) -> Result<()> {
-        self.take_input()?;
+        self.take_input(false)?;
         let host = &mut self.host;
         self.network.get().set_long_strides(host.takes_long_strides(now));
         let received = self.network.get().receive(now, host.waiting_calls());
@@ -312,135 +299,20 @@ impl EventLoop {
 
     /// Whether the next poll will take so long that the sockets should be served meanwhile.
     fn is_flat_out(&mut self) -> bool {
-        // What is read for a replica that has stopped must not reach its next start.
-        self.output.stopped.is_empty() && self.network.is_worth_lending(self.host.waiting_calls())
+        self.network.is_worth_lending(self.host.waiting_calls())
     }
 
-    /// Tells the host what has been read while it was polled.
-    fn take_input(&mut self) -> Result<()> {
-        // Senders were admitted by the cluster file and the version as they were before that poll.
-        let is_outdated = self.output.cluster_changed || self.output.accepted.is_some();
+    /// Tells the host what has been read while it was polled, but nothing from `outdated_senders`.
+    fn take_input(&mut self, outdated_senders: bool) -> Result<()> {
         let input = self.network.take_input()?;
-        deliver(&mut self.host, input.filter(|it| !(is_outdated && it.names_sender())));
+        deliver(&mut self.host, input.filter(|it| !(outdated_senders && it.names_sender())));
         Ok(())
     }
 
-    /// Takes up a change to the cluster file, before anything that relies on it is sent.
-    fn follow_cluster(&mut self) {
-        for file in self.output.moves.drain(..) {
-            self.cluster_writer.save_move(self.host.cluster(), file);
-        }
-        if mem::take(&mut self.output.cluster_changed) {
-            let cluster = self.host.cluster();
-            self.cluster_writer.save(cluster);
-            info!(
-                revision = cluster.revision,
-                epoch = cluster.epoch(),
-                "the cluster file has been revised"
-            );
-            self.network.get().reconfigure(clock::now(), cluster.clone());
-            self.lifecycle.reconfigure(clock::now(), cluster);
-        }
-    }
-
-    /// Shuts older programs out of the folder and the network, before any replica says that it has
-    /// accepted a version. Until then, each status names the clients that this would turn away.
-    fn follow_version(&mut self, now: Instant) -> Result<()> {
-        if let Some(version) = self.output.accepted.take() {
-            self.store.accept(version).context("cannot raise the data folder's format")?;
-            self.network.get().require(now, version);
-        }
-        if self.network.get().has_older_callers() {
-            for (_, response, _) in &mut self.output.clients {
-                if let Ok(Reply::Status(status)) = &mut response.result {
-                    status.versions.older_clients = self.network.get().older_clients();
-                }
-            }
-        }
-        Ok(())
-    }
-
-    fn send(&mut self) {
-        let (now, output) = (clock::now(), &mut self.output);
-        while let Some(&(to, _)) = output.notes.first() {
-            let notes = output.notes.extract_if(.., |(id, _)| *id == to).map(|(_, note)| note);
-            self.loops[to.index()].send(Event::Notes(notes.collect()));
-        }
-        let is_overloaded = !self.is_shared && self.overload.sheds_floods(now);
-        if is_overloaded {
-            output.peers.retain(|envelope| !envelope.message.is_flood());
-        }
-        for Envelope { from, to, message } in output.peers.drain(..) {
-            if is_overloaded && !self.network.get().admit_despite_overload(now, from, to) {
-                continue;
-            }
-            if self.gossip.allows(now, &message, || self.network.get().server_of(to)) {
-                self.network.get().post(now, from, to, message);
-            }
-        }
-        self.network.get().exchange_parcels(now, |index| _ = self.loops[index].wake());
-        let must_wait = |(.., haste): &mut (_, _, Haste)| *haste == Haste::OnceClusterIsSaved;
-        for (session, response, _) in output.clients.extract_if(.., must_wait) {
-            self.cluster_writer.hold(session, response);
-        }
-        output
-            .tokens
-            .drain(..)
-            .for_each(|(session, token)| self.network.get().note_token(session, token));
-        self.network.get().note_revoked(now, output.revoked.drain(..).collect());
-        let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
-        if self.is_flat_out() {
-            self.network.lend(&mut self.output.clients, ride_along);
-        } else {
-            socket_thread::respond(self.network.get(), now, &mut self.output.clients, ride_along);
-        }
-    }
-
-    /// Returns whether the host has been told of a sync.
-    fn store(&mut self, can_wait: bool) -> Result<bool> {
-        if let Some(slowness) = self.output.disk_slowness.take() {
-            self.log.set_slowness(slowness);
-        }
-        self.output
-            .books_to_sum
-            .drain(..)
-            .for_each(|(node, books)| self.lifecycle.sum(node, books));
-        self.output
-            .tails
-            .drain(..)
-            .try_for_each(|(node, it)| self.lifecycle.save_tail(node, &it))?;
-        self.output.reads.drain(..).for_each(|(node, read)| self.lifecycle.read(node, read));
-        for order in self.output.snapshots.drain(..) {
-            let cluster_file = self.cluster_writer.file.clone();
-            self.lifecycle.save(
-                clock::now(),
-                order,
-                cluster_file,
-                self.host.are_snapshots_queued(),
-            );
-        }
-        if self.output.batch.is_empty() {
-            return Ok(false);
-        }
-        let batch = mem::take(&mut self.output.batch);
-        let has_synced = self.log.write(batch, can_wait).context(LOG_FAILED)?;
-        if has_synced {
-            self.host.handle_log_progress();
-        }
-        Ok(has_synced)
-    }
-
-    /// Closes the ports of the replicas that the host has dropped. Returns whether the cluster file
-    /// has put the whole server elsewhere.
-    fn bury_stopped(&mut self) -> Result<bool> {
-        let (cluster, mut has_moved) = (self.host.cluster(), false);
-        for (node, stop) in self.output.stopped.drain(..) {
-            has_moved |= matches!(stop, Stop::Moved | Stop::Replaced(_)) && !self.is_shared;
-            self.network.get().remove_seat(clock::now(), node);
-            self.lifecycle.note_stopped(clock::now(), node, stop)?;
-        }
-        let machine = cluster.machine(&self.machine.name);
-        Ok(has_moved || machine.is_none_or(|machine| machine.host != self.machine.host))
+    /// Whether the cluster file has removed its machine, or given that another address.
+    fn is_machine_elsewhere(&self) -> bool {
+        let machine = self.host.cluster().machine(&self.machine.name);
+        machine.is_none_or(|machine| machine.host != self.machine.host)
     }
 }
 

@@ -5,7 +5,7 @@
 //! Saving takes two syncs, so another thread does it, and the server acts on a peer's news at once. That
 //! is safe, because consensus logs who holds each seat before it votes or acknowledges anything. A
 //! server that crashes in between only has to hear of the change again, so some disk must still have
-//! it. Three things therefore wait for the save:
+//! it. The host's driver therefore makes three things wait for the save:
 //!
 //! - A move that a replica has read in its log. Until then nobody acts on it, or is told of it.
 //! - A snapshot, since it lets a replica discard the log entry that made a move.
@@ -21,8 +21,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_replica::Session;
-use tollgate_wire::{BadCluster, Cluster, Introduction, Response};
+use tollgate_wire::{BadCluster, Cluster, Introduction};
 use tracing::warn;
 
 use crate::{
@@ -69,7 +68,7 @@ impl SavedCluster {
     }
 
     /// The same, but keeps what other event loops have added, which `cluster` may still lack.
-    fn add(&self, cluster: &Arc<Cluster>) {
+    pub fn add(&self, cluster: &Arc<Cluster>) {
         let mut latest = self.latest.lock().expect("no holder panics");
         *latest = Some(latest.as_ref().map_or(cluster.clone(), |it| cluster.merged(it).into()));
     }
@@ -98,59 +97,21 @@ impl SavedCluster {
     }
 }
 
-/// Flushes the file on a thread of its own. The changes made during one flush share the next.
+/// Flushes the file on a thread of its own.
 pub struct ClusterWriter {
     pub file: Arc<SavedCluster>,
     thread: Pool,
-    /// What waits for the flush under way, if there is one.
-    current: Option<Waiting>,
-    /// What waits for another after it, if one is needed.
-    next: Option<Waiting>,
-}
-
-/// What waits for one flush.
-#[derive(Default)]
-pub struct Waiting {
-    pub moves: Vec<Cluster>,
-    pub answers: Vec<(Session, Response)>,
 }
 
 impl ClusterWriter {
     pub fn new(file: Arc<SavedCluster>, notifier: &Notifier) -> io::Result<Self> {
-        let thread = Pool::new("cluster-file", 1, || {}, notifier)?;
-        Ok(Self { file, thread, current: None, next: None })
+        Ok(Self { file, thread: Pool::new("cluster-file", 1, || {}, notifier)? })
     }
 
-    /// Saves `cluster` together with the moves that are still waiting.
-    pub fn save(&mut self, cluster: &Arc<Cluster>) {
-        let moves = self.current.iter().chain(&self.next).flat_map(|waiting| &waiting.moves);
-        self.file.add(&moves.fold(cluster.clone(), |all, file| all.merged(file).into()));
-        self.next.get_or_insert_default();
-    }
-
-    /// Keeps the `file` of a move until it is on disk, as a part of `cluster`.
-    pub fn save_move(&mut self, cluster: &Arc<Cluster>, file: Cluster) {
-        self.next.get_or_insert_default().moves.push(file);
-        self.save(cluster);
-    }
-
-    /// Keeps an answer until all changes so far are on disk.
-    pub fn hold(&mut self, session: Session, response: Response) {
-        self.next.get_or_insert_default().answers.push((session, response));
-    }
-
-    /// Begins a flush if one is needed and the last has ended. An [`Event::ClusterSaved`] follows.
-    pub fn poll(&mut self) {
-        if self.current.is_none() && self.next.is_some() {
-            self.current = self.next.take();
-            let file = self.file.clone();
-            self.thread.run(move || Event::ClusterSaved(file.flush()));
-        }
-    }
-
-    /// Ends the flush, and gives what has waited for it.
-    pub fn note_saved(&mut self) -> Waiting {
-        self.current.take().expect("a flush was under way")
+    /// Begins a flush. An [`Event::ClusterSaved`] follows.
+    pub fn begin_flush(&self) {
+        let file = self.file.clone();
+        self.thread.run(move || Event::ClusterSaved(file.flush()));
     }
 }
 

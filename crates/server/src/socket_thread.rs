@@ -15,8 +15,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_replica::{Haste, Session};
-use tollgate_wire::{Response, clock};
+use tollgate_host::Responses;
+use tollgate_replica::Haste;
+use tollgate_wire::clock;
 
 use crate::{
     net::{Incoming, Message, Network},
@@ -28,8 +29,6 @@ const CALLS_MIN: usize = 192;
 /// For so long after a loan the thread stays awake for the next. A thread that sleeps is often woken on the
 /// loop's own core, or too late to be of use.
 const LINGER: Duration = Duration::from_millis(1);
-
-type Responses = Vec<(Session, Response, Haste)>;
 
 /// A loop's network, which may be on loan to the thread.
 pub struct Sockets<M> {
@@ -149,7 +148,7 @@ pub fn respond<M: Message>(
         let patience = match haste {
             Haste::Now => Duration::ZERO,
             Haste::Soon => ride_along,
-            Haste::OnceClusterIsSaved => unreachable!("the loop holds those back"),
+            Haste::OnceClusterIsSaved => unreachable!("the driver holds those back"),
         };
         network.respond(now, *session, block.iter().map(|(_, it, _)| it), patience);
     }

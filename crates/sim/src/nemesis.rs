@@ -246,8 +246,8 @@ impl Nemesis {
                 world.false_alarm(node);
             }
             Fault::Pause => world.pause(id, self.dice.chance(0.5), lasting),
-            Fault::Kill => world.stop(id, Stop::Kill, lasting),
-            Fault::PowerCut => world.stop(id, Stop::PowerCut, lasting),
+            Fault::Kill => self.crash(world, id, Stop::Kill, lasting),
+            Fault::PowerCut => self.crash(world, id, Stop::PowerCut, lasting),
             Fault::Blackout => self.black_out(world, node.shard, lasting),
             Fault::ClockJump => {
                 let wall_ms = self.dice.scale(1..100_000_000) as i64 * self.dice.pick(&[-1, 1]);
@@ -361,6 +361,14 @@ impl Nemesis {
                 world.stall(from, to, lasting.min(2 * SECOND));
             }
             _ => world.cut(Ends::CLIENTS, side, lasting),
+        }
+    }
+
+    fn crash(&mut self, world: &mut World, id: HolderId, how: Stop, lasting: Micros) {
+        if self.dice.chance(0.5) {
+            world.stop_within_turn(id, how, lasting);
+        } else {
+            world.stop(id, how, lasting);
         }
     }
 

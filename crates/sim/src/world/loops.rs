@@ -1,13 +1,13 @@
 //! The event loops of one server: a [`Host`] for each, and the notes between them.
 //!
-//! A poll gives only one loop its turn, and they go round. So the others fall behind with their input
+//! Only one loop has a turn at a time, and they go round. So the others fall behind with their input
 //! and their notes, and a crash or a pause can come between any two.
 
 use std::{sync::Arc, time::Instant};
 
 use tollgate_consensus::Write;
-use tollgate_host::{Clock, Host, Note, Output, Shared};
-use tollgate_replica::{self as replica, Replica};
+use tollgate_host::{Host, Note, Shared};
+use tollgate_replica::Replica;
 use tollgate_wire::{Cluster, LoopId, Node};
 
 use super::archive::FallibleArchive;
@@ -20,8 +20,8 @@ pub(super) struct Loops {
     /// What any of them has made known of the cluster file.
     cluster: Arc<Cluster>,
     started_at: Instant,
-    /// What the log has gone straight on to after a sync, until the next poll hands it out.
-    next_batch: Vec<(Node, Write)>,
+    /// The loop that is making the present sync by itself, and has no turn until that ends.
+    pub syncing_loop: Option<LoopId>,
 }
 
 struct Loop {
@@ -29,6 +29,8 @@ struct Loop {
     host: Host<FallibleArchive>,
     notes: Vec<Note>,
     has_input: bool,
+    /// The cluster file that its network goes by.
+    followed: Arc<Cluster>,
 }
 
 impl Loops {
@@ -37,10 +39,10 @@ impl Loops {
         let new_loop = |id| {
             let host = Host::of_loop(id, shared.clone(), cluster.clone(), now);
             let host = if shape.shares_hub { host.with_shared_hub() } else { host };
-            Loop { id, host, notes: Vec::new(), has_input: false }
+            Loop { id, host, notes: Vec::new(), has_input: false, followed: cluster.clone() }
         };
         let loops = LoopId::all(count).map(new_loop).collect();
-        Self { shared, loops, last: 0, cluster, started_at: now, next_batch: Vec::new() }
+        Self { shared, loops, last: 0, cluster, started_at: now, syncing_loop: None }
     }
 
     fn index_of(&self, node: Node) -> usize {
@@ -63,46 +65,74 @@ impl Loops {
         self.loops.iter_mut().map(Loop::take_input).for_each(tell);
     }
 
-    pub fn handle_synced(&mut self, now: Instant) {
+    /// Gives the batch that the log's thread goes straight on to. A loop that has synced by itself
+    /// goes back to its work instead.
+    pub fn handle_synced(&mut self, now: Instant) -> Option<Vec<(Node, Write)>> {
         for id in self.shared.end_sync(now) {
             self.loops[id.index()].take_input().handle_log_progress();
         }
-        self.next_batch = self.shared.begin_sync(now).unwrap_or_default();
+        match self.syncing_loop.take() {
+            Some(id) => {
+                self.loops[id.index()].has_input = true;
+                None
+            }
+            None => self.shared.begin_sync(now),
+        }
+    }
+
+    pub fn handle_cluster_saved(&mut self, id: LoopId) {
+        self.loops[id.index()].take_input().handle_cluster_saved();
     }
 
     pub fn note_read(&mut self, now: Instant) {
         self.loops.iter_mut().for_each(|it| it.host.note_read(now));
     }
 
-    /// Polls the next loop that has something to do.
-    pub fn poll(
-        &mut self,
-        now: Instant,
-        clock: &impl Clock,
-        out: &mut Output,
-        observe: impl FnMut(&Replica<FallibleArchive>, &replica::Output),
-    ) {
-        let mut in_turn = (1..=self.loops.len()).map(|step| (self.last + step) % self.loops.len());
+    /// Chooses the loop whose turn it is, unless all that could have one are syncing, and gives it its notes.
+    pub fn next_turn(&mut self, now: Instant) -> Option<LoopId> {
+        let in_turn = (1..=self.loops.len()).map(|step| (self.last + step) % self.loops.len());
         let is_due = |it: &Loop| it.has_input || it.host.next_wake().is_some_and(|at| at <= now);
-        self.last = in_turn.find(|&index| is_due(&self.loops[index])).unwrap_or(self.last);
-        let Loop { host, notes, has_input, .. } = &mut self.loops[self.last];
+        let due = in_turn.filter(|&index| is_due(&self.loops[index]));
+        self.last = due.chain([self.last]).find(|&index| self.is_free(&self.loops[index]))?;
+        let Loop { id, host, notes, has_input, .. } = &mut self.loops[self.last];
         *has_input = false;
         notes.drain(..).for_each(|note| host.handle_note(note));
-        out.batch.append(&mut self.next_batch);
-        host.poll(clock, out, observe);
-        if out.cluster_changed {
-            self.cluster = host.cluster().merged(&self.cluster).into();
-        }
-        for (to, note) in out.notes.drain(..) {
-            self.loops[to.index()].has_input = true;
-            self.loops[to.index()].notes.push(note);
-        }
+        Some(*id)
+    }
+
+    fn is_free(&self, it: &Loop) -> bool {
+        self.syncing_loop != Some(it.id)
+    }
+
+    /// Leaves the sync to the log's thread after all, if the loop that makes it has calls waiting.
+    pub fn free_for_calls(&mut self) {
+        self.syncing_loop.take_if(|id| self.loops[id.index()].host.waiting_calls() > 0);
+    }
+
+    pub fn host(&mut self, id: LoopId) -> &mut Host<FallibleArchive> {
+        &mut self.loops[id.index()].host
+    }
+
+    pub fn followed(&self, id: LoopId) -> Arc<Cluster> {
+        self.loops[id.index()].followed.clone()
+    }
+
+    pub fn send_notes(&mut self, to: LoopId, notes: Vec<Note>) {
+        self.loops[to.index()].has_input = true;
+        self.loops[to.index()].notes.extend(notes);
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
         let wake =
             |it: &Loop| if it.has_input { Some(self.started_at) } else { it.host.next_wake() };
-        self.loops.iter().filter_map(wake).min()
+        self.loops.iter().filter(|it| self.is_free(it)).filter_map(wake).min()
+    }
+
+    /// Adds what one loop has made known of the cluster file, and gives what they all have.
+    pub fn follow_cluster(&mut self, id: LoopId, file: &Arc<Cluster>) -> &Arc<Cluster> {
+        self.loops[id.index()].followed = file.clone();
+        self.cluster = file.merged(&self.cluster).into();
+        &self.cluster
     }
 
     pub fn cluster(&self) -> &Arc<Cluster> {
@@ -119,7 +149,7 @@ impl Loops {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.loops.iter().all(|it| it.host.is_drained())
+        self.syncing_loop.is_none() && self.loops.iter().all(|it| it.host.is_drained())
     }
 
     pub fn waiting_calls(&self) -> usize {

@@ -9,6 +9,8 @@
 
 mod archive;
 mod clients;
+mod debts;
+mod effects;
 mod guard;
 mod holder;
 mod joiners;

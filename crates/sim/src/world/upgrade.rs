@@ -1,9 +1,9 @@
 //! Servers that run different releases. A later one differs only in the versions that it speaks.
 
-use tollgate_ledger::{Version, Versions};
+use tollgate_ledger::Versions;
 use tollgate_wire::upgrade::{Step, Survey};
 
-use super::{HolderId, ServerIndex, World, trace};
+use super::{HolderId, World, trace};
 
 impl World {
     /// Replaces the program of a holder's server. A process that is running keeps the old one.
@@ -35,15 +35,5 @@ impl World {
             }
         }
         step
-    }
-
-    /// Raises the format of a server's folder. Says whether its disk has allowed that.
-    pub(super) fn accept(&mut self, index: ServerIndex, version: Version) -> bool {
-        let server = &mut self.servers[index];
-        let is_saved = server.process.as_ref().is_some_and(|it| it.store.accept(version).is_ok());
-        if is_saved {
-            server.accepted = version.max(server.accepted);
-        }
-        is_saved
     }
 }
