@@ -462,7 +462,7 @@ mod tests {
         remove_mark(server.host.cluster());
         server.loops[0].wake();
         server.network.lend(&mut Vec::new(), Duration::ZERO);
-        server.take_input().unwrap();
+        server.take_input(false).unwrap();
         let wake = clock::now() + Duration::from_secs(30);
         server.wait(clock::now(), wake).unwrap();
         assert!(clock::now() < wake);
@@ -476,7 +476,7 @@ mod tests {
         moved.machines[0].host = "127.0.0.9".into();
         moved.machine_versions.insert("m0".into(), 1);
         server.host.handle_cluster(&moved);
-        assert!(server.bury_stopped().unwrap());
+        assert!(server.is_machine_elsewhere());
         server.finish().unwrap();
         remove_mark(&moved);
         assert_eq!(Cluster::read_sealed(&dir.path().join("cluster.toml")).unwrap(), Some(moved));
@@ -511,14 +511,15 @@ mod tests {
         // Longer than the silence that calls for a check.
         thread::sleep(Duration::from_millis(cluster.settings.election_timeout_ms + 2_000));
         peer.post(clock::now(), sender, own, PeerMessage::file_check(1, cluster.digest()));
-        while !server.output.peers.drain(..).any(|it| it.message.is_file_check()) {
+        let mut output = tollgate_host::Output::default();
+        while !output.peers.drain(..).any(|it| it.message.is_file_check()) {
             wait("no check has begun");
             peer.wait(clock::now()).unwrap();
             peer.receive(clock::now(), 0);
             peer.flush(clock::now());
             server.network.lend(&mut Vec::new(), Duration::ZERO);
-            server.host.poll(&SystemClock, &mut server.output, |_, _| {});
-            server.take_input().unwrap();
+            server.host.poll(&SystemClock, &mut output, |_, _| {});
+            server.take_input(false).unwrap();
         }
     }
 }
