@@ -12,6 +12,8 @@ in the repository.
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
 | [guards](guards.md) | Each danger that the design meets, the mechanism that answers it, and the words of the code |
 | [leader-parts](leader-parts.md) | The leader only routes events between parts with private state, which costs 1% in instructions and a fifth more lines |
+| [shard-map](shard-map.md) | One map places every wallet, and a bare count of shards no longer can |
+| [one-driver](one-driver.md) | The host carries out its own effects, in one typed order that the server and the simulator share |
 | [recovery-folders](recovery-folders.md) | How recovery was separated from Raft, and what still joins them |
 | [fault-points](fault-points.md) | Planted bugs are named conditions that only one build of the simulator can switch on |
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
