@@ -10,7 +10,8 @@ import httpx
 import pytest
 from conftest import BINARY
 from released.cluster import LAST_RELEASE, PATIENCE_S, build, wait_until
-from released.fleet import SUBNET, Fleet, paying_over_http, repeating
+from released.fleet import SHARDS, SUBNET, Fleet, paying_over_http, repeating
+from released.record import read_events
 from test_released import stored_bytes
 
 in_both_layouts = pytest.mark.parametrize(
@@ -52,11 +53,14 @@ def assert_whole(fleet):
 
 
 def has_new_rule(fleet, programs):
-    return is_at_19(fleet) if programs[1] == BINARY else rounds_times(fleet)
+    return records_openings(fleet) if programs[1] == BINARY else rounds_times(fleet)
 
 
-def is_at_19(fleet):
-    return fleet.report("status")["active_version"] == 19
+def records_openings(fleet):
+    """From version 19 on, an opening is an event, which the last release could not read."""
+    with fleet.connect() as http:
+        http.post("/v1/wallets", json={"id": time.time_ns() // 1000 * SHARDS}).raise_for_status()
+        return any(event["type"] == "opened" for _, event in read_events(http, 0, "start"))
 
 
 def rounds_times(fleet):
