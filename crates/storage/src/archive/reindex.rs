@@ -3,7 +3,7 @@
 //! Nothing ties the blocks of those releases to their index, so one that came from another shard's would pass
 //! for sound, and its keys would be paid again. Such an index may hold one already, so it is never consulted.
 //!
-//! The new index is built beside the archive, so the earlier release can take over again meanwhile. That folder
+//! The new index is built beside the archive, so a crash meanwhile does no harm. That folder
 //! then gets links to the events, and changes places with the archive in one step. On a file system that cannot
 //! do that, the parts are replaced one by one, and a marker is written first and removed last.
 

@@ -1,6 +1,6 @@
 //! Room on the disk for [making an index again](super::reindex).
 //!
-//! A draft that filled the disk would stop the other replicas, and the earlier release too. A machine's
+//! A draft that filled the disk would stop the other replicas. A machine's
 //! replicas have their folders side by side, and may be separate processes. So each locks its archive's folder
 //! while it has a claim, and leaves room for the neighbours that it finds locked.
 

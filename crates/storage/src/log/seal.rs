@@ -1,7 +1,7 @@
 //! The checksums of a log's fragments, which tie each to its segment, its offset and its log.
 //!
-//! `288e0d4b` left the log out, so a sector that was meant for another server on the same disk could pass. It must
-//! be able to read the log until the folder accepts version 18. All frames from then on are tied, and no other passes.
+//! `288e0d4b` left the log out, so a sector that was meant for another server on the same disk could pass. Its frames
+//! are still read. All frames from version 18 on are tied, and after the first of them no other passes.
 
 use std::{io, sync::OnceLock};
 
