@@ -6,6 +6,8 @@ from ..history import number
 from .rule import rule
 
 LARGEST_SAFE = 2**53 - 1
+# The fields of events that the last release's gateways do not give.
+ADDED_FIELDS = {"expires_in_ms"}
 
 
 def by_wallet(history):
@@ -32,11 +34,16 @@ def streams_resume_exactly(history, check):
     for line in history.readers["live"]:
         live[line["event"]["shard"]].append(line["event"])
     differences = []
+    spans_releases = any(line["name"] == "upgrade_further" for line in history.lines["fault"])
     for shard, log in history.logs.items():
         replayed, numbers = [event.body for event in log], [event.body["number"] for event in log]
         # Only a new term can come after the marks at which the replay stopped.
         while len(live[shard]) > len(replayed) and live[shard][-1]["type"] == "term":
             live[shard].pop()
+        if spans_releases:
+            # An added field may be missing, and must be right where it is there.
+            for place, (told, later) in enumerate(zip(live[shard], replayed)):
+                live[shard][place] = {name: later[name] for name in ADDED_FIELDS & later.keys()} | told
         differences += [first_difference(live[shard], replayed)]
         differences += [first_difference(numbers, range(numbers[0], numbers[0] + len(numbers)))]
     heard = [
