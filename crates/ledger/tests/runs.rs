@@ -23,7 +23,7 @@ impl Shard {
     }
 
     fn writing(&self, run: &RunId, record: &RunRecord) -> Op {
-        Op::Run(self.0.run_facts(run, record, &self.1, |_| true))
+        Op::Run(self.0.run_facts(run, record, &self.1, &mut Default::default()))
     }
 
     fn write(&mut self, run: &RunId, record: &RunRecord) {
@@ -31,7 +31,7 @@ impl Shard {
     }
 
     fn repeats(&self, run: &RunId, amount: u64) -> Option<String> {
-        self.0.other_run_with(run, &row(amount).payment, &self.1).map(|it| it.to_string())
+        self.0.other_run_with(run, &row(amount).payment, &self.1).map(|it| it.run.to_string())
     }
 }
 
