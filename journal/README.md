@@ -632,3 +632,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [473](bugs/bug-473-two-vacancies.md) | A replica vacated one seat, and was vacated itself |
 | [474](bugs/bug-474-refused-edit-stayed.md) | An edit that `up` had refused stayed in the folder |
 | [480](bugs/bug-480-refused-closing-forgot-others.md) | A refused closing made the wrong changes start over |
+| [490](bugs/bug-490-first-run-saw-no-repeats.md) | The first run to have had a row never saw a later one |

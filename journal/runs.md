@@ -10,7 +10,7 @@ A run is an owner and a name. It is a series of write-once records in the histor
 
 - A revision lists the rows that have changed, each with its transfer ID. Its rows are first stored in pages under their hash, and one small record commits them. That record's number is the compare-and-swap.
 - A row is sent only under a recorded ID. An amendment cancels the IDs that it drops before it commits. Holds therefore decide nothing about paying twice, and labels, rings, rivals and parking are gone.
-- Each row is also indexed by its payee, amount and reference, which is how a retyped name is noticed.
+- Each row is also indexed by its payee, amount and reference, which is how a retyped name is noticed. At first the index kept only the first run to have had a row. That run then never saw a later one, and paid a row again that it had withdrawn and taken back. It now keeps the first two.
 - One driver, in the Rust client, serves the command and the gateway. Python and TypeScript only send the request again.
 
 ## What was considered

@@ -77,7 +77,7 @@ pub use posting::{Account, Change, Destination, Posting};
 pub use recovered::{Fit, Recovered};
 pub use refund::Tally;
 pub use restraints::{Expiry, Restraint};
-pub use run::{RUN_PAGE_ROWS, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot};
+pub use run::{RUN_PAGE_ROWS, Repeat, RunEntry, RunFact, RunId, RunRecord, RunRow, RunSlot};
 pub use shard_map::ShardMap;
 pub use sums::Unsummed;
 pub use terms::{TermSearch, TermStart};

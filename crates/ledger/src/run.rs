@@ -5,12 +5,14 @@
 //! revision before. Those are first stored as the *pages* of a draft, and take effect together with the
 //! revision that names that draft. So of two writers who start from one revision, only one succeeds.
 //!
-//! The index also leads from a payee, an amount and a reference to the first of the owner's runs that had them.
+//! The index also leads from a payee, an amount and a reference to the first two of the owner's runs that
+//! had them, which is enough to tell any run whether another has.
 //!
 //! With a retention, a run's name is a dated key, and the run is forgotten when that expires, as a transfer is.
 
 use std::fmt;
 
+use foldhash::HashMap;
 use serde::Serialize;
 use uuid::Builder;
 use xxhash_rust::xxh3::xxh3_128;
@@ -86,6 +88,14 @@ pub struct RunFact {
     pub index_id: Option<TransferId>,
 }
 
+/// Another run that has had a row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub struct Repeat {
+    pub run: Key,
+    /// Whether it had the row before the run that asks had.
+    pub was_first: bool,
+}
+
 impl RunId {
     /// The shard that keeps it.
     pub fn shard(&self, map: ShardMap) -> ShardId {
@@ -97,10 +107,11 @@ impl RunId {
         self.hashed(self.name.date_ms(), &(&self.name, slot))
     }
 
-    /// What the index finds a payment like this by, in any of the owner's runs.
-    fn index_id_of_like(&self, payment: &Transfer, date_ms: u64) -> TransferId {
+    /// What the index finds a payment like this by, in the first and in the second of the owner's runs to have one.
+    fn index_ids_of_like(&self, payment: &Transfer, date_ms: u64) -> [TransferId; 2] {
         let reference = payment.reference().map(|it| it.as_str());
-        self.hashed(date_ms, &("", payment.payee(), payment.amount, reference))
+        ["", "/"]
+            .map(|tag| self.hashed(date_ms, &(tag, payment.payee(), payment.amount, reference)))
     }
 
     /// These IDs are stored, so this function never changes.
@@ -195,16 +206,25 @@ impl Books {
         run: &RunId,
         payment: &Transfer,
         archive: &dyn Archive,
-    ) -> Option<Key> {
+    ) -> Option<Repeat> {
         let (horizon, half_step) = (self.horizon(), self.likeness_step_ms().map(|it| it / 2));
         // Half steps still find what was filed just before the step doubled.
         let dates = half_step.into_iter().flat_map(|step| {
             (horizon.at_ms().div_ceil(step)..=self.clock_ms() / step).map(move |it| it * step)
         });
-        dates.rev().chain([0]).find_map(|date_ms| {
-            let number = self.find(run.mark(), &run.index_id_of_like(payment, date_ms), archive)?;
-            Some(read_facts(number, 1, archive).next()?.run.name).filter(|it| *it != run.name)
-        })
+        let other = |date_ms| {
+            let [first, second] = run.index_ids_of_like(payment, date_ms);
+            match self.run_with(run, &first, archive)? {
+                name if name != run.name => Some(Repeat { run: name, was_first: true }),
+                _ => Some(Repeat { run: self.run_with(run, &second, archive)?, was_first: false }),
+            }
+        };
+        dates.rev().chain([0]).filter_map(other).min_by_key(|it| !it.was_first)
+    }
+
+    /// The name of the run whose row the index finds by `id`, among those that have the owner of `run`.
+    fn run_with(&self, run: &RunId, id: &TransferId, archive: &dyn Archive) -> Option<Key> {
+        Some(read_facts(self.find(run.mark(), id, archive)?, 1, archive).next()?.run.name)
     }
 
     /// With a retention the index takes only dated IDs, and a reader must be able to guess the date. So rows
@@ -214,14 +234,14 @@ impl Books {
         Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(2).ilog2())
     }
 
-    /// The facts that write a `record` into its empty slot. A row is indexed unless its like is, or `claim`
-    /// says that another fact is about to take that ID.
+    /// The facts that write a `record` into its empty slot. `claimed` has the names of the runs whose
+    /// uncommitted facts are about to take IDs in the index, and gets those of these rows.
     pub fn run_facts(
         &self,
         run: &RunId,
         record: &RunRecord,
         archive: &dyn Archive,
-        mut claim: impl FnMut(&TransferId) -> bool,
+        claimed: &mut HashMap<TransferId, Key>,
     ) -> Vec<RunFact> {
         let fact = |entry, index_id| RunFact { run: run.clone(), entry, index_id };
         let head = match *record {
@@ -233,13 +253,26 @@ impl Books {
             }
         };
         let date_ms = self.likeness_step_ms().map_or(0, |step| self.clock_ms() / step * step);
+        let mut index = |row: &RunRow| {
+            let [first, second] = run.index_ids_of_like(&row.payment, date_ms);
+            if claimed.contains_key(&second) || self.find(run.mark(), &second, archive).is_some() {
+                return None;
+            }
+            let id = match claimed
+                .get(&first)
+                .cloned()
+                .or_else(|| self.run_with(run, &first, archive))
+            {
+                None => first,
+                Some(name) if name != run.name => second,
+                Some(_) => return None,
+            };
+            claimed.insert(id.clone(), run.name.clone());
+            Some(id)
+        };
         let rows = record.rows().iter().map(|row| {
-            let id = run.index_id_of_like(&row.payment, date_ms);
-            let is_first = !row.is_withdrawn
-                && date_ms >= self.horizon().at_ms()
-                && self.find(run.mark(), &id, archive).is_none()
-                && claim(&id);
-            fact(RunEntry::Row(row.clone()), is_first.then_some(id))
+            let is_indexed = !row.is_withdrawn && date_ms >= self.horizon().at_ms();
+            fact(RunEntry::Row(row.clone()), is_indexed.then(|| index(row)).flatten())
         });
         [fact(head, Some(run.index_id(record.slot())))].into_iter().chain(rows).collect()
     }

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use tollgate_ledger::{
-    Books, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TransferId,
+    Books, Key, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TransferId,
 };
 use tollgate_wire::{Refusal, Reply, RunAction, RunRequest};
 
@@ -22,8 +22,8 @@ use crate::{
 pub(crate) struct Runs {
     /// One for each uncommitted record, in log order.
     writers: VecDeque<Permit>,
-    /// What the index will find those records and their rows by.
-    claimed: HashSet<TransferId>,
+    /// What the index will find those records and their rows by, each with its run's name.
+    claimed: HashMap<TransferId, Key>,
 }
 
 impl Runs {
@@ -65,11 +65,10 @@ impl Runs {
         let id = run.index_id(record.slot());
         transfers.key_rules().check_new(cx.books, cx.archive, &id)?;
         transfers.check_load(cx, commons)?;
-        if !self.claimed.insert(id) {
+        if self.claimed.insert(id, run.name.clone()).is_some() {
             return Err(Refusal::Undecided);
         }
-        let facts =
-            cx.books.run_facts(&run, &record, cx.archive, |id| self.claimed.insert(id.clone()));
+        let facts = cx.books.run_facts(&run, &record, cx.archive, &mut self.claimed);
         commons.act_for(cx.now, permit.caller);
         commons.proposer.push_urgent(Op::Run(facts));
         self.writers.push_back(permit);

@@ -70,8 +70,8 @@ pub enum Reply {
         next: Option<u32>,
     },
     RunRecord(Option<tollgate_ledger::RunRecord>),
-    /// In the order asked: the name of another run that has had such a row, if there is one.
-    Repeats(Vec<Option<tollgate_ledger::Key>>),
+    /// In the order asked: another run that has had such a row, if there is one.
+    Repeats(Vec<Option<tollgate_ledger::Repeat>>),
     /// How far a `Recover` has got.
     Recovery(Box<crate::Recovery>),
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use tollgate_ledger::{Amount, Reason, WalletId};
+use tollgate_ledger::{Amount, Reason, Repeat, WalletId};
 use tollgate_wire::{Balance, Refusal};
 
 use super::{
@@ -78,13 +78,18 @@ impl Plan {
         holds.values().find(differs).map(|it| Stop::DiffersFromUnrecorded(it.payer))
     }
 
-    pub async fn check_repeats(&mut self, recorded: &Recorded<'_>) -> Result<Option<Stop>, Error> {
+    /// Stops it if another run has had one of its new rows, in a way that `counts`.
+    pub async fn check_repeats(
+        &mut self,
+        recorded: &Recorded<'_>,
+        counts: fn(&Repeat) -> bool,
+    ) -> Result<Option<Stop>, Error> {
         let new = Vec::from_iter(self.lines.iter_mut().filter(|it| it.is_new && it.is_due()));
         let rows = Vec::from_iter(new.iter().map(|it| it.row.clone()));
         let mut stop = None;
         for (line, other) in new.into_iter().zip(recorded.find_repeats(&rows).await?) {
-            if let Some(other) = other {
-                (line.state, stop) = (RowState::Repeats(other), Some(Stop::Repeats));
+            if let Some(other) = other.filter(counts) {
+                (line.state, stop) = (RowState::Repeats(other.run), Some(Stop::Repeats));
             }
         }
         Ok(stop)

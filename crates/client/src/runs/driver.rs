@@ -188,7 +188,7 @@ impl<'a> Driver<'a> {
         {
             Ok(Some(stop))
         } else {
-            self.plan.check_repeats(&self.recorded).await
+            self.plan.check_repeats(&self.recorded, |_| true).await
         }
     }
 
@@ -231,9 +231,9 @@ impl<'a> Driver<'a> {
             return Ok(None);
         }
         let draft = self.recorded.store(changes).await?;
-        // Of two runs that store the same row together, only one is indexed, and the other sees that now.
+        // Of two runs that store the same row together, the second sees the first now.
         if !self.run.again
-            && let Some(stop) = self.plan.check_repeats(&self.recorded).await?
+            && let Some(stop) = self.plan.check_repeats(&self.recorded, |it| it.was_first).await?
         {
             return Ok(Some(Round::Stopped(stop)));
         }

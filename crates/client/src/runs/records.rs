@@ -2,7 +2,7 @@
 
 use indexmap::IndexMap;
 use tollgate_ledger::{
-    Key, RUN_PAGE_ROWS, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, with_encoding,
+    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
@@ -80,7 +80,7 @@ impl<'a> Recorded<'a> {
     }
 
     /// For each of these rows, another of the owner's runs that has had its like.
-    pub async fn find_repeats(&self, rows: &[RunRow]) -> Result<Vec<Option<Key>>, Error> {
+    pub async fn find_repeats(&self, rows: &[RunRow]) -> Result<Vec<Option<Repeat>>, Error> {
         let find = |(number, page): (usize, Vec<RunRow>)| async move {
             let count = page.len();
             match self.ask(RunAction::FindRepeats(page)).await.map_err(without_effect)? {

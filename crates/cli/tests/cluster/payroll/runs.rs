@@ -326,3 +326,18 @@ async fn a_run_that_the_backup_lacks_is_recovered_from_its_events() {
     group.pay(&all, flags).await.says(0, "paid earlier: 101 rows");
     assert_eq!(group.paid().await, [100, 20, 0]);
 }
+
+#[tokio::test]
+async fn the_first_payroll_to_have_had_a_row_sees_that_a_later_one_has_paid_it() {
+    let group = Group::new().await;
+    let flags = format!("--owner 10 --token {}", group.token("10-13").await);
+    let pay = async |rows, more| group.pay(rows, &format!("{flags} {more}")).await;
+    let (bo, ann) = ("10,900001,10\n", "10,900004,20\n");
+    let both = format!("{bo}{ann}");
+    pay(both.as_str(), "--key jan").await.says(3, "unknown_payee");
+    pay(bo, "--key jan --amend").await.says(0, "");
+    group.0.run("wallet open 900004").await.says(0, "");
+    pay(ann, "--key extra --again").await.says(0, "paid now: 1 row");
+    pay(both.as_str(), "--key jan --amend").await.says(3, "run extra has the same payee");
+    assert_eq!(finals(&group.0, 4).await, [10, 0, 0, 20]);
+}
