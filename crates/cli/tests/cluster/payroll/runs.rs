@@ -314,7 +314,11 @@ async fn a_run_that_the_backup_lacks_is_recovered_from_its_events() {
     let torn = kept.path().join("torn.jsonl");
     let whole = lines.lines().filter(|it| !it.contains(r#""first_key":"jan.to900001_64""#));
     std::fs::write(&torn, Vec::from_iter(whole).join("\n")).unwrap();
-    group.0.run(&format!("recover {}", torn.display())).await.says(0, "the files lack events");
+    group
+        .0
+        .run(&format!("recover {}", torn.display()))
+        .await
+        .says(3, "lack rows of its revision 1");
     for _ in 0..2 {
         let ran = group.0.run(&format!("recover {}", events.display())).await;
         assert!(!ran.says(0, "0 refused").stderr.contains("lack"), "{ran:?}");
