@@ -30,6 +30,10 @@ A run is an owner and a name. It is a series of write-once records in the histor
 
 The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries each half step, at most nine. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice.
 
+## Recovery
+
+`recover` writes a run's records again from their events. At first it passed over a page that the files had only a part of, and wrote the revision all the same. It then exited with 0, and the rows of that page were no repeats under another name. The shard now refuses a recovered revision that lacks a page.
+
 ## What is left
 
 A payroll of an earlier release has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers cannot be told from a new payroll.

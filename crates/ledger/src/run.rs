@@ -188,6 +188,17 @@ impl Books {
         self.horizon().forgotten() > 0 && self.horizon().bars(&run.index_id(slot))
     }
 
+    /// Whether a revision could name this draft, because it has all its pages.
+    pub fn has_run_draft(
+        &self,
+        run: &RunId,
+        (draft, pages): (u64, u32),
+        archive: &dyn Archive,
+    ) -> bool {
+        let id = |number| run.index_id(RunSlot::Page { draft, number });
+        (0..pages).all(|number| self.find(run.mark(), &id(number), archive).is_some())
+    }
+
     /// The record in a slot, if one has been written there.
     pub fn run_record(
         &self,

@@ -39,6 +39,7 @@ impl Runs {
         check(cx.books, &request)?;
         *cost += LOOKUP_COST * (1 + request.rows().len());
         let RunRequest { run, action } = request;
+        let is_recovery = matches!(action, RunAction::Recover(_));
         let record = match action {
             RunAction::Read(slot) => {
                 let record = read(cx, &run, slot)?;
@@ -64,6 +65,15 @@ impl Runs {
         }
         let id = run.index_id(record.slot());
         transfers.key_rules().check_new(cx.books, cx.archive, &id)?;
+        // Any other writer has just been told that each page is stored.
+        if let RunRecord::Revision { number, draft, pages } = record
+            && is_recovery
+            && !cx.books.has_run_draft(&run, (draft, pages), cx.archive)
+        {
+            return Err(Refusal::Invalid(format!(
+                "the events lack rows of its revision {number}; give all the files to one command"
+            )));
+        }
         transfers.check_load(cx, commons)?;
         if self.claimed.insert(id, run.name.clone()).is_some() {
             return Err(Refusal::Undecided);

@@ -17,7 +17,7 @@ pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<
         if first <= restored_through[usize::from(shard)] || matches!(head.entry, RunEntry::Row(_)) {
             continue;
         }
-        // A page with a gap is left out, and its run stays unreadable until a recovery has all of it.
+        // A page with a gap is left out, so the shard refuses any revision that needs it.
         let mut entries = (first..).map_while(|number| match events.all.get(&(shard, number))? {
             (_, Fact::Run(it)) if it.run == head.run => Some(it.entry.clone()),
             _ => None,
