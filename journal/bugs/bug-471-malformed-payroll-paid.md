@@ -16,3 +16,5 @@
 **Not done, and why.** Taking the count of lines, header included, as a sign would refuse the sound file `1,10`, `2,20`, `3,30`. Refusing a file without a last line end would catch a cut outside quotes, but editors save sound files that way. If every row has `1,200` and lacks its last cell, no row looks odd. Only a control total catches these.
 
 **Tests.** `a_file_that_is_cut_inside_any_quote_is_refused`, `no_quote_or_backslash_changes_a_cell`, `a_padded_header_hides_no_cell_too_many`, and `payroll/malformed.rs`.
+
+**A second test** found both kinds of error. Sums of one payer's rows, a stale sum labelled outside the first cell, a trailer before an end mark, and a shift at the last column were paid. Sound files with a date or a sparse column of hours after the amount were refused. All those are mended, and a `--total` that fits now overrules every such suspicion. `1,200` in a column whose other rows have numbers too is still paid as 1, since a sound file looks just the same.

@@ -20,7 +20,8 @@ pub struct Sheet {
 }
 
 impl Sheet {
-    pub fn read(path: &Path, from: Option<WalletId>) -> Result<Self> {
+    /// If a control total will be checked, that settles whether rows of totals or shifted cells are real.
+    pub fn read(path: &Path, from: Option<WalletId>, has_total: bool) -> Result<Self> {
         use Column::{Optional, Required};
         let columns = [
             Optional("from"),
@@ -45,8 +46,10 @@ impl Sheet {
         let mut shifts = Shifts::new(table.names());
         table.for_each(|cells| {
             let (number, payment) = (rows.len() + 1, payment(cells, from)?);
-            totals.add(cells, &payment)?;
-            shifts.add(cells);
+            if !has_total {
+                totals.add(cells, &payment)?;
+                shifts.add(cells);
+            }
             note_asset(&mut assets, cells, payment.from, number)?;
             rows.push(payment);
             Ok(())

@@ -55,7 +55,7 @@ pub async fn pay(
         "name this payroll, as in --key salaries-2027-01, also if the file has a `key` column. \
          Only that can tell a second run of it from the next payroll",
     )?;
-    let Sheet { rows, assets } = Sheet::read(path, from)?;
+    let Sheet { rows, assets } = Sheet::read(path, from, terms.total.is_some())?;
     let Terms { owner, count, total, dry_run, amend, again, hold_for } = terms;
     let usual = Run::new(RunId { owner, name }, rows);
     let (amend, hold_for) = (amend.then_some(Amend::Latest), hold_for.unwrap_or(usual.hold_for));

@@ -1,7 +1,10 @@
 //! Finds a row that only counts or adds up others. It would pass for a payment if its `to` is a number.
 
+use std::collections::{HashMap, VecDeque};
+
 use anyhow::{Result, ensure};
 use tollgate_client::runs::Payment;
+use tollgate_ledger::WalletId;
 use tollgate_table::Row;
 
 const LABELS: [&str; 6] =
@@ -13,8 +16,9 @@ const WORDS: &str = "total totals subtotal sum summe gesamt gesamtsumme totaal t
 pub struct Totals {
     all: Sums,
     first: Option<Signs>,
-    /// The latest row, and those above it.
-    last: Option<(Signs, Sums)>,
+    by_payer: HashMap<WalletId, Sums>,
+    /// The latest two rows, since an end mark may follow a trailer. Each has the sums of those above it.
+    last: VecDeque<(Signs, Sums)>,
     /// All the rows but the first.
     later: Sums,
 }
@@ -27,6 +31,8 @@ struct Signs {
     /// Those in all its cells.
     numbers: Vec<u128>,
     has_word: bool,
+    /// Whether a cell other than the reference has nothing but such a word.
+    has_label: bool,
     blanks: usize,
 }
 
@@ -36,6 +42,7 @@ struct Sums {
     rows: u128,
     payees: u128,
     amounts: u128,
+    largest: u128,
     /// The most empty cells in any of them.
     blanks_max: usize,
 }
@@ -44,51 +51,66 @@ impl Totals {
     pub fn add(&mut self, row: Row, payment: &Payment) -> Result<()> {
         let is_word = |word: &str| WORDS.split(' ').any(|it| it.eq_ignore_ascii_case(word));
         let words = row.cells().flat_map(|cell| cell.split(|it: char| !it.is_alphabetic()));
+        let is_label = |cell: &str| {
+            let cell = cell.trim_end_matches(':');
+            is_word(cell) || LABELS.iter().any(|it| it.eq_ignore_ascii_case(cell))
+        };
         let signs = Signs {
+            has_label: row.cells().any(|cell| cell != row.text("reference") && is_label(cell)),
             payee: payment.to.get().into(),
             amount: payment.amount.0.into(),
             numbers: row.cells().filter_map(|cell| cell.parse().ok()).collect(),
             has_word: words.filter(|word| !word.is_empty()).any(is_word),
             blanks: row.cells().filter(|cell| cell.is_empty()).count(),
         };
+        let of_payer = self.by_payer.entry(payment.from).or_default();
         let label = row.cells().next().unwrap_or("").trim_end_matches(':');
         ensure!(
-            !LABELS.iter().any(|it| it.eq_ignore_ascii_case(label)) && !signs.is_total_of(self.all),
+            !LABELS.iter().any(|it| it.eq_ignore_ascii_case(label))
+                && !signs.is_total_of(self.all)
+                && !signs.is_total_of(*of_payer),
             "it looks like the total of the rows above it; {ADVICE}"
         );
+        of_payer.add(&signs);
         let above = self.all;
         self.all.add(&signs);
         match self.first {
             None => self.first = Some(signs.clone()),
             Some(_) => self.later.add(&signs),
         }
-        self.last = Some((signs, above));
+        self.last.truncate(1);
+        self.last.push_front((signs, above));
         Ok(())
     }
 
     /// Checks the first and the last row, once all rows are added.
     pub fn check_ends(&self) -> Result<()> {
-        let (Some(first), Some((last, above))) = (&self.first, &self.last) else { return Ok(()) };
+        let Some(first) = &self.first else { return Ok(()) };
         ensure!(
             !first.is_total_of(self.later) && !first.is_control_of(self.later),
             "row 1 looks like the total of the rows below it; {ADVICE}"
         );
-        ensure!(
-            !last.is_control_of(*above),
-            "row {} looks like the total of the rows above it; {ADVICE}",
-            self.all.rows
-        );
+        for (place, (row, above)) in self.last.iter().enumerate() {
+            // An end mark is far smaller than the payments before it.
+            let is_at_end = place == 0 || 100 * self.last[0].0.amount < above.largest;
+            ensure!(
+                !(is_at_end && row.is_control_of(*above)),
+                "row {} looks like the total of the rows above it; {ADVICE}",
+                above.rows + 1
+            );
+        }
         Ok(())
     }
 }
 
-const ADVICE: &str = "take it out, or move it if it is a payment";
+const ADVICE: &str = "take it out, or give the file's sum as --total if it is a payment";
 
 impl Sums {
     fn add(&mut self, row: &Signs) {
         self.rows += 1;
         self.payees += row.payee;
         self.amounts += row.amount;
+        self.largest = self.largest.max(row.amount);
         self.blanks_max = self.blanks_max.max(row.blanks);
     }
 }
@@ -98,12 +120,20 @@ impl Signs {
     fn is_total_of(&self, others: Sums) -> bool {
         let (payees_add_up, counts) = (self.payee == others.payees, self.payee == others.rows);
         let is_sparse = self.blanks > others.blanks_max;
-        self.amount == others.amounts
-            && match others.rows {
-                0 | 1 => self.has_word && payees_add_up || counts && (self.has_word || is_sparse),
-                2 => self.has_word || counts || payees_add_up && is_sparse,
-                _ => self.has_word || counts || payees_add_up || is_sparse,
-            }
+        // A correction may have left a labelled sum behind.
+        let is_stale = self.has_label
+            && others.rows >= 2
+            && self.amount > others.largest
+            && 2 * self.amount > others.amounts;
+        is_stale
+            || self.amount == others.amounts
+                && match others.rows {
+                    0 | 1 => {
+                        self.has_word && payees_add_up || counts && (self.has_word || is_sparse)
+                    }
+                    2 => self.has_word || counts || payees_add_up && is_sparse,
+                    _ => self.has_word || counts || payees_add_up || is_sparse,
+                }
     }
 
     /// A control row stands at one end of a file, so there it takes fewer signs: the sum in any cell,

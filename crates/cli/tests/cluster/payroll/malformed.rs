@@ -50,3 +50,43 @@ async fn sound_files_that_resemble_those_are_paid() {
         dev.run(&file.pay(text, &flags)).await.says(0, "paid now");
     }
 }
+
+#[tokio::test]
+async fn nor_do_labelled_sums_of_one_payer_stale_ones_or_a_shift_at_the_last_column() {
+    let (dev, file) = (firm().await, File::new());
+    let three = "to,name,amount\n11,A,1000\n12,B,2000\n13,C,3100\n";
+    for (text, cause) in [
+        ("from,name,to,amount\n90,A,11,25\n91,B,12,90\n90,C,13,10\n90,Total,2,35\n", "the total"),
+        (&format!("{three}7,Total,7000\n"), "the total"),
+        (&format!("{three}36,Sum,6000\n"), "the total"),
+        (&format!("{three}8,TRL,6100\n1,EOF,1\n"), "row 4 looks like the total"),
+        (
+            "name,team,to,amount,reference\nA,1,11,9,4711\nB,2,12,9,4712\nC, Jr,2,13,9000\n",
+            "row 3 has its numbers",
+        ),
+    ] {
+        let from = if text.starts_with("from") { "" } else { "--from 90" };
+        dev.run(&file.pay(text, &format!("{from} --key jan"))).await.says(1, cause);
+    }
+}
+
+#[tokio::test]
+async fn a_sparse_column_or_a_date_is_no_shift_and_a_control_total_overrules_a_suspicion() {
+    let (dev, file) = (firm().await, File::new());
+    for (number, (text, flags)) in [
+        ("to,amount,hours\n11,2500,40\n12,3100,\n", ""),
+        ("to,amount,left\n11,2500,\n12,3100,31.01.2027\n", ""),
+        ("to,amount,reference\n11,2500,01.2027\n12,3100,Bonus\n", ""),
+        ("name,team,to,amount,reference\nA,1,11,9,4711\nB,2,12,8,4712\nC,HQ,13,7,4713\n", ""),
+        ("to,amount,reference\n11,900,May\n12,1,200\n", "--total 901"),
+        ("name,to,amount\nAnn,11,10\nBo,12,20\nTotal,2,30\n", "--total 60"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let flags = format!("--from 90 --key month-{number} --again {flags}");
+        dev.run(&file.pay(text, &flags)).await.says(0, "paid now");
+    }
+    let trailer = "name,to,amount\nAnn,11,10\nBo,12,20\nTotal,2,30\n";
+    dev.run(&file.pay(trailer, "--from 90 --key jan --total 30")).await.says(1, "add up to 60");
+}
