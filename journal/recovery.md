@@ -24,6 +24,6 @@
 
 **What it costs.** A channel keeps its order, so payments wait behind one in doubt. The command therefore sends debits without an end last. A restore of a busy cluster now needs `set --reset recovering` before those channels move.
 
-**What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. A hold that took over another comes back as a void and a plain hold, so a resend of it gets a conflict. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.
+**What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. In an earlier release's events, a hold that took over another shows as a void and a plain hold, so a resend of it gets a conflict. Events name no cluster, so another's are noticed only if they begin before the backup. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.
 
 **Tests.** `crates/cli/tests/cluster/http/outcomes.rs` and `backup_escrow.rs`, and `tests/test_recover.py` with the events of `f6c168bc`.

@@ -222,6 +222,9 @@ export const transferEvent = z.object({
   expires_at_ms: count.optional(),
   /** For a hold: the lifetime that was asked for. */
   expires_in_ms: count.optional(),
+  /** For a payroll's hold that takes the place of another. */
+  replaces: text.optional(),
+  may_grow: z.boolean().optional(),
   /** For `released`: the part of `amount` that was not captured. */
   released: exact.optional(),
   /** For `counted`: what this refund and the earlier ones have left of their payment. */

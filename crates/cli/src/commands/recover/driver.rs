@@ -20,6 +20,7 @@ use tollgate_wire::{RECOVERY_WORK_MAX, Recovery, Reply, Request};
 
 use super::plan::{Item, Plan};
 
+const SAMPLED_MAX: usize = 1_024;
 const PAUSE: Duration = Duration::from_millis(5);
 /// How long escrow that should move is waited for. This decides nothing, since the command can be run again.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -78,6 +79,7 @@ impl<'a> Driver<'a> {
         mut self,
         Plan { openings, transfers, freezes, closings, .. }: Plan,
     ) -> Result<Report> {
+        self.check_origin(&transfers).await?;
         for (item, fit) in self.send(openings).await? {
             self.unpayable
                 .extend(matches!(fit, Fit::Closed | Fit::Refused(_)).then_some(item.wallet));
@@ -103,6 +105,21 @@ impl<'a> Driver<'a> {
         self.report.in_doubt = doubts.map(|it| it.transfer.part_id().to_string()).collect();
         self.report.in_doubt_count = self.shards.iter().map(|it| it.in_doubt).sum();
         Ok(self.report)
+    }
+
+    /// Fails if the backup lacks most of a sample of the transfers that it should have. Events name no cluster.
+    async fn check_origin(&mut self, transfers: &[Item]) -> Result<()> {
+        let old = transfers.iter().filter(|it| !it.is_new).take(SAMPLED_MAX);
+        let fits = self.send(old.cloned().collect()).await?;
+        let misfits = Vec::from_iter(fits.iter().filter(|(_, fit)| is_misfit(fit)));
+        if 2 * misfits.len() > fits.len() {
+            bail!(
+                "nothing was recovered, because these events are from another cluster: the backup \
+                 lacks most of those that are older than it, such as {}",
+                misfits[0].0.name()
+            );
+        }
+        Ok(())
     }
 
     /// Notes how an outcome's parts have ended. If a payee would send its money back, it is only checked.

@@ -10,7 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_gateway::api::{
-    Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, RunEvent, Sum, TransferKind,
+    Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem, RunEvent, Sum,
+    TransferKind,
 };
 use tollgate_ledger::{
     Amount, Asset, Capture, Fact, Hold, HoldEnd, Kind, LegPlace, PartId, Reason, Release, Step,
@@ -41,9 +42,13 @@ fn add(json: &Value, events: &mut Events) -> Result<()> {
     if let Some(batch) = json.as_array() {
         return batch.iter().try_for_each(|it| add(it, events));
     }
-    // A webhook wraps its events.
-    if let Some(data) = json.get("data") {
+    // A webhook wraps its events, and so does a page of a history.
+    if let Some(data) = json.get("data").or_else(|| json.get("events")) {
         return add(data, events);
+    }
+    // A stream may end with a problem.
+    if json.get("type").is_none() && Problem::deserialize(json).is_ok() {
+        return Ok(());
     }
     let (Place { shard, number, at_ms, .. }, fact) =
         match json["type"].as_str().context("it has no `type`")? {
@@ -80,7 +85,10 @@ pub fn fact(event: Event) -> Result<Fact> {
     let granted =
         event.expires_at_ms.zip(event.at_ms).map(|(end, start)| end.saturating_sub(start));
     let lifetime = event.expires_in_ms.or(granted).unwrap_or(Hold::LIFETIME_MS_DEFAULT);
-    let transfer = transfer(event.transfer, lifetime)?;
+    let mut transfer = transfer(event.transfer, lifetime)?;
+    if let Some(old) = event.replaces.filter(|_| transfer.is_hold()) {
+        transfer = transfer.taking_over(old.0.key, event.may_grow.context("it has no `may_grow`")?);
+    }
     let is_about_hold = matches!(step, Step::Held(_) | Step::Released(_));
     ensure!(
         transfer.is_hold() == is_about_hold

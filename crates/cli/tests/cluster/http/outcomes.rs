@@ -4,14 +4,14 @@ use std::{fs, path::Path};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tollgate_ledger::{ShardId, Status, Tier, WalletId};
+use tollgate_ledger::{Kind, ShardId, Status, Tier, Transfer, WalletId};
 use tollgate_local::Action;
 use tollgate_wire::{Fault, Node, Request};
 
 use super::{Http, has};
 use crate::{
     backup::replace,
-    harness::{Daemon, Dev, Load, Ran, copy_folder, until},
+    harness::{Daemon, Dev, Load, Ran, copy_folder, payment, until},
 };
 
 /// The folder for a cluster's backup and its events.
@@ -421,4 +421,45 @@ async fn a_recovery_of_a_busy_cluster_survives_an_interruption_and_a_failover() 
         dev.pay(dev.wallet(0, 5).await, dev.wallet(1, 0).await, 5, Tier::Safe).await.0.status,
         Status::Completed
     );
+}
+
+#[tokio::test]
+async fn another_clusters_events_change_nothing() {
+    let (ours, theirs) = (Dev::start(1, 1).await, Dev::start(1, 1).await);
+    let alice = ours.wallet(0, 100).await;
+    let kept = Kept::backup(&ours).await;
+    theirs.wallet(0, 7).await;
+    let stranger = theirs.wallet(0, 7).await;
+    kept.export(&theirs, "lost").await;
+
+    let dev = kept.restore(ours, "first").await;
+    kept.recover(&dev, "lost").await.says(1, "another cluster");
+    assert_eq!((dev.finals([alice]).await, dev.client.balance(stranger).await), ([100], Ok(None)));
+}
+
+#[tokio::test]
+async fn a_takeover_comes_back_as_it_was_sent_from_a_history_that_a_problem_follows() {
+    let dev = Dev::start(1, 1).await;
+    let (alice, kept) = (dev.wallet(0, 100).await, Kept::backup(&dev).await);
+    let hold = |amount| Transfer {
+        kind: Kind::Hold { expires_in_ms: 3_600_000 },
+        ..payment(alice, alice, amount)
+    };
+    let send = async |dev: &Dev, it| {
+        dev.client.submit(it, Tier::Safe, false).acknowledged().await.unwrap().status
+    };
+    let first = hold(60);
+    let second = hold(80).taking_over(first.id.key.clone(), true);
+    for it in [first, second.clone()] {
+        assert_eq!(send(&dev, it).await, Status::Completed);
+    }
+    let http = Http::new(&dev);
+    let (page, problem) =
+        (http.get(&format!("/v1/wallets/{alice}/history")).await, http.get("/nowhere").await);
+    fs::write(kept.path("saved"), format!("{}\ndata: {}\n", page.text, problem.text)).unwrap();
+
+    let dev = kept.lose(dev).await;
+    kept.recover(&dev, "saved").await.says(0, "");
+    assert_eq!(send(&dev, second).await, Status::Completed);
+    kept.assert_like_lost(&dev).await;
 }
