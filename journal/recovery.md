@@ -19,10 +19,12 @@
 | Hold receipts at the sender | A shard that has ended its recovery could reject a payment whose funding another still withholds |
 | Refuse all ordinary requests during a recovery | It would delete `payees.rs` too. But a saved stream ends a moment before the disaster, and those last requests must be resent without using up their IDs |
 | Found every restored cluster at version 19 | The release that took the backup could no longer run it. `recover` finalizes instead, and `+waits` in the cluster file keeps that release from founding other books |
-| More columns in `history.csv` | It would break readers that go by position, and its references cannot spell everything. So exports have `events.jsonl` too, which about doubles their size |
+| More columns in `history.csv` | It would break readers that go by position, and its references cannot spell everything. So exports have `events.jsonl` too, which nearly triples their size |
 | An event for each opened wallet | 40 million events. One lists up to 32, so that is 1.25 million, and they are in no wallet's chain |
 
 **What it costs.** A channel keeps its order, so payments wait behind one in doubt. The command therefore sends debits without an end last. A restore of a busy cluster now needs `set --reset recovering` before those channels move.
+
+**One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
 
 **What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. In an earlier release's events, a hold that took over another shows as a void and a plain hold, so a resend of it gets a conflict. Events name no cluster, so another's are noticed only if they begin before the backup. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.
 
