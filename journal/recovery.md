@@ -10,7 +10,7 @@
 - A payer who is short waits for credits that are on their way. The lost cluster's order on each shard is one that worked, so complete events always get through.
 - The backup's escrow, and a debit whose end no event tells, are labelled in their receipts' `attempt`, which is outside the channel's hash. The payee's leader holds such a receipt until it is told the end, or the recovery ends.
 - No hold expires and the horizon stands still meanwhile. Otherwise a restored cluster would expire a hold before its recorded capture came.
-- Nothing records the command's progress. IDs make payments safe to repeat. Freezes have no ID, so only each wallet's last one is applied, and only if it is later than the backup.
+- Nothing records the command's progress. IDs make payments safe to repeat. Freezes have no ID, so each wallet's last one is applied, and its time becomes the wallet's `freeze_version`.
 
 | Option not taken | Why |
 |---|---|
@@ -23,6 +23,12 @@
 | An event for each opened wallet | 40 million events. One lists up to 32, so that is 1.25 million, and they are in no wallet's chain |
 
 **What it costs.** A channel keeps its order, so payments wait behind one in doubt. The command therefore sends debits without an end last. A restore of a busy cluster now needs `set --reset recovering` before those channels move.
+
+**What the first version got wrong,** as a tester (a model) showed.
+
+- A split's leg that was on its way back had no event, so it blocked its channel, and with that recorded payments. A later credit in the channel proves that it had arrived, so gapless events without its credit prove its return. The reason is the one thing that is inferred, from how its payee stands.
+- It only warned of a gap, and went on to void holds and close wallets. A second run with the missing events was then refused for good. Such outcomes now wait.
+- It applied the last freeze in the files that it was given, so an older file undid a freeze, and `freeze_version` went back.
 
 **One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
 

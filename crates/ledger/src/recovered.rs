@@ -15,7 +15,9 @@ use crate::{
 pub enum Recovered {
     Opened(WalletId, Asset),
     Closed(WalletId),
-    Frozen(WalletId, bool),
+    /// With the event's time, which becomes the wallet's [freeze version](Books::freeze_version). That is above
+    /// any count that the lost cluster had, so neither a late request nor an older event can undo it.
+    Frozen(WalletId, bool, u64),
     /// The [parts](Transfer::parts) of one transfer, each with its last step. `Completed` stands for a credit
     /// on any shard, and `Debited` for a part whose end is not known. A refund has its tally.
     Decided(Vec<(Transfer, Step)>, Option<Tally>),
@@ -133,8 +135,8 @@ impl Books {
                 false => refused("it is open with another asset"),
             }),
             Recovered::Closed(id) => is_closed(id).then_some(Fit::Present),
-            Recovered::Frozen(id, frozen) => {
-                (is_closed(id) || self.is_frozen(id) == frozen).then_some(Fit::Present)
+            Recovered::Frozen(id, _, at_ms) => {
+                (is_closed(id) || self.freeze_version(id) >= at_ms).then_some(Fit::Present)
             }
             Recovered::Decided(ref parts, _) => {
                 let (first, step) = parts.first()?;

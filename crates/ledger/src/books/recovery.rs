@@ -7,7 +7,7 @@
 use super::{Books, Breach, require};
 use crate::{
     Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Reason, Receipt,
-    Recovered, ShardId, Step, Tally, Transfer, VERSION_19, rules::HoldChange,
+    Recovered, ShardId, Step, Tally, Transfer, VERSION_19, restraints::Counted, rules::HoldChange,
 };
 
 pub(crate) const SHORT: Breach = Breach("its payer lacks the money, so earlier events are missing");
@@ -71,7 +71,13 @@ impl Books {
                 self.open(&[id], Asset::DEFAULT, archive)?;
                 self.close(id, archive)
             }
-            Recovered::Frozen(id, frozen) => self.freeze(id, frozen, archive),
+            Recovered::Frozen(id, frozen, at_ms) => {
+                // Later requests count on from it, and JSON keeps a number exact up to here.
+                require(at_ms < 1 << 52, "its time is out of range")?;
+                self.freeze(id, frozen, archive)?;
+                self.restraints.set_count(Counted::Freezes, id, at_ms.max(self.freeze_version(id)));
+                Ok(())
+            }
             Recovered::Decided(ref parts, tally) => self.recover_transfer(parts, tally, archive),
             Recovered::Released(_, HoldEnd::Captured) => Err(Breach("its capture is missing")),
             Recovered::Released(ref id, end) => self.release(id, end, archive),

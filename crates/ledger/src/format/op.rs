@@ -75,7 +75,7 @@ enum StoredOp {
 enum StoredRecovered {
     Opened(WalletId, Asset),
     Closed(WalletId),
-    Frozen(WalletId, bool),
+    Frozen(WalletId, bool, u64),
     Decided(Vec<(Transfer, Step)>, Option<Tally>),
     Released(TransferId, HoldEnd),
     Arrived(u16, u64, Option<Reason>),

@@ -199,12 +199,12 @@ fn openings_closings_and_recovered_outcomes_keep_their_bytes() {
     let op = Op::Recover(vec![
         Recovered::Opened(wallet, Asset::DEFAULT),
         Recovered::Closed(wallet),
-        Recovered::Frozen(wallet, true),
+        Recovered::Frozen(wallet, true, 7),
         Recovered::Decided(Vec::new(), None),
         Recovered::Released("3:a".parse().unwrap(), HoldEnd::Voided),
         Recovered::Arrived(1, 9, Some(Reason::PayeeClosed)),
     ]);
-    let bytes = [34, 6, 0, 3, 0, 1, 3, 2, 3, 1, 3, 0, 0, 4, 3, 1, 1, b'a', 1, 5, 1, 9, 1, 4];
+    let bytes = [34, 6, 0, 3, 0, 1, 3, 2, 3, 1, 7, 3, 0, 0, 4, 3, 1, 1, b'a', 1, 5, 1, 9, 1, 4];
     assert_eq!(postcard::to_stdvec(&op).unwrap(), bytes);
 }
 

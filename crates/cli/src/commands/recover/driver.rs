@@ -50,6 +50,12 @@ pub struct Driver<'a> {
     unpayable: HashSet<WalletId>,
     /// The wallets of all that has been refused.
     unsettled: HashSet<WalletId>,
+    /// The wallets that the events close.
+    closing: HashSet<WalletId>,
+    /// The shards whose events have no gap.
+    pub whole: HashSet<ShardId>,
+    /// Those whose gaps a later run may fill, so that nothing [final](Item::is_final) is applied there.
+    pub awaiting_events: HashSet<ShardId>,
     report: Report,
 }
 
@@ -66,6 +72,9 @@ impl<'a> Driver<'a> {
             ends: HashMap::new(),
             unpayable: HashSet::new(),
             unsettled: HashSet::new(),
+            closing: HashSet::new(),
+            whole: HashSet::new(),
+            awaiting_events: HashSet::new(),
             report: Report::default(),
         })
     }
@@ -80,6 +89,7 @@ impl<'a> Driver<'a> {
         Plan { openings, transfers, freezes, closings, .. }: Plan,
     ) -> Result<Report> {
         self.check_origin(&transfers).await?;
+        self.closing.extend(closings.iter().map(|it| it.wallet));
         for (item, fit) in self.send(openings).await? {
             self.unpayable
                 .extend(matches!(fit, Fit::Closed | Fit::Refused(_)).then_some(item.wallet));
@@ -135,6 +145,41 @@ impl<'a> Driver<'a> {
         item
     }
 
+    fn is_past_gap(&self, item: &Item) -> bool {
+        item.is_final() && self.awaiting_events.contains(&self.client.shard_of(item.wallet))
+    }
+
+    /// A shard records no event when it sends money back. But a channel keeps its order, so a payment that is
+    /// ahead of a credited one had arrived, and if whole events lack its credit, it had been returned.
+    async fn note_returns(&mut self) -> Result<()> {
+        let is_credited = |it: &Receipt| {
+            it.returned.is_none() && self.ends.get(&it.transfer.part_id()) == Some(&None)
+        };
+        let is_whole = |wallet| self.whole.contains(&self.client.shard_of(wallet));
+        let mut returned = Vec::new();
+        for channel in self
+            .shards
+            .iter()
+            .flat_map(|it| &it.escrow)
+            .filter(|it| it.iter().any(Receipt::is_in_doubt))
+        {
+            let ahead = &channel[..channel.iter().rposition(is_credited).unwrap_or(0)];
+            let payments = ahead.iter().filter(|it| self.lacks_end(it)).map(|it| &it.transfer);
+            let paid = payments.filter_map(|it| Some((it.clone(), it.payee()?)));
+            returned.extend(paid.filter(|(it, payee)| is_whole(it.id.wallet) && is_whole(*payee)));
+        }
+        for (payment, payee) in returned {
+            let reason = match self.client.balance(payee).await? {
+                Some(it) if it.closed || self.closing.contains(&payee) => Reason::PayeeClosed,
+                Some(it) if it.asset != payment.asset() => Reason::AssetMismatch,
+                Some(_) | None => Reason::UnknownPayee,
+            };
+            self.ends.insert(payment.part_id(), Some(reason));
+            self.changed_at = Instant::now();
+        }
+        Ok(())
+    }
+
     fn pays_unpayable(&self, item: &Item) -> bool {
         let credits = item.parts().iter().filter(|(_, step)| *step == Step::Completed);
         credits.filter_map(|(part, _)| part.payee()).any(|it| self.unpayable.contains(&it))
@@ -180,6 +225,9 @@ impl<'a> Driver<'a> {
             Fit::Short => "its payer lacks the money, so earlier events are missing".into(),
             Fit::Refused(_) if self.pays_unpayable(item) => {
                 "its payee is closed, or has another asset".into()
+            }
+            Fit::Refused(_) if item.is_new && self.is_past_gap(item) => {
+                "the files lack events of its shard; give those too, or pass --past-gaps".into()
             }
             Fit::Refused(why) => why,
         };
@@ -246,6 +294,7 @@ impl<'a> Driver<'a> {
         queues: &mut [VecDeque<Item>],
         fits: &mut Vec<(Item, Fit)>,
     ) -> Result<()> {
+        self.note_returns().await?;
         let mut requests = vec![Vec::new(); queues.len()];
         let channels = (0..)
             .zip(&self.shards)
@@ -270,7 +319,8 @@ impl<'a> Driver<'a> {
                 work += it.outcome.work();
                 work <= RECOVERY_WORK_MAX
             });
-            request.extend(batch.map(|it| (it.outcome.clone(), it.is_new)));
+            request
+                .extend(batch.map(|it| (it.outcome.clone(), it.is_new && !self.is_past_gap(it))));
         }
         let replies =
             try_join_all((0..).zip(requests).map(|(shard, it)| ask(self.client, shard, it)))

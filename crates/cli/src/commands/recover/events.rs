@@ -1,7 +1,7 @@
 //! The lost cluster's events, from any number of files that may overlap.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, HashSet, btree_map::Entry},
     mem::discriminant,
     path::{Path, PathBuf},
 };
@@ -70,6 +70,17 @@ impl Events {
             (self.are_numbered && first < number).then(|| (shard, first, number - 1))
         };
         self.all.keys().filter_map(gap).collect()
+    }
+
+    /// The shards whose events surely follow the backup's, with none missing before the last.
+    pub fn whole_shards(&self, restored_through: &[u64]) -> HashSet<ShardId> {
+        let gaps = self.gaps(restored_through);
+        let is_whole = |&(shard, through): &(ShardId, &u64)| {
+            gaps.iter().all(|it| it.0 != shard)
+                && (self.are_numbered
+                    || self.all.range((shard, 0)..=(shard, through + 1)).next().is_some())
+        };
+        (0..).zip(restored_through).filter(is_whole).map(|(shard, _)| shard).collect()
     }
 }
 

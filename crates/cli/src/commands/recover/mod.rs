@@ -37,13 +37,16 @@ pub struct Args {
     /// The lost cluster's events: an export's folder, or a saved stream, as from `tollgate watch --json`
     #[arg(required = true)]
     events: Vec<PathBuf>,
+    /// End holds and close wallets although the files lack earlier events: those are lost, or already recovered
+    #[arg(long)]
+    past_gaps: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Args { events, format, remote }: Args) -> Result<Exit> {
+pub async fn run(Args { events, past_gaps, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     let events = Events::read(&events, client.shard_map())?;
     if is_restored_from_older_release(&client).await? {
@@ -53,8 +56,10 @@ pub async fn run(Args { events, format, remote }: Args) -> Result<Exit> {
         );
         super::upgrade::require_newest(&client, &remote.options()?).await?;
     }
-    let driver = Driver::begin(&client).await?;
+    let mut driver = Driver::begin(&client).await?;
     let gaps = events.gaps(driver.restored_through());
+    driver.whole = events.whole_shards(driver.restored_through());
+    driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
     let mut plan = Plan::new(&events, driver.restored_through())?;
     let runs = runs::gather(&events, driver.restored_through());
     drop(events);

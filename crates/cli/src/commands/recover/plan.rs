@@ -73,7 +73,7 @@ impl Plan {
             let item = |wallet, outcome| Item { outcome, wallet, is_new, at_ms };
             match fact.clone() {
                 Fact::Freeze(wallet, frozen, _) if is_new => {
-                    freezes.insert(wallet, item(wallet, Recovered::Frozen(wallet, frozen)));
+                    freezes.insert(wallet, item(wallet, Recovered::Frozen(wallet, frozen, at_ms)));
                 }
                 Fact::Transfer {
                     transfer: Transfer { id, .. },
@@ -177,6 +177,15 @@ impl Item {
         if let Recovered::Decided(parts, _) = &self.outcome { parts } else { &[] }
     }
 
+    /// Whether it ends a hold or a wallet, after which an earlier outcome of that could not be recovered.
+    pub fn is_final(&self) -> bool {
+        matches!(self.outcome, Recovered::Released(..) | Recovered::Closed(_))
+            || self.parts().first().is_some_and(|(it, step)| {
+                !matches!(step, Step::Rejected(_) | Step::Reverted(..))
+                    && (it.takeover().is_some() || it.capture().is_some_and(|it| !it.keep))
+            })
+    }
+
     /// What a refusal calls it.
     pub fn name(&self) -> String {
         match &self.outcome {
@@ -184,7 +193,7 @@ impl Item {
             Recovered::Released(id, _) => format!("the end of {id}"),
             Recovered::Opened(id, _) => format!("the opening of {id}"),
             Recovered::Closed(id) => format!("the closing of {id}"),
-            Recovered::Frozen(id, _) => format!("the freeze of {id}"),
+            Recovered::Frozen(id, ..) => format!("the freeze of {id}"),
             Recovered::Arrived(source, ..) => format!("a receipt from shard {source}"),
         }
     }

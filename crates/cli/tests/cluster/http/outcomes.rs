@@ -463,3 +463,61 @@ async fn a_takeover_comes_back_as_it_was_sent_from_a_history_that_a_problem_foll
     assert_eq!(send(&dev, second).await, Status::Completed);
     kept.assert_like_lost(&dev).await;
 }
+
+#[tokio::test]
+async fn a_leg_that_was_on_its_way_back_holds_up_no_recorded_payment() {
+    let dev = Dev::start(2, 1).await;
+    let (http, kept) = (Http::new(&dev), Kept::backup(&dev).await);
+    dev.run("wallet open 2-5").await.says(0, "");
+    decided(&http, "/v1/issues", &json!({"key": "funds", "to": 2, "amount": 100})).await;
+    let legs = [4, 7].map(|to| json!({"to": to, "amount": 5}));
+    decided(&http, "/v1/transfers", &json!({"key": "order", "from": 2, "legs": legs})).await;
+    decided(&http, "/v1/transfers", &pay("wage", 2, 3, 50)).await;
+    decided(&http, "/v1/transfers", &pay("rent", 3, 5, 50)).await;
+
+    let dev = kept.lose(dev).await;
+    let refund = kept
+        .read("lost/events.jsonl")
+        .lines()
+        .find(|it| it.contains("refunded"))
+        .unwrap()
+        .to_owned();
+    let number = serde_json::from_str::<Value>(&refund).unwrap()["number"].as_u64();
+    kept.select("some", |it| it["shard"] == 1 || it["number"].as_u64() < number);
+    has(&kept.recover(&dev, "some").await.says(0, "").json(), json!({"in_doubt": []}));
+    kept.assert_like_lost(&dev).await;
+}
+
+#[tokio::test]
+async fn later_events_leave_room_for_earlier_ones_and_a_freeze_outlasts_both() {
+    let dev = Dev::start(1, 1).await;
+    let (http, run) = (Http::new(&dev), async |line: &str| _ = dev.run(line).await.says(0, ""));
+    run("wallet open 1-3").await;
+    decided(&http, "/v1/issues", &json!({"key": "funds", "to": 1, "amount": 100})).await;
+    decided(&http, "/v1/holds", &json!({"key": "cart", "from": 1, "amount": 40})).await;
+    let kept = Kept::backup(&dev).await;
+    decided(
+        &http,
+        "/v1/transfers",
+        &with(pay("part", 1, 2, 9), json!({"hold": "1:cart", "keep": true})),
+    )
+    .await;
+    decided(&http, "/v1/transfers", &pay("on", 2, 3, 9)).await;
+    run("wallet freeze 3").await;
+    run("wallet unfreeze 3").await;
+    kept.export(&dev, "earlier").await;
+    http.post("/v1/holds/1:cart/void", "").await.ok();
+    run("wallet close 2").await;
+    run("wallet freeze 3").await;
+
+    let dev = kept.lose(dev).await;
+    let earlier = kept.read("earlier/events.jsonl").lines().count() as u64;
+    kept.select("later", |it| it["number"].as_u64() > Some(earlier));
+    kept.recover(&dev, "later").await.says(3, "--past-gaps");
+    kept.recover(&dev, "earlier").await.says(0, "");
+    let late = json!({"frozen": false, "freeze_version": 1});
+    Http::new(&dev).send("PATCH /v1/wallets/3", late).await.problem(409, "conflict");
+    assert!(dev.balance(WalletId::new(3).unwrap()).await.frozen);
+    dev.run(&format!("recover {} --past-gaps", kept.path("later"))).await.says(0, "");
+    kept.assert_like_lost(&dev).await;
+}
