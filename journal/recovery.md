@@ -28,6 +28,7 @@
 
 - A split's leg that was on its way back had no event, so it blocked its channel, and with that recorded payments. A later credit in the channel proves that it had arrived, so gapless events without its credit prove its return. The reason is the one thing that is inferred, from how its payee stands.
 - It only warned of a gap, and went on to void holds and close wallets. A second run with the missing events was then refused for good. Such outcomes now wait.
+- It took a webhook's events as whole, although they lack runs by default, so a payroll could be paid again. They now need `--past-gaps`.
 - It applied the last freeze in the files that it was given, so an older file undid a freeze, and `freeze_version` went back.
 
 **One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
