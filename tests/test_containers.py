@@ -136,7 +136,7 @@ def test_pods_go_back_to_the_last_release_under_the_same_manifest(site: Site) ->
     old = build(LAST_RELEASE)
     for pod in site.pods:
         pod.binary = old
-        pod.create()
+        create_and_found(pod)
     until(lambda: all(pod.is_ready() for pod in site.pods))
     pod = site.pods[0]
     for pod.binary in (BINARY, old):
