@@ -62,7 +62,7 @@ class Cluster:
 
     def refusal(self, code: int, *arguments: str) -> str:
         """What a command says, which must exit with this code."""
-        done = self._try(*arguments)
+        done = self._try(*arguments, timeout_s=PATIENCE_S)
         assert done.returncode == code, f"{arguments}: {done.stdout}{done.stderr}"
         return done.stdout + done.stderr
 
@@ -172,8 +172,16 @@ class Cluster:
             environment["TOLLGATE_TOKEN"] = self._root_token()
         return environment
 
-    def _try(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    def _try(
+        self, *arguments: str | Path, timeout_s: float | None = None
+    ) -> subprocess.CompletedProcess[str]:
         command = [self.binary, *arguments]
         return subprocess.run(
-            command, cwd=self.folder, env=self._env(), capture_output=True, text=True, check=False
+            command,
+            cwd=self.folder,
+            env=self._env(),
+            capture_output=True,
+            text=True,
+            check=False,
+            timeout=timeout_s,
         )
