@@ -633,3 +633,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [474](bugs/bug-474-refused-edit-stayed.md) | An edit that `up` had refused stayed in the folder |
 | [480](bugs/bug-480-refused-closing-forgot-others.md) | A refused closing made the wrong changes start over |
 | [490](bugs/bug-490-first-run-saw-no-repeats.md) | The first run to have had a row never saw a later one |
+| [491](bugs/bug-491-old-folder-of-one-replica.md) | `up` opened an unfinalized folder of one replica without the flag |
+| [492](bugs/bug-492-activation-only-in-the-log.md) | `lost_after_ms` did nothing after a power cut just after finalizing |

@@ -213,6 +213,24 @@ def test_a_new_cluster_has_the_newest_version_and_a_restored_one_that_of_its_bac
     )
 
 
+def test_a_lost_machine_is_given_up_just_after_finalizing(tmp_path):
+    with Fleet(build(LAST_RELEASE), tmp_path) as old:
+        # No checkpoint is cut, so the activation is the last entry of the log.
+        settings = ["--set=lost_after_ms=6000", "--set=checkpoint_interval_ms=600000"]
+        old.init("--shards=1", *settings, names="abcde")
+        old.up("--found")
+        old.wait_until_healthy()
+        new = old.by(BINARY)
+        new.restart(*"abcde")
+        new.run("upgrade", "finalize")
+        new.power_off()
+        for name in "abcd":
+            new.start(name)
+        with new.client() as ledger:
+            ledger.open_wallets([1])
+            assert ledger.issue(key="funds", to=1, amount=5).status == "completed"
+
+
 @contextmanager
 def unfinalized(folder, *layout):
     """Gives a cluster that the last release runs at version 17, as it and this program see that."""

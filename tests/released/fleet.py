@@ -14,7 +14,7 @@ from typing import Any
 from tollgate import Client, Tier, new_key
 
 from .cluster import PATIENCE_S, Cluster
-from .write import SHAPE
+from .write import PATIENT
 
 SHARDS = 3
 # Each of pytest's processes has addresses of its own.
@@ -26,9 +26,10 @@ _first_wallets = count(1_000_000, 1_000_000)
 class Fleet(Cluster):
     """Machines `a`, `b` and `c`, which lead one shard each."""
 
-    def init(self, *flags: str) -> None:
-        machines = [f"{name}={SUBNET}.{host}:18400" for host, name in enumerate("abc", 1)]
-        self.run("init", "--base-port=18401", *SHAPE, *machines, *flags)
+    def init(self, *flags: str, names: str = "abc") -> None:
+        machines = [f"{name}={SUBNET}.{host}:18400" for host, name in enumerate(names, 1)]
+        shape = [f"--replicas={len(names)}", *(f"--set={it}" for it in PATIENT)]
+        self.run("init", "--base-port=18401", *shape, *machines, *flags)
 
     def found(self, *flags: str) -> None:
         often = ["--set=snapshot_bytes=20000", "--set=checkpoint_interval_ms=1000"]

@@ -1,7 +1,7 @@
 //! What a replica does about [versions](tollgate_wire::upgrade).
 
 use tollgate_ledger::{
-    Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, VERSION_19, Versions,
+    Archive, Batch, Books, FIRST_VERSION, Op, Stage, Term, VERSION_19, Version, Versions,
 };
 use tollgate_wire::{Refusal, Trouble, upgrade::VersionStatus};
 
@@ -122,10 +122,21 @@ impl<A: Archive> Replica<A> {
             self.versioning.announced = stage;
             self.state.out.accepted = Some(stage.accepted);
             // Only by then has every peer's folder been closed to programs that cannot read a promise.
-            if stage.active >= VERSION_19 {
+            if stage.active >= VERSION_19 || self.has_logged_activation(VERSION_19) {
                 self.consensus.begin_asking_promises();
             }
         }
+    }
+
+    /// Whether its log activates `version` in an entry that it has yet to apply. After a power cut, it
+    /// may not learn that this has committed until its shard has a leader.
+    fn has_logged_activation(&self, version: Version) -> bool {
+        let activates = |op: &Op| matches!(op, Op::Upgrade(it) if it.active >= version);
+        let unapplied = self.consensus.unapplied_after(self.applied);
+        self.stage().accepted >= version
+            && unapplied
+                .filter_map(|it| Batch::decode(&it.data))
+                .any(|it| it.ops.iter().any(activates))
     }
 
     /// It applies nothing more, and keeps all that it has.
