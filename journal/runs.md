@@ -34,6 +34,12 @@ The index drops keys by their dates, and takes no undated ones once it has begun
 
 `recover` writes a run's records again from their events. At first it passed over a page that the files had only a part of, and wrote the revision all the same. It then exited with 0, and the rows of that page were no repeats under another name. The shard now refuses a recovered revision that lacks a page.
 
+## Two more finds
+
+An earlier release named a payer's holds after its least key. If that row moved to another payer, no hold was found, and the row was paid again. Any row that was paid from a hold now shows that the payroll has begun.
+
+A client that asks a second gateway beside a slow one starts a second driver. That took the hold of a first one that was still recording, and made both slower. A hold that has only just been granted is now waited for.
+
 ## What is left
 
 A payroll of an earlier release has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers cannot be told from a new payroll.

@@ -60,7 +60,10 @@ impl Plan {
     /// For a run that is not recorded, although an earlier release may have begun to pay it. That held every
     /// payer's sum before it paid any row, and took every row from those holds.
     pub fn check_unrecorded(&self, holds: &BTreeMap<WalletId, Holds>) -> Option<Stop> {
-        holds.values().find(|it| it.captured > Some(0))?;
+        // A file with its own keys may have lost the key that its holds were named after.
+        let has_begun = holds.values().any(|it| it.captured > Some(0))
+            || self.lines.iter().any(|it| it.captured > 0);
+        has_begun.then_some(())?;
         self.lines.iter().find(|it| it.is_due())?;
         // By payer: what its rows have taken from holds, and their sum.
         let mut sums = HashMap::<_, (u128, u128)>::new();

@@ -205,7 +205,7 @@ impl<'a> Driver<'a> {
                 ("holding", ROWS_AT_ONCE),
                 payers,
                 |(sum, holds): (Amount, &mut Holds)| async move {
-                    Ok((holds.payer, sum, holds.secure(requests, sum, lifetime).await))
+                    Ok((holds.payer, sum, holds.secure(requests, sum, (lifetime, quiet)).await))
                 },
             );
             for (payer, sum, secured) in results.await? {

@@ -3,9 +3,9 @@
 //! Each call pays from a hold of its own, which takes over the one before in a single step and is never smaller.
 //! So the money is never free in between, and each row is reported as paid by one call only.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use tollgate_ledger::{Amount, Key, Reason, Reference, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, Reason, Reference, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
@@ -34,6 +34,8 @@ pub struct Holds {
     /// Whether another call has made it since this one first looked.
     is_overtaken: bool,
     is_surveyed: bool,
+    /// When it was granted, if that was before this call first looked, and it has not been waited for.
+    found_granted_at: Option<SystemTime>,
     /// What all of them have paid, if any was granted.
     pub captured: Option<u128>,
     /// What the last of them has not paid.
@@ -51,6 +53,14 @@ pub enum Secured {
 
 fn remaining(hold: &Outcome) -> Amount {
     hold.hold.as_ref().map_or(Amount::ZERO, |it| it.remaining)
+}
+
+fn granted_at(hold: &Outcome) -> Option<SystemTime> {
+    let Kind::Hold { expires_in_ms } = hold.transfer.kind else { return None };
+    Some(
+        UNIX_EPOCH
+            + Duration::from_millis(hold.hold.as_ref()?.expires_at_ms.checked_sub(expires_in_ms)?),
+    )
 }
 
 /// The holds that a payer has had under one name.
@@ -100,6 +110,7 @@ impl Holds {
             has_inherited: false,
             is_overtaken: false,
             is_surveyed: false,
+            found_granted_at: None,
             captured: None,
             unspent: Amount::ZERO,
             barred: None,
@@ -140,6 +151,8 @@ impl Holds {
         (self.captured, self.unspent) = (series.captured, series.unspent);
         self.is_own =
             series.active.as_ref().is_some_and(|it| it.transfer.reference() == Some(&self.label));
+        self.found_granted_at =
+            series.active.as_ref().filter(|_| !self.is_surveyed).and_then(granted_at);
         self.active = series.active.map(|it| (it.transfer.id.key.clone(), remaining(&it)));
         self.is_overtaken =
             self.is_surveyed && !self.is_own && self.active_key() != before.as_ref();
@@ -148,18 +161,24 @@ impl Holds {
     }
 
     /// Gets this call a hold on at least `sum`. If that fails, an earlier hold's money stays held.
+    ///
+    /// A hold that is younger than `quiet` is left alone at first, since its call may still be recording.
     pub async fn secure(
         &mut self,
         requests: Requests<'_>,
         sum: Amount,
-        lifetime: Duration,
+        (lifetime, quiet): (Duration, Duration),
     ) -> Result<Secured, Error> {
         let (seen, old) = (self.held(), self.active_key().map(|key| self.id(key.clone())));
         let mut request = authorization(self.next_id(), sum.max(seen), lifetime)
             .with_reference(Some(self.label.clone()));
+        let is_young =
+            self.found_granted_at.is_some_and(|it| it.elapsed().unwrap_or_default() < quiet);
         match &old {
             Some(_) if self.is_own && seen >= sum => return Ok(Secured::Held),
-            Some(old) if self.is_overtaken => return Ok(Secured::Overtaken(old.clone())),
+            Some(old) if self.is_overtaken || is_young => {
+                return Ok(Secured::Overtaken(old.clone()));
+            }
             Some(old) => request = request.taking_over(old.key.clone(), sum > seen),
             None => {}
         }

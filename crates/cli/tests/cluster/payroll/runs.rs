@@ -345,3 +345,23 @@ async fn the_first_payroll_to_have_had_a_row_sees_that_a_later_one_has_paid_it()
     pay(both.as_str(), "--key jan --amend").await.says(3, "run extra has the same payee");
     assert_eq!(finals(&group.0, 4).await, [10, 0, 0, 20]);
 }
+
+#[tokio::test]
+async fn nor_is_an_earlier_releases_row_paid_again_if_its_key_had_named_the_hold() {
+    let group = Group::new().await;
+    group.begin_unrecorded(("10:ann.hold1", 15), "ann").await;
+    let capture = "transfer --from 10 --to 900002 --amount 5 --key bo --hold 10:ann.hold1";
+    group.0.run(capture).await.says(0, "");
+    let moved = "key,from,to,amount\nann,11,900001,10\nbo,10,900002,5\n";
+    group.pay_file(moved, "--key jan").await.says(3, "Run the file as it was first");
+    assert_eq!(group.paid().await, [10, 5, 0]);
+}
+
+#[tokio::test]
+async fn a_hold_that_was_only_just_granted_is_left_to_its_command_for_a_while() {
+    let group = Group::new().await;
+    let began = std::time::Instant::now();
+    group.begin_unrecorded(("10:jan.hold1", 30), "jan.to900001").await;
+    group.pay("10,900001,10\n10,900002,20\n", "--key jan").await.says(0, "paid now: 1 row");
+    assert!(began.elapsed() >= Duration::from_secs(2));
+}
