@@ -25,6 +25,9 @@ use crate::{
 /// The most rows in a page.
 pub const RUN_PAGE_ROWS: usize = 64;
 
+/// The shortest [step](Books::likeness_step_ms).
+const STEP_MS_MIN: u64 = 1 << 10;
+
 /// A run's name, which is unique among its owner's runs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct RunId {
@@ -218,11 +221,6 @@ impl Books {
         payment: &Transfer,
         archive: &dyn Archive,
     ) -> Option<Repeat> {
-        let (horizon, half_step) = (self.horizon(), self.likeness_step_ms().map(|it| it / 2));
-        // Half steps still find what was filed just before the step doubled.
-        let dates = half_step.into_iter().flat_map(|step| {
-            (horizon.at_ms().div_ceil(step)..=self.clock_ms() / step).map(move |it| it * step)
-        });
         let other = |date_ms| {
             let [first, second] = run.index_ids_of_like(payment, date_ms);
             match self.run_with(run, &first, archive)? {
@@ -230,7 +228,7 @@ impl Books {
                 _ => Some(Repeat { run: self.run_with(run, &second, archive)?, was_first: false }),
             }
         };
-        dates.rev().chain([0]).filter_map(other).min_by_key(|it| !it.was_first)
+        self.likeness_dates().chain([0]).filter_map(other).min_by_key(|it| !it.was_first)
     }
 
     /// The name of the run whose row the index finds by `id`, among those that have the owner of `run`.
@@ -238,11 +236,27 @@ impl Books {
         Some(read_facts(self.find(run.mark(), id, archive)?, 1, archive).next()?.run.name)
     }
 
+    /// Every date that a row may have been filed under, whatever the retention was then. It was within four
+    /// steps of the horizon, which has only risen since.
+    fn likeness_dates(&self) -> impl Iterator<Item = u64> {
+        let (at_ms, now_ms) = (self.horizon().at_ms(), self.clock_ms());
+        let longest = self.likeness_step_ms().unwrap_or(0);
+        let steps = (STEP_MS_MIN.ilog2()..u64::BITS)
+            .map(|bits| 1 << bits)
+            .take_while(move |&it| it <= longest);
+        steps.flat_map(move |step| {
+            let first = at_ms.div_ceil(step);
+            // The next step has the even multiples.
+            let multiples = (first..first + 4).filter(move |it| step == longest || it % 2 == 1);
+            multiples.map(move |it| it * step).filter(move |&it| it <= now_ms)
+        })
+    }
+
     /// With a retention the index takes only dated IDs, and a reader must be able to guess the date. So rows
     /// are filed under the time rounded down to this step, which is at most half of the retention.
     fn likeness_step_ms(&self) -> Option<u64> {
         let at_ms = Some(self.horizon().at_ms()).filter(|&it| it > 0)?;
-        Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(2).ilog2())
+        Some(1 << (self.clock_ms().saturating_sub(at_ms) / 2).max(STEP_MS_MIN).ilog2())
     }
 
     /// The facts that write a `record` into its empty slot. `claimed` has the names of the runs whose

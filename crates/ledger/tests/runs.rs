@@ -104,6 +104,19 @@ fn with_a_retention_a_run_is_found_or_refused_and_its_rows_last_half_of_it() {
     }
 }
 
+#[test]
+fn a_row_is_still_found_after_the_retention_is_raised() {
+    for began in (0..7).map(|it| NOW + it * 5_001) {
+        let mut shard = Shard::at(VERSION_19);
+        shard.apply(Op::Forget(began - 36_000), began);
+        shard.write(&dated(began), &page(5));
+        for now in (0..20).map(|doublings| began + (1_000 << doublings)) {
+            shard.apply(Op::Pace(now), now);
+            assert!(shard.repeats(&dated(now), 5).is_some(), "after {} ms", now - began);
+        }
+    }
+}
+
 /// These are stored, the hashes in them too.
 #[test]
 fn a_runs_events_keep_their_bytes() {

@@ -49,6 +49,8 @@ impl Runs {
                 return Ok(Some(Reply::RunRecord(record)));
             }
             RunAction::FindRepeats(rows) => {
+                // With a retention, each row is looked for under dozens of dates.
+                *cost += 8 * LOOKUP_COST * rows.len() * usize::from(cx.books.horizon().at_ms() > 0);
                 let other = |row: &RunRow| cx.books.other_run_with(&run, &row.payment, cx.archive);
                 return Ok(Some(Reply::Repeats(rows.iter().map(other).collect())));
             }
