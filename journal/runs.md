@@ -28,17 +28,21 @@ A run is an owner and a name. It is a series of write-once records in the histor
 
 ## The retention
 
-The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries each half step, at most nine. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice.
+The index drops keys by their dates, and takes no undated ones once it has begun to forget. A run's records are indexed under its name's date, so they all expire together with its rows' keys. A row's likeness has no date that a reader could know. It is filed under the time rounded down to a power of two of at most half the retention, and a reader tries the first four multiples of every step above the horizon, about forty dates. At first it tried only the present step's, and missed rows once the retention had been raised. Rounding up would have kept it for the whole retention, but an index entry would then outlive its event, and one ID could be filed twice.
 
 ## Recovery
 
 `recover` writes a run's records again from their events. At first it passed over a page that the files had only a part of, and wrote the revision all the same. It then exited with 0, and the rows of that page were no repeats under another name. The shard now refuses a recovered revision that lacks a page.
 
-## Two more finds
+## More finds
 
 An earlier release named a payer's holds after its least key. If that row moved to another payer, no hold was found, and the row was paid again. Any row that was paid from a hold now shows that the payroll has begun.
 
-A client that asks a second gateway beside a slow one starts a second driver. That took the hold of a first one that was still recording, and made both slower. A hold that has only just been granted is now waited for.
+A client that asks a second gateway beside a slow one starts a second driver. That took the hold of a first one that was still recording, and made both slower. A hold that has only just been granted is now waited for. The first driver is still about a second slower beside it.
+
+The clients end a silent try after 15 s, and the gateway used to drop the run with it, so a run that needed longer before its first row was never paid. The gateway now goes on.
+
+Webhooks at first got `run` events only by name, so a recovery from a default webhook's events lost every run without a warning. They now get them by default.
 
 ## What is left
 

@@ -89,9 +89,7 @@ impl Composer {
             // A new term reverts payments that may never get a `reverted` of their own.
             Committed::Term(_) => self.types.includes(EventType::Reverted),
             // Millions of these may come at once, so a receiver must ask for them.
-            Committed::Lifecycle(_) | Committed::Run(_) => {
-                self.types.named().any(|name| Some(name) == told.r#type())
-            }
+            Committed::Lifecycle(it) => self.types.named().any(|name| name == it.r#type),
             _ => self.types.admits(told),
         })
     }

@@ -12,7 +12,8 @@ use super::{
 };
 use crate::{Client, Error};
 
-const PAGES_AT_ONCE: usize = 16;
+/// So many take 4 MiB of a leader's budget.
+const PAGES_AT_ONCE: usize = 128;
 
 /// A run, as far as it has been read.
 pub struct Recorded<'a> {

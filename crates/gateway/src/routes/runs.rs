@@ -1,4 +1,4 @@
-//! Paying and reading runs. The gateway drives a run only while its request lasts, and keeps nothing.
+//! Paying and reading runs. The gateway keeps nothing of a run once it has driven it.
 
 use std::sync::{Arc, Mutex};
 
@@ -95,7 +95,13 @@ pub async fn pay_run(
     let charge = gateway.budgets.writes.charge(client.token_id(), bytes);
     let room = Room::new(charge.map_err(Problem::without_effect)?, PAID_ROW_BYTES);
     let run = runs::Run::from(request);
-    let report = client.pay_run_with(&run, &room).await;
+    // A caller may give up on a try before a long run has paid its first row, so the run goes on without it.
+    let paying = tokio::spawn(async move { (client.pay_run_with(&run, &room).await, run) });
+    let stopped = |_| Problem {
+        effect: Some(Effect::Unknown),
+        ..Problem::new(Code::Unavailable, "the gateway is stopping")
+    };
+    let (report, run) = paying.await.map_err(stopped)?;
     let report = report.map_err(|error| Problem::from(error).without_effect())?;
     if let Some(problem) = interruption(&report) {
         return Err(Problem { effect: Some(Effect::Unknown), ..problem });

@@ -96,3 +96,15 @@ async fn a_small_request_cannot_make_a_gateway_read_a_huge_run() {
     http.post("/v1/runs", run(&[(2, 1)], json!({}))).await.problem(422, "invalid_input");
     http.get("/v1/runs/jan?owner=1").await.problem(422, "invalid_input");
 }
+
+#[tokio::test]
+async fn a_run_goes_on_once_its_caller_has_hung_up() {
+    let (dev, http) = firm().await;
+    // The payee's balance is read before any row is sent, and is on this shard.
+    let node = tollgate_wire::Node { shard: 0, seat: 0 };
+    dev.pause(node).await;
+    let request = http.request("POST /v1/runs").body(run(&[(2, 10)], json!({})).to_string());
+    request.timeout(std::time::Duration::from_secs(1)).send().await.unwrap_err();
+    dev.resume(node).await;
+    until(async || http.get("/v1/wallets/2").await.ok(), |it| it["final"] == 10).await;
+}
