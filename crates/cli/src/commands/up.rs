@@ -4,7 +4,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use tollgate_local::{Folder, Launch, Layout, Supervisor};
-use tollgate_storage::{check_finalized, check_format};
 use tollgate_wire::tcp;
 
 use super::place::Place;
@@ -37,21 +36,21 @@ pub async fn run(args: Args) -> Result<Exit> {
         args.logging.start();
     }
     let stop = signals::stop()?;
-    check_folders(&args.place.dir, check_format)?;
+    check_formats(&args.place.dir)?;
     let (launch, cluster) = args.place.read()?;
-    let leaves_version_17 = args.old_folder.leave_version_17;
-    if !leaves_version_17 {
-        check_folders(&args.place.dir, |dir| check_finalized(dir, &cluster))?;
-    }
     let launch = Launch {
         gateway_arguments: args.company.arguments(&cluster)?,
         memory_bytes: args.memory.memory,
-        leaves_version_17,
+        leaves_version_17: args.old_folder.leave_version_17,
         json_logs: args.logging.json_logs,
         log_to_stdout: args.log_to_stdout,
         ..launch
     };
     let mut supervisor = Supervisor::open(launch, cluster).await?;
+    for dir in supervisor.due_folders().iter().filter(|_| !args.old_folder.leave_version_17) {
+        tollgate_storage::check_finalized(dir, supervisor.cluster())
+            .with_context(|| format!("cannot run {}", dir.display()))?;
+    }
     supervisor.check_ports()?;
     if !tcp::has_short_timers() {
         tracing::warn!(
@@ -88,12 +87,9 @@ pub async fn run(args: Args) -> Result<Exit> {
 }
 
 /// Its servers would refuse such folders too, but only after it had rewritten the cluster file.
-fn check_folders(
-    dir: &Path,
-    check: impl Fn(&Path) -> Result<(), tollgate_storage::Error>,
-) -> Result<()> {
+fn check_formats(dir: &Path) -> Result<()> {
     let servers = Folder::new(dir).server_folders().unwrap_or_default();
-    servers
-        .iter()
-        .try_for_each(|it| check(it).with_context(|| format!("cannot run {}", it.display())))
+    servers.iter().try_for_each(|it| {
+        tollgate_storage::check_format(it).with_context(|| format!("cannot run {}", it.display()))
+    })
 }
