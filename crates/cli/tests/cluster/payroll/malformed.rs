@@ -90,3 +90,13 @@ async fn a_sparse_column_or_a_date_is_no_shift_and_a_control_total_overrules_a_s
     let trailer = "name,to,amount\nAnn,11,10\nBo,12,20\nTotal,2,30\n";
     dev.run(&file.pay(trailer, "--from 90 --key jan --total 30")).await.says(1, "add up to 60");
 }
+
+/// A known issue (bug 471).
+#[tokio::test]
+#[should_panic(expected = "it was paid as 1")]
+async fn an_amount_with_a_comma_is_refused_among_numeric_references() {
+    let (dev, file) = (firm().await, File::new());
+    let text = "to,amount,reference\n11,950,47110\n12,900,47111\n13,1,200\n";
+    let ran = dev.run(&file.pay(text, "--from 90 --key jan")).await;
+    assert_ne!(ran.code, Some(0), "it was paid as 1");
+}

@@ -365,3 +365,14 @@ async fn a_hold_that_was_only_just_granted_is_left_to_its_command_for_a_while() 
     group.pay("10,900001,10\n10,900002,20\n", "--key jan").await.says(0, "paid now: 1 row");
     assert!(began.elapsed() >= Duration::from_secs(2));
 }
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "it stays held")]
+async fn an_earlier_releases_larger_hold_is_released_by_a_file_with_keys() {
+    let group = Group::new().await;
+    group.begin_unrecorded(("10:ann.hold1", 30), "ann").await;
+    let lowered = "key,from,to,amount\nann,10,900001,10\nbo,10,900002,5\n";
+    group.pay_file(lowered, "--key jan").await.says(0, "paid now: 1 row");
+    assert_eq!(group.held(10).await, 0, "it stays held");
+}
