@@ -10,6 +10,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+# The numbered events that tell of no transfer, hold or freeze.
+OTHER_EVENTS = ("term", "opened", "closed")
 TERMINAL = {"completed", "refunded", "reverted", "rejected"}
 
 
@@ -112,7 +114,7 @@ class History:
 
     def events(self):
         """Those of transfers and holds, with each shard's in order."""
-        return (event for log in self.logs.values() for event in log if event.body["type"] != "term")
+        return (event for log in self.logs.values() for event in log if event.body["type"] not in OTHER_EVENTS)
 
     def unix_ms(self, at):
         return 1000 * (self.header["unix_s"] + at)
@@ -151,6 +153,7 @@ class History:
             self.logs[body["shard"]].append(event)
             if body["type"] == "term":
                 self.terms[body["shard"]].append(body)
+            if body["type"] in OTHER_EVENTS:
                 continue
             for wallet in {number(body["debit"]), number(body["credit"])} - {None}:
                 self.moves[wallet].append(event)

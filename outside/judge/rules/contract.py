@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from ..history import number
+from ..history import OTHER_EVENTS, number
 from .rule import rule
 
 LARGEST_SAFE = 2**53 - 1
@@ -14,7 +14,7 @@ def by_wallet(history):
     """Each wallet's events, as [number, ID]. A payee hears of a credit or a revert; the rest are the payer's."""
     places = defaultdict(list)
     for shard, log in history.logs.items():
-        for body in (event.body for event in log if event.body["type"] != "term"):
+        for body in (event.body for event in log if event.body["type"] not in OTHER_EVENTS):
             payee = body["to"] if body["type"] == "reverted" else body["credit"]
             for wallet in {number(payee), number(body["from"] or body["to"])} - {None}:
                 if history.shard(wallet) == shard:
