@@ -3,7 +3,7 @@
 //! An ID is either in the books, in the in-flight table, or new. Only a new one is ever submitted, so a resend
 //! can do no more than join those who are waiting. And because a deposed leader does not know that
 //! it is, anyone but a transfer's first sender hears a status that could still change only after a
-//! read index.
+//! read index, or under the lease if it has resent an instant payment.
 
 mod entry;
 

@@ -6,7 +6,8 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Term, Transfer, TransferId, WalletId,
+    Amount, Op, Reason, Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, VERSION_19,
+    WalletId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings, Trial};
@@ -373,7 +374,15 @@ impl Transfers {
             let permit = commons.budgets.admit_follow_up(inquiry.watcher.caller, bytes, is_stuck);
             // Refusing a resend as overloaded would suggest that the transfer did not happen.
             let permit = permit.map_err(|_| Refusal::Undecided)?;
-            self.meet(cx, commons, Need::ReadIndex(permit, inquiry));
+            // An instant answer rests on the lease, as a first sender's does. The other tiers have time
+            // for a read index, which rests on no clock.
+            let need =
+                if inquiry.watcher.wait == Tier::Instant && commons.speculation.has_lease(cx.now) {
+                    Need::Inquire(inquiry.with_permit(permit))
+                } else {
+                    Need::ReadIndex(permit, inquiry)
+                };
+            self.meet(cx, commons, need);
         }
         Ok(())
     }
@@ -610,21 +619,26 @@ impl Transfers {
         let hope = self.hope(cx, &query.id, Some(query.payee));
         let coming = self.await_funding(cx.now, commons, &query, hope);
         self.send_queries(cx, commons);
-        let refusal = (hope == Some(Hope::Refused)).then(|| DelayNotice {
-            id: query.id.clone(),
-            payee: query.payee,
-            news: DelayNews::Refused,
-        });
+        let news = if hope == Some(Hope::Refused) {
+            Some(DelayNews::Refused)
+        } else {
+            (coming.is_none() && cx.books.version() >= VERSION_19 && has_ended(cx, &query.id))
+                .then_some(DelayNews::Ended)
+        };
+        let notice =
+            news.map(|news| DelayNotice { id: query.id.clone(), payee: query.payee, news });
         let mut peer = commons.peers.get_mut(peer);
         peer.reply(cx.now, query, coming, confirmed);
-        if let Some(notice) = refusal {
+        if let Some(notice) = notice {
             peer.link.send(cx.now, Priority::Awaited, FundingItem::Delayed(notice));
         }
     }
 
-    pub fn take_notice(&mut self, DelayNotice { id, payee, news }: &DelayNotice) {
-        if let DelayNews::Refused = news {
-            self.admission.note_funding_refused(id, *payee);
+    pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: &DelayNotice) {
+        match news {
+            DelayNews::Refused => self.admission.note_funding_refused(id, *payee),
+            DelayNews::Ended => self.admission.note_funding_ended(now, id, *payee),
+            DelayNews::Waiting(_) | DelayNews::Rejected => {}
         }
     }
 
@@ -642,6 +656,11 @@ impl Transfers {
                 self.admission.take_reply(cx.now, &query, coming.map(|_| Amount::ZERO));
                 if hope == Some(Hope::Refused) {
                     self.admission.note_funding_refused(&query.id, query.payee);
+                } else if coming.is_none()
+                    // For the same reason, it is enough that its decision has been made here.
+                    && (!self.is_undecided(cx, &query.id) || has_ended(cx, &query.id))
+                {
+                    self.admission.note_funding_ended(cx.now, &query.id, query.payee);
                 }
             }
         }
@@ -664,4 +683,9 @@ impl Transfers {
         rests_on.into_iter().for_each(|id| self.admission.hurry(now, id, query.id.wallet));
         Some(unannounced)
     }
+}
+
+/// Whether this ID is used up for good. That is committed, so a deposed leader may say it too.
+fn has_ended(cx: &Context, id: &TransferId) -> bool {
+    cx.books.knows(id, cx.archive) || cx.books.bars(id, cx.archive)
 }

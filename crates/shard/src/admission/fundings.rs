@@ -56,6 +56,8 @@ struct Funding {
     is_live: bool,
     /// Whether that was only because it has been told to try again.
     is_refused: bool,
+    /// Whether its ID is used up, so that no query can have overtaken it.
+    has_ended: bool,
     /// Its amount, while it is live and neither its offer nor its receipt has come.
     coming: Amount,
 }
@@ -90,6 +92,12 @@ impl Fundings {
         if let Some(funding) = self.named.get_mut(id) {
             funding.is_refused = true;
         }
+    }
+
+    /// Whatever it brings has arrived, and nothing else can take its ID. Says whether anyone named it.
+    pub fn note_ended(&mut self, id: &TransferId) -> bool {
+        self.set_coming(id, Amount::ZERO);
+        self.named.get_mut(id).map(|funding| funding.has_ended = true).is_some()
     }
 
     /// Takes the transfers behind the wallet's pending value, and gives those that are new.
@@ -127,7 +135,7 @@ impl Fundings {
         }
         let funding = &self.named[id];
         // An earlier query may have overtaken a funding that was sent together with the waiter.
-        if funding.ruled_out >= Some(since + GRACE) && !funding.is_live {
+        if funding.has_ended || funding.ruled_out >= Some(since + GRACE) && !funding.is_live {
             Prospect::Nothing
         } else if let Some(shard) = absent {
             Prospect::Unreachable(shard)

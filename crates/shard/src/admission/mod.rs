@@ -252,6 +252,13 @@ impl Admission {
         }
     }
 
+    /// A transfer that `payee`'s waiters name has brought all that it ever will.
+    pub fn note_funding_ended(&mut self, now: Instant, id: &TransferId, payee: WalletId) {
+        if self.lines.get_mut(&payee).is_some_and(|line| line.fundings.note_ended(id)) {
+            self.wake(now, payee);
+        }
+    }
+
     pub fn trim(&mut self) {
         self.undecided.trim();
     }

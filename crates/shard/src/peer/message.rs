@@ -105,11 +105,11 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
-    /// Follows a reply if the transfer may arrive only because it has been told to try again.
+    /// Follows a reply if the transfer may arrive only because it has been told to try again, or has ended.
     Delayed(DelayNotice),
 }
 
-/// News of a payment to the receiver's shard that has not been accepted.
+/// News of a transfer that the receiver has asked about, and that is not on its way.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DelayNotice {
     pub id: TransferId,
@@ -125,6 +125,8 @@ pub(crate) enum DelayNews {
     Refused,
     /// Only `f6c168bc` sends this, and it is ignored.
     Rejected,
+    /// Its ID is decided for good, and whatever it brings has been sent. This needs version 19.
+    Ended,
 }
 
 /// The history on which the sender's money rests. See [`witness`](super::witness).

@@ -7,6 +7,7 @@
 //!
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has
 //! accepted. So the asker asks again for confirmation, which is given only after a read index.
+//! An ID that is decided for good needs neither, and a notice behind the reply says so.
 
 use std::collections::VecDeque;
 
