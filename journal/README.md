@@ -635,3 +635,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [490](bugs/bug-490-first-run-saw-no-repeats.md) | The first run to have had a row never saw a later one |
 | [491](bugs/bug-491-old-folder-of-one-replica.md) | `up` opened an unfinalized folder of one replica without the flag |
 | [492](bugs/bug-492-activation-only-in-the-log.md) | `lost_after_ms` did nothing after a power cut just after finalizing |
+| [487](bugs/bug-487-decline-after-ended-transfer.md) | A decline waited for a transfer that had ended |
+| [488](bugs/bug-488-resend-in-flight.md) | An instant resend took two round trips |
+| [489](bugs/bug-489-offers-paced-by-leaders.md) | With one leader on a loop, onward spends waited |

@@ -13,16 +13,27 @@ const BUSY_FOR: Duration = Duration::from_millis(20);
 /// The leaders of a busy host do as much unawaited work together as so many would alone.
 const LEADERS_PER_THRIFT: u32 = 4;
 const THRIFT_MAX: u32 = 4;
+/// A leader that pays at most so many servers has a budget of offers for each other shard. Gathering
+/// them gained on forty servers, and only delayed onward spends on ten: see `journal/gathered-offers.md`.
+const FEW_SERVERS: usize = 16;
 
 pub(crate) struct Slack {
     busy_until: Instant,
     behind_since: Option<Instant>,
     saturated_until: Instant,
+    /// How many of a leader's links have a budget of offers to themselves.
+    budgeted_links: u32,
 }
 
 impl Slack {
     pub fn new(now: Instant) -> Self {
-        Self { busy_until: now, behind_since: None, saturated_until: now }
+        Self { busy_until: now, behind_since: None, saturated_until: now, budgeted_links: 0 }
+    }
+
+    /// `servers` is none if each replica is a process, where every frame is a packet.
+    pub fn set_layout(&mut self, shards: usize, servers: Option<usize>) {
+        let are_few = servers.is_some_and(|servers| servers.min(shards) <= FEW_SERVERS);
+        self.budgeted_links = if are_few { shards.saturating_sub(1) as u32 } else { 0 };
     }
 
     /// A poll has ended. The host `is_behind` if that has left a replica ready.
@@ -39,9 +50,11 @@ impl Slack {
     /// How each of the host's leaders should pace itself.
     pub fn sharing(&self, now: Instant, leaders: u32) -> Sharing {
         let thrift = (leaders / LEADERS_PER_THRIFT).clamp(1, THRIFT_MAX);
+        // A frame that needs no packet still takes time.
+        let keeps_up = !self.is_saturated(now);
         Sharing {
-            // A frame that needs no packet still takes time.
-            frames_per_packet: if self.is_saturated(now) { 1 } else { leaders.max(1) },
+            shares_packets: keeps_up && leaders > 1,
+            offer_budgets: if keeps_up { leaders.max(self.budgeted_links).max(1) } else { 1 },
             thrift: if now < self.busy_until { thrift } else { 1 },
         }
     }
@@ -63,6 +76,21 @@ mod tests {
         assert_eq!(thrifts(&slack, now), [1; 3]);
         slack.note_poll(now, true);
         assert_eq!([now, now + BUSY_FOR].map(|at| thrifts(&slack, at)), [[1, 2, 4], [1; 3]]);
+    }
+
+    #[test]
+    fn each_link_has_a_budget_of_offers_among_few_servers_that_keep_up() {
+        let now = Instant::now();
+        let mut slack = Slack::new(now);
+        let layouts = [(15, Some(5)), (15, Some(40)), (64, Some(40)), (64, None), (64, Some(10))];
+        let budgets = layouts.map(|(shards, servers)| {
+            slack.set_layout(shards, servers);
+            slack.sharing(now, 1).offer_budgets
+        });
+        assert_eq!(budgets, [14, 14, 1, 1, 63]);
+        slack.note_poll(now, true);
+        slack.note_poll(now + BEHIND_MAX, true);
+        assert_eq!(slack.sharing(now + BEHIND_MAX, 1).offer_budgets, 1);
     }
 
     #[test]

@@ -86,7 +86,7 @@ impl Proposer {
 
     pub fn set_sharing(&mut self, sharing: Sharing) {
         self.thrift = sharing.thrift.min(self.thrift_max);
-        self.shares_packets = sharing.frames_per_packet > 1;
+        self.shares_packets = sharing.shares_packets;
     }
 
     /// Queues ops that nobody is waiting for.

@@ -1,10 +1,16 @@
-//! What a leader's pace owes to the other leaders of its host.
+//! What a leader's pace owes to its host, and to the other leaders there.
 
-/// The settings give the pace of a leader that is alone, for which both of these are 1.
 #[derive(Clone, Copy)]
 pub struct Sharing {
-    /// So many frames with offers are charged as one, since the leaders share connections.
-    pub frames_per_packet: u32,
+    /// Whether its frames share connections with other leaders', on a host that keeps up.
+    pub shares_packets: bool,
+    /// So many frames with offers are charged as one.
+    pub offer_budgets: u32,
     /// The rounds and frames that no client waits for are this many times rarer.
     pub thrift: u32,
+}
+
+impl Sharing {
+    /// The pace that the settings give.
+    pub const ALONE: Self = Self { shares_packets: false, offer_budgets: 1, thrift: 1 };
 }

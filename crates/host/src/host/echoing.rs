@@ -38,6 +38,8 @@ impl<A: Archive> Host<A> {
         self.rounds.expire(now, |node, input| self.members.deliver(node, Input::Echo(input)));
         let is_alone = self.id == LoopId::ONLY && self.members.len() < 2;
         self.rounds.set_layout(&self.cluster, (!is_alone).then_some(self.id), self.leaders.len());
+        let servers = (!is_alone).then_some(self.cluster.machines.len());
+        self.slack.set_layout(self.cluster.shards.len(), servers);
     }
 
     /// Begins a round, if the turns have asked for one and it is due.

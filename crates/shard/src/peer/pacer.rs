@@ -77,7 +77,7 @@ impl Pacer {
             queues: Default::default(),
             visible: Bucket::new(now, settings.offer_frames_per_s),
             bookkeeping: Bucket::new(now, settings.lazy_frames_per_s),
-            sharing: Sharing { frames_per_packet: 1, thrift: 1 },
+            sharing: Sharing::ALONE,
             batch_at: now,
             batch_gap: ride_along,
             is_in_batch: false,
@@ -132,8 +132,8 @@ impl Pacer {
             Priority::Awaited => {}
             Priority::Spreading => self.is_in_batch = true,
             Priority::Visible | Priority::Bookkeeping => {
-                let Sharing { frames_per_packet, thrift } = self.sharing;
-                self.visible.spend(now, self.visible.frame_cost / frames_per_packet);
+                let Sharing { offer_budgets, thrift, .. } = self.sharing;
+                self.visible.spend(now, self.visible.frame_cost / offer_budgets);
                 self.bookkeeping.spend(now, self.bookkeeping.frame_cost * thrift);
             }
         }
