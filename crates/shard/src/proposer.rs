@@ -285,7 +285,7 @@ mod tests {
         for (age_ms, pause_ms) in [(250, 40), (100, 20), (20, 10)] {
             settings.caps.age_ms = age_ms;
             let mut proposer = Proposer::new(now, &settings);
-            proposer.set_sharing(Sharing { frames_per_packet: 1, thrift: 4 });
+            proposer.set_sharing(Sharing { thrift: 4, ..Sharing::ALONE });
             proposer.extend([Op::Forget(1)]);
             assert_eq!(proposer.next_wake(), Some(now + Duration::from_millis(pause_ms)));
             proposer.mark_urgent();
@@ -296,16 +296,16 @@ mod tests {
     #[test]
     fn rounds_that_share_packets_are_closer_together_and_closest_for_a_payer() {
         let now = tollgate_wire::clock::now();
-        let gap_us = |frames_per_packet, mark: fn(&mut Proposer)| {
+        let gap_us = |shares_packets, mark: fn(&mut Proposer)| {
             let mut proposer = Proposer::new(now, &Settings::default());
-            proposer.set_sharing(Sharing { frames_per_packet, thrift: 1 });
+            proposer.set_sharing(Sharing { shares_packets, ..Sharing::ALONE });
             proposer.in_flight.push_back((1, now));
             proposer.extend([Op::Forget(1)]);
             mark(&mut proposer);
             (proposer.next_wake().unwrap() - now).as_micros()
         };
-        assert_eq!([1, 4].map(|it| gap_us(it, Proposer::mark_payer_waiting)), [1_600, 533]);
-        assert_eq!([1, 4].map(|it| gap_us(it, Proposer::mark_urgent)), [1_600, 1_066]);
+        assert_eq!([false, true].map(|it| gap_us(it, Proposer::mark_payer_waiting)), [1_600, 533]);
+        assert_eq!([false, true].map(|it| gap_us(it, Proposer::mark_urgent)), [1_600, 1_066]);
     }
 
     #[test]
