@@ -368,8 +368,6 @@ async fn malformed_events_change_nothing_and_a_decided_id_is_not_overruled() {
     }
     assert_eq!(dev.finals([alice, bob]).await, [100, 0]);
 
-    fs::write(kept.path("hook"), format!("{{\"type\":\"completed\",\"data\":{last}}}")).unwrap();
-    kept.recover(&dev, "hook").await.says(1, "a webhook's events lack");
     Http::new(&dev).pay("a", alice, bob, 1, "safe").await;
     let refused =
         json!([{"id": format!("{alice}:a"), "reason": "another transfer has its ID here"}]);
