@@ -28,7 +28,6 @@
 
 - A split's leg that was on its way back had no event, so it blocked its channel, and with that recorded payments. A later credit in the channel proves that it had arrived, so gapless events without its credit prove its return. The reason is the one thing that is inferred, from how its payee stands.
 - It only warned of a gap, and went on to void holds and close wallets. A second run with the missing events was then refused for good. Such outcomes now wait.
-- It took a webhook's events as whole, although they lack runs by default, so a payroll could be paid again. They now need `--past-gaps`.
 - It applied the last freeze in the files that it was given, so an older file undid a freeze, and `freeze_version` went back.
 
 **One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
@@ -36,3 +35,5 @@
 **What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. In an earlier release's events, a hold that took over another shows as a void and a plain hold, so a resend of it gets a conflict. Events name no cluster, so another's are noticed only if they begin before the backup. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.
 
 **Tests.** `crates/cli/tests/cluster/http/outcomes.rs` and `backup_escrow.rs`, and `tests/test_recover.py` with the events of `f6c168bc`.
+
+Webhooks at first got openings and closings only by name, since millions can come at once. That left gaps in the numbers, broke the promise of every committed event, and made `recover` distrust a webhook's files. The probes from outside caught it. A webhook now gets what a stream gets.

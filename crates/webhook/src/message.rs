@@ -88,8 +88,6 @@ impl Composer {
         Committed::of(place, fact, self.wallet).filter(|told| match told {
             // A new term reverts payments that may never get a `reverted` of their own.
             Committed::Term(_) => self.types.includes(EventType::Reverted),
-            // Millions of these may come at once, so a receiver must ask for them.
-            Committed::Lifecycle(it) => self.types.named().any(|name| name == it.r#type),
             _ => self.types.admits(told),
         })
     }

@@ -19,19 +19,12 @@ pub struct Events {
     pub wallets: Vec<Fact>,
     /// Whether the files would number every event.
     pub are_numbered: bool,
-    /// Whether a webhook gave some. It leaves out whole types unless asked, and no gap need show that.
-    pub are_from_webhook: bool,
 }
 
 impl Events {
     pub fn read(paths: &[PathBuf], map: ShardMap) -> Result<Self> {
-        let mut events = Self {
-            map,
-            all: BTreeMap::new(),
-            wallets: Vec::new(),
-            are_numbered: true,
-            are_from_webhook: false,
-        };
+        let mut events =
+            Self { map, all: BTreeMap::new(), wallets: Vec::new(), are_numbered: true };
         let mut files = Vec::from_iter(paths.iter().flat_map(|it| files(it)));
         // The first word on an event counts, and `history.csv` says the least.
         files.sort_by_key(|it| is_csv(it));

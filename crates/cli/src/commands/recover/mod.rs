@@ -12,7 +12,7 @@ mod stream;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use serde_json::json;
 use tollgate_client::Client;
 use tollgate_ledger::{Books, VERSION_19};
@@ -37,7 +37,7 @@ pub struct Args {
     /// The lost cluster's events: an export's folder, or a saved stream, as from `tollgate watch --json`
     #[arg(required = true)]
     events: Vec<PathBuf>,
-    /// Go on although the files lack events, because those are lost, or already recovered
+    /// End holds and close wallets although the files lack earlier events: those are lost, or already recovered
     #[arg(long)]
     past_gaps: bool,
     #[command(flatten)]
@@ -49,12 +49,6 @@ pub struct Args {
 pub async fn run(Args { events, past_gaps, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     let events = Events::read(&events, client.shard_map())?;
-    ensure!(
-        past_gaps || !events.are_from_webhook,
-        "nothing was recovered, because a webhook's events lack payrolls' runs, openings and closings \
-         unless its --types named them, and a lost run can be paid again. Give an export or a saved \
-         stream, or pass --past-gaps to go on with these"
-    );
     if is_restored_from_older_release(&client).await? {
         Plan::new(&events, &vec![0; client.shard_count().into()])?;
         note(

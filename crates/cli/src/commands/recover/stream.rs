@@ -44,7 +44,6 @@ fn add(json: &Value, events: &mut Events) -> Result<()> {
     }
     // A webhook wraps its events, and so does a page of a history.
     if let Some(data) = json.get("data").or_else(|| json.get("events")) {
-        events.are_from_webhook |= json.get("data").is_some();
         return add(data, events);
     }
     // A stream may end with a problem.
