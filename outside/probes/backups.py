@@ -57,6 +57,7 @@ def a_backup_restores_to_another_shape(it):
             (new.folder / machine["name"]).mkdir()
         new.restore(backup)
         it.heal()
+        new.end_recovery()
         until(lambda: all(it.insist("GET", f"/v1/wallets/{id}")["final"] == wanted[id] for id in wanted), "it paid", 10)
         expect(it.pay(redeemer, balances[0]["wallet"], 8, "instant"), downgraded="amount")
         expect(it.ask("POST", "/v1/checkpoints"), balanced=True, issued=issued)

@@ -26,16 +26,18 @@ def no_route_ignores_a_parameter_or_a_field(it):
         "/v1/issues": {"key": new_key(), "to": payee, "amount": 1},
         "/v1/redemptions": {"key": new_key(), "from": payer, "amount": 1},
         "/v1/holds": {"key": new_key(), "from": payer, "amount": 1},
+        "/v1/runs": {"name": new_key(), "rows": [{"from": payer, "to": payee, "amount": 1}]},
         "/v1/wallets/{id}": {"frozen": True},
     }
     for route, operations in it.ask("GET", "/openapi.json")["paths"].items():
-        path = route.replace("{id}", str(payee) if "wallets" in route else paid["id"])
+        path = route.replace("{id}", str(payee) if "wallets" in route else paid["id"]).replace("{name}", "may")
         for method, operation in operations.items():
             method, body = method.upper(), bodies[route] if "requestBody" in operation else None
             required = "ids=1&" if (method, route) == ("GET", "/v1/wallets") else ""
             for query in UNKNOWN_QUERIES:
                 expect_refused(it, method, f"{path}?{required}{query}", body)
-            expect_refused(it, method, f"{path}?{required}", (body or {}) | {"dry_run": True})
+            unknown = "dryrun" if route == "/v1/runs" else "dry_run"
+            expect_refused(it, method, f"{path}?{required}", (body or {}) | {unknown: True})
     (row,) = it.ask("POST", "/v1/transfers/batch", {"transfers": [payment | {"dry_run": True}]})["results"]
     expect(row, code="invalid_input", effect="none")
     wallets = it.ask("GET", f"/v1/wallets?ids={payer},{unopened},{payee}")["wallets"]
