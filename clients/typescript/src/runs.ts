@@ -56,12 +56,14 @@ const runRequest = z.strictObject({
   amend: z.int().nonnegative().optional(),
   again: z.boolean().optional(),
 });
+/** @internal */
 export const runOptions = callOptions.extend({ owner: whole.optional() });
 
 function isNamed(run: Run, name: string, owner: string | undefined): boolean {
   return run.name === name && run.owner?.toString() === owner;
 }
 
+/** @internal */
 export function paying(request: RunRequest): Call<Run> {
   const body = encode(runRequest, request, "run");
   const paid = (rows: { to: unknown; amount: unknown }[]): string =>
@@ -75,6 +77,7 @@ export function paying(request: RunRequest): Call<Run> {
   };
 }
 
+/** @internal */
 export function reading(name: string, owner: string | undefined): Call<Run> {
   return {
     method: "GET",
