@@ -42,4 +42,6 @@ The dates stay wrong, but a period need not go by them. From version 19 a leader
 
 **Cost.** A new leader cannot measure a stretch that it inherits, and neither can one whose time jumped within it. Those times never become complete, up to the commit that ends the doubt. That includes any outage before that commit. A statement can list an event whose date lies before its period.
 
+**The subtraction was removed again.** A tester broke it twice. An export from a backup compared events with the uncorrected end, and included a payment sent 3 s later. And the books clamp a date that is slightly behind their clock, so taking off the whole error left out a payment made 1.7 s earlier. `Op::EndDoubt` now says only whether the dates were right, and a misdated stretch is never complete.
+
 **Tests.** Those of `ledger/src/doubt.rs` and `shard/src/dating.rs`, and `nor_does_it_put_a_payment_into_a_complete_period_that_had_ended_before`.

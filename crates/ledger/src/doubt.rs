@@ -1,25 +1,22 @@
 //! The stretches of a shard's history in which its leader did not know the time.
 //!
 //! While the clocks that it hears disagree, a leader dates events by the earliest, so they may be dated early.
-//! No time in such a stretch is complete until the doubt has ended, and its leader has said by how much. If
-//! no leader can say, those times never are.
+//! No time in such a stretch is complete, unless its leader says at the end that the dates were right.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Books, books::Front};
 
-/// Beyond so many, the two oldest stretches count as one whose error is not known.
+/// Beyond so many, the two oldest stretches count as one.
 const DOUBTS_MAX: usize = 1_024;
 
 /// One such stretch. It is stored as it stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Doubt {
-    /// Its events come after the first of these, and end with the second.
-    pub events: (u64, u64),
-    /// Their true times lie above the first of these, and not above the second, which is `u64::MAX` while it lasts.
+    /// The last event before it.
+    pub after: u64,
+    /// Its events' true times lie above the first of these, and not above the second, which is `u64::MAX` while it lasts.
     pub times_ms: (u64, u64),
-    /// How early they are all dated, if that is known.
-    pub error_ms: Option<u64>,
 }
 
 impl Doubt {
@@ -35,21 +32,19 @@ impl Front {
         }
         if self.doubts.len() == DOUBTS_MAX {
             let (oldest, next) = (self.doubts.remove(0), &mut self.doubts[0]);
-            (next.events.0, next.times_ms.0) = (oldest.events.0, oldest.times_ms.0);
-            next.error_ms = None;
+            (next.after, next.times_ms.0) = (oldest.after, oldest.times_ms.0);
         }
         // The times that have fallen already stay where they are.
         let peak_ms = self.setbacks.last().map_or(0, |&(_, peak_ms)| peak_ms).max(self.clock_ms);
-        let (events, times_ms) = ((self.last_event, u64::MAX), (peak_ms, u64::MAX));
-        self.doubts.push(Doubt { events, times_ms, error_ms: None });
+        self.doubts.push(Doubt { after: self.last_event, times_ms: (peak_ms, u64::MAX) });
     }
 
-    pub(crate) fn end_doubt(&mut self, error_ms: Option<u64>) {
+    pub(crate) fn end_doubt(&mut self, were_dates_right: bool) {
         let Some(mut doubt) = self.doubts.pop_if(|it| it.is_open()) else { return };
-        (doubt.events.1, doubt.times_ms.1) = (self.last_event, self.clock_ms);
-        let has_misdated = error_ms != Some(0) && doubt.events.0 < doubt.events.1;
+        doubt.times_ms.1 = self.clock_ms;
+        let has_misdated = !were_dates_right && doubt.after < self.last_event;
         if has_misdated && doubt.times_ms.0 < doubt.times_ms.1 {
-            self.doubts.push(Doubt { error_ms, ..doubt });
+            self.doubts.push(doubt);
         }
     }
 }
@@ -93,18 +88,17 @@ mod tests {
 
     /// Bug 345.
     #[test]
-    fn a_time_in_doubt_is_complete_only_once_the_error_is_known() {
+    fn a_time_in_doubt_is_complete_only_if_its_dates_were_right() {
         let times_s = [19, 21, 25, 29, 31, 32, 33];
         assert_eq!(times_s.map(|at_s| through(&doubting(), at_s))[..3], [Some(1), None, None]);
-        for (error_ms, expected) in [
-            (Some(0), [1, 2, 3, 3, 3, 3, 3].map(Some)),
-            (Some(8_000), [1, 1, 1, 2, 3, 3, 3].map(Some)),
-            (None, [Some(1), None, None, None, None, None, Some(3)]),
+        for (were_right, expected) in [
+            (true, [1, 2, 3, 3, 3, 3, 3].map(Some)),
+            (false, [Some(1), None, None, None, None, None, Some(3)]),
         ] {
             let mut shard = doubting();
-            shard.0.apply(&Op::EndDoubt(error_ms), 32_000, &mut shard.1).unwrap();
+            shard.0.apply(&Op::EndDoubt(were_right), 32_000, &mut shard.1).unwrap();
             shard.0.apply(&Op::Begin(4, [0; 32], 0), 40_000, &mut shard.1).unwrap();
-            assert_eq!(times_s.map(|at_s| through(&shard, at_s)), expected, "{error_ms:?}");
+            assert_eq!(times_s.map(|at_s| through(&shard, at_s)), expected, "{were_right}");
         }
     }
 }

@@ -4,11 +4,11 @@
 //! books' clock first reached it, and a period has the events between the falls of its two ends. Once a time
 //! has fallen, no later event moves it. So periods that share an end neither miss nor repeat an event.
 //!
-//! A time in a stretch of [doubt](Doubt) falls where it would have, had the events there been dated right.
+//! A time in a stretch of [doubt](crate::Doubt) falls too, but is not complete.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Books, Doubt, Op, Stage, VERSION_18, books::Front};
+use crate::{Books, Op, Stage, VERSION_18, books::Front};
 
 /// The books' clock stands still for a leader whose own is this little behind it. If the gap is
 /// larger, one of the two was wrong, and to wait would misdate every event until the gap had closed.
@@ -83,17 +83,11 @@ impl Fall {
         let Front { setbacks, last_event, clock_ms, horizon, .. } = &books.front;
         let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
         let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
-        let (at_ms, low, high) = match books.doubt_about(at_ms) {
-            Some(&Doubt { events: (after, through), error_ms: Some(error_ms), .. }) => {
-                (at_ms.saturating_sub(error_ms), after, through)
-            }
-            Some(_) | None => (at_ms, 0, high),
-        };
         let forgotten = horizon.forgotten();
         let is_old = forgotten > 0 && at_ms < books.forgotten_until_ms();
         Some(Self {
             at_ms,
-            low: forgotten.max(low).min(high),
+            low: forgotten.min(high),
             high,
             sure_from: forgotten + u64::from(is_old),
         })
@@ -129,7 +123,7 @@ impl Books {
         let (fall, now) = (|at_ms| Fall::search(self, at_ms), Fall::known(self.last_event()));
         let start = period.from_ms.map_or(Some(Fall::known(self.horizon().forgotten())), fall);
         let end = period.to_ms.and_then(fall);
-        let is_sure = |at_ms| self.doubt_about(at_ms).is_none_or(|it| it.error_ms.is_some());
+        let is_sure = |at_ms| self.doubt_about(at_ms).is_none();
         let is_complete =
             end.is_some() && period.from_ms.into_iter().chain(period.to_ms).all(is_sure);
         SpanSearch { ends: [start, end].map(|it| it.unwrap_or(now)), is_complete }

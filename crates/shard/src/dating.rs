@@ -1,7 +1,7 @@
-//! Tells the books when this leader's dates are in [doubt](tollgate_ledger::Doubt), and afterwards how wrong they were.
+//! Tells the books when this leader's dates are in [doubt](tollgate_ledger::Doubt), and afterwards whether they were right.
 //!
-//! It measures that error against its monotonic clock, so it knows it only of a doubt that it has seen from
-//! the start, and in which its dates have kept pace with that clock.
+//! They were if it has seen the doubt from the start, and its dates have kept pace with its monotonic clock
+//! until the clocks agreed again.
 
 use std::time::Instant;
 
@@ -19,11 +19,10 @@ pub(crate) struct Dating {
 #[derive(Clone, Copy)]
 enum State {
     Sure,
-    /// Since this moment, which had that date. The error is at most `doubt_ms`.
+    /// Since this moment, which had that date.
     Measuring {
         since: Instant,
         date_ms: u64,
-        doubt_ms: u64,
     },
     Unmeasurable,
 }
@@ -41,31 +40,24 @@ impl Dating {
     /// Gives the op that must come before whatever is dated `wall_ms`.
     #[inline]
     pub fn poll(&mut self, now: Instant, wall_ms: u64, books: &Books) -> Option<Op> {
-        let (is_sure, mut error_ms) = (self.doubt_ms == 0, None);
-        match &mut self.state {
+        let is_sure = self.doubt_ms == 0;
+        match self.state {
             State::Sure if is_sure || books.version() < VERSION_19 => return None,
             State::Sure => {
-                self.state =
-                    State::Measuring { since: now, date_ms: wall_ms, doubt_ms: self.doubt_ms };
+                self.state = State::Measuring { since: now, date_ms: wall_ms };
                 return Some(Op::Doubt);
             }
-            State::Measuring { since, date_ms, doubt_ms } => {
-                let expected_ms = date_ms.saturating_add((now - *since).as_millis() as u64);
-                *doubt_ms = self.doubt_ms.max(*doubt_ms);
-                if wall_ms.abs_diff(expected_ms) <= TOLERANCE_MS {
-                    error_ms = Some(0);
-                } else if is_sure {
-                    let most_ms = doubt_ms.saturating_add(TOLERANCE_MS);
-                    error_ms = wall_ms.checked_sub(expected_ms).filter(|&it| it <= most_ms);
-                } else {
+            State::Measuring { since, date_ms } => {
+                let expected_ms = date_ms.saturating_add((now - since).as_millis() as u64);
+                if wall_ms.abs_diff(expected_ms) > TOLERANCE_MS {
                     self.state = State::Unmeasurable;
                 }
             }
             State::Unmeasurable => {}
         }
         is_sure.then(|| {
-            self.state = State::Sure;
-            Op::EndDoubt(error_ms)
+            let ended = std::mem::replace(&mut self.state, State::Sure);
+            Op::EndDoubt(matches!(ended, State::Measuring { .. }))
         })
     }
 }
@@ -92,13 +84,13 @@ mod tests {
     }
 
     #[test]
-    fn the_error_is_known_only_of_a_steady_doubt_that_one_leader_has_seen_whole() {
-        let ended = |error_ms| [Op::Doubt, Op::EndDoubt(error_ms)];
+    fn dates_were_right_only_in_a_steady_doubt_that_one_leader_has_seen_whole() {
+        let ended = |were_right| [Op::Doubt, Op::EndDoubt(were_right)];
         assert_eq!(logged(&[], &[(50, 0), (51, 0)]), []);
-        assert_eq!(logged(&[], &[(50, 8), (51, 8), (52, 0), (53, 0)]), ended(Some(0)));
-        assert_eq!(logged(&[], &[(50, 8), (51, 8), (60, 0)]), ended(Some(8_000)));
-        assert_eq!(logged(&[], &[(50, 8), (55, 4), (60, 0)]), ended(None));
-        assert_eq!(logged(&[], &[(50, 8), (51, 8), (99, 0)]), ended(None));
-        assert_eq!(logged(&[Op::Doubt], &[(50, 8), (59, 0)]), [Op::EndDoubt(None)]);
+        assert_eq!(logged(&[], &[(50, 8), (51, 8), (52, 0), (53, 0)]), ended(true));
+        assert_eq!(logged(&[], &[(50, 8), (51, 8), (60, 0)]), ended(false));
+        assert_eq!(logged(&[], &[(50, 8), (55, 4), (60, 0)]), ended(false));
+        assert_eq!(logged(&[], &[(50, 8), (51, 8), (99, 0)]), ended(false));
+        assert_eq!(logged(&[Op::Doubt], &[(50, 8), (59, 0)]), [Op::EndDoubt(false)]);
     }
 }

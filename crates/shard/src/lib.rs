@@ -20,7 +20,7 @@
 //! | `reads` | Schedules reads fairly, in steps of bounded size |
 //! | `subscriptions` | Serves the feed of events and notices |
 //! | `cuts` | Cuts checkpoints, and notes the pending value at each |
-//! | `dating` | Logs when its dates are in doubt, and how wrong they were |
+//! | `dating` | Logs when its dates are in doubt, and whether they were right |
 //! | `retention` | Moves the horizon, and turns away the IDs beyond it |
 //! | `admin`, `tokens` | Follow operators' requests until they commit |
 //! | `handover` | Steps down without reverting anything |

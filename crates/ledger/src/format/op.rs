@@ -67,7 +67,7 @@ enum StoredOp {
     Run(Vec<crate::RunFact>),
     Recover(Vec<Recovered>),
     Doubt,
-    EndDoubt(Option<u64>),
+    EndDoubt(bool),
 }
 
 #[derive(Serialize, Deserialize)]
