@@ -210,6 +210,6 @@ fn openings_closings_and_recovered_outcomes_keep_their_bytes() {
 
 #[test]
 fn a_doubt_keeps_its_bytes() {
-    let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(Some(9))];
-    assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1, 9]));
+    let ops = vec![tollgate_ledger::Op::Doubt, tollgate_ledger::Op::EndDoubt(true)];
+    assert!(Batch { at_ms: 5, ops }.encode().ends_with(&[35, 36, 1]));
 }

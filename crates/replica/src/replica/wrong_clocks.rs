@@ -80,7 +80,6 @@ fn a_clock_that_may_be_slow_refuses_no_right_key() {
 fn nor_does_it_put_a_payment_into_a_complete_period_that_had_ended_before() {
     let mut shard = Shard::with_a_seat_unheard();
     shard.leave_leader_behind(1_800);
-    let before = shard.replicas[0].books().last_event();
     let to_ms = Some(START_MS + shard.elapsed_ms + shard.skipped_ms - 500);
     let span = |shard: &Shard| {
         let leader = &shard.replicas[0];
@@ -96,7 +95,7 @@ fn nor_does_it_put_a_payment_into_a_complete_period_that_had_ended_before() {
     assert_eq!(span(&shard), None, "the shard's time has passed that end, but is in doubt");
     shard.unheard = None;
     shard.pass(400);
-    assert_eq!(span(&shard), Some(before));
+    assert_eq!(span(&shard), None, "the payments were dated early");
 }
 
 #[test]

@@ -38,11 +38,7 @@ impl Oracle {
         // The heights go by events' dates, which were not the times in a stretch of doubt.
         if let Some(doubt) = from_ms.into_iter().chain(to_ms).find_map(|it| books.doubt_about(it)) {
             let is_complete = matches!(result, Ok(Reply::Statement(page)) if page.is_complete);
-            ensure!(
-                !is_complete || doubt.error_ms.is_some(),
-                "statement",
-                "{query:?} is in {doubt:?}"
-            );
+            ensure!(!is_complete, "statement", "{query:?} is in {doubt:?}");
             return Ok(());
         }
         let is_right = match result {
