@@ -638,3 +638,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [487](bugs/bug-487-decline-after-ended-transfer.md) | A decline waited for a transfer that had ended |
 | [488](bugs/bug-488-resend-in-flight.md) | An instant resend took two round trips |
 | [489](bugs/bug-489-offers-paced-by-leaders.md) | With one leader on a loop, onward spends waited |
+| [493](bugs/bug-493-backup-during-a-recovery.md) | A backup from the middle of a recovery does not take the remaining events |

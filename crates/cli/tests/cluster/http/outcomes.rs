@@ -521,3 +521,28 @@ async fn later_events_leave_room_for_earlier_ones_and_a_freeze_outlasts_both() {
     dev.run(&format!("recover {} --past-gaps", kept.path("later"))).await.says(0, "");
     kept.assert_like_lost(&dev).await;
 }
+
+/// A known issue (bug 493).
+#[tokio::test]
+#[should_panic(expected = "the later events count as old")]
+async fn a_backup_from_the_middle_of_a_recovery_takes_the_remaining_events() {
+    let dev = Dev::start(1, 1).await;
+    dev.run("wallet open 1 2").await.says(0, "");
+    let kept = Kept::backup(&dev).await;
+    dev.run("wallet open 10-209").await.says(0, "");
+    kept.export(&dev, "earlier").await;
+    dev.run("wallet freeze 2").await.says(0, "");
+    let dev = kept.lose(dev).await;
+    kept.recover(&dev, "earlier").await.says(0, "");
+    fs::remove_dir_all(kept.path("backup")).unwrap();
+    dev.run(&format!("backup {}", kept.path("backup"))).await.says(0, "balanced");
+
+    let dev = kept.restore(dev, "second").await;
+    kept.recover(&dev, "lost").await;
+    kept.export(&dev, "now").await;
+    assert_eq!(
+        kept.read("now/frozen.csv"),
+        kept.read("lost/frozen.csv"),
+        "the later events count as old"
+    );
+}
