@@ -72,6 +72,7 @@ in the repository.
 | [event-loops](event-loops.md) | A server runs a few loops, each with its own replicas and connections; what that costs in packets |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
+| [late-at-any-rate](late-at-any-rate.md) | What the fixes for late declines, resends and onward spends gained, and what they and the new driver cost |
 | [late-payments](late-payments.md) | Where a late payment's time goes; syncs follow each other at once, siblings carry messages, and stalls matter most |
 | [waiting-for-a-core](waiting-for-a-core.md) | The disk's stalls were waits for a core; dividing the cores, and comparing switches second by second |
 | [the-disks-core](the-disks-core.md) | Late episodes of 200 ms were one thread on the core that takes the disk's interrupts; loops are no longer pinned |

@@ -14,6 +14,8 @@
 | Count the server's leaders, and not the loop's | Three times the budget still leaves 8 ms for a link |
 | Raise the number of frames that share a packet | That also brought rounds closer together. The two are now apart in `Sharing` |
 
+**Figures.** [The comparison](../late-at-any-rate.md) has the gain, the cost, and one load that got worse.
+
 **What remains.** Many servers, and a process for each replica, keep the old budget and rely on the client's hurry.
 
 **Tests.** A story in `promptness.rs`, and `each_link_has_a_budget_of_offers_among_few_servers_that_keep_up`.
