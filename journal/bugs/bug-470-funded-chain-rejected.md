@@ -33,7 +33,7 @@
 **What remains.**
 
 - A funding that is neither acknowledged, named, nor in the batch is not waited for. That includes the unnamed rows of a gateway of `f6c168bc`, whose manual asks for `after`.
-- A leader cannot know what its predecessor refused, or remember more than 56,000 refusals. For 2 s after either it treats every unused ID as waiting. A funding that is resent later than that is unknown to its shard.
+- A leader cannot know what its predecessor refused, or remember more than 56,000 refusals. For 2 s after either it treats every unused ID as waiting. A funding that is resent later than that is unknown to its shard. A tester showed both on real processes, so this part is open. Eight batches of 10,000 chained rows were enough to fill that memory, because each refused trial of a row takes a place in it.
 - With leaders of `f6c168bc`, a row that has its money waits for its fundings too, so 10,000 rows among 20 wallets take more than one sending. So does one whose payer has a refund of an undecided row ahead of it.
 
 **Tests.** `http/chains.rs` among the cluster tests, the stories in `undecided_funding.rs`, and one test in each HTTP client. The simulator's oracle now forbids the rejection of a spend that names a refused funding which the same leader later accepts.

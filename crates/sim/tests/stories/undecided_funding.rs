@@ -60,3 +60,21 @@ stories! {
         pay bob carol 6 safe as 3 trial after  bob:2 => completed
     "
 }
+
+/// What is left of bug 470.
+#[test]
+#[should_panic(expected = "at `pay bob carol 60 safe after alice:1")]
+fn nor_does_it_rule_it_out_later() {
+    tollgate_sim::tell(
+        "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        heal
+        hand over leader of alice to seat 1
+        wait 4000ms
+        pay bob carol 60 safe after alice:1       => refused, FundsPending
+        ",
+    );
+}
