@@ -228,8 +228,6 @@ def test_it_lists_machines_and_says_what_to_do_without_one_or_without_its_gatewa
         )
         expect(page.locator("#advice article")).to_have_count(1)
 
-        # Only a later write makes every replica know the first token after a reboot (bug 494).
-        fleet.run("token", "create", "later", "--scopes=read")
         fleet.power_off()
         expect(page.locator("#advice")).to_contain_text(f"such as https://{SUBNET}.2:18400")
         fleet.start("a"), fleet.start("b")
