@@ -28,6 +28,8 @@ pub(crate) struct Writer {
     /// The last write that took a doubt off the disk.
     clearing_write: u64,
     commit: u64,
+    /// A commit index that is written as soon as it is reached.
+    wanted_commit: u64,
     /// The complete index that a restart would find, and one that is written as soon as it is reached.
     synced_complete: u64,
     wanted_complete: u64,
@@ -79,6 +81,11 @@ impl Writer {
         self.standing = None;
     }
 
+    /// Writes the commit index as soon as it has reached `index`.
+    pub fn want_commit(&mut self, index: u64) {
+        self.wanted_commit = index;
+    }
+
     /// Writes the standing as soon as its complete index has reached `index`.
     pub fn want_complete(&mut self, index: u64) {
         self.wanted_complete = self.wanted_complete.max(index);
@@ -123,7 +130,8 @@ impl Writer {
                         .contains(&self.wanted_lineage);
                 let is_urgent =
                     is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now));
-                if !is_urgent && self.records.is_empty() {
+                let owes_commit = (self.commit + 1..=commit).contains(&self.wanted_commit);
+                if !is_urgent && !owes_commit && self.records.is_empty() {
                     return None;
                 }
                 let has_new_leader = standing.lineage != written.lineage;
