@@ -15,6 +15,7 @@ in the repository.
 | [shard-map](shard-map.md) | One map places every wallet, and a bare count of shards no longer can |
 | [one-driver](one-driver.md) | The host carries out its own effects, in one typed order that the server and the simulator share |
 | [recovery-folders](recovery-folders.md) | How recovery was separated from Raft, and what still joins them |
+| [ci-time](ci-time.md) | CI runs its suites side by side, and gives all other work only their idle time |
 | [fault-points](fault-points.md) | Planted bugs are named conditions that only one build of the simulator can switch on |
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
 | [roll-call](roll-call.md) | A transfer is rejected for lack of funds only once the other shards have shown that none are on their way |
