@@ -17,4 +17,6 @@
 
 **Tests.** `a_file_that_is_cut_inside_any_quote_is_refused`, `no_quote_or_backslash_changes_a_cell`, `a_padded_header_hides_no_cell_too_many`, and `payroll/malformed.rs`.
 
-**A second test** found both kinds of error. Sums of one payer's rows, a stale sum labelled outside the first cell, a trailer before an end mark, and a shift at the last column were paid. Sound files with a date or a sparse column of hours after the amount were refused. All those are mended, and a `--total` that fits now overrules every such suspicion. `1,200` in a column whose other rows have numbers too is still paid as 1, since a sound file looks just the same.
+**A second test** found both kinds of error. Sums of one payer's rows, a stale sum labelled outside the first cell, a trailer before an end mark, and a shift at the last column were paid. Sound files with a date or a sparse column of hours after the amount were refused. All those are mended, and a `--total` that fits now overrules every such suspicion.
+
+**Among numbers.** `1,200` was still paid as 1 where the other rows have numbers after the amount too. Such a row is now refused if it stands out from the rows that can be read in only one way: its amount is under a hundredth of their least, or its reference is under a quarter of their least. Comparing the lengths of the references was simpler, but refuses every file whose rows are numbered past 9. A row that resembles all the others in both cells is a sound file to any reader, and only `--total` catches it.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use tollgate_table::Row;
 
 /// Which of a row's cells are numbers.
@@ -15,24 +15,39 @@ pub struct Shifts {
     rows: usize,
     /// For each shape, how many rows have it, and the first of them.
     shapes: BTreeMap<Shape, (usize, usize)>,
-    /// The first row whose amount may run on into the next cell, as `1,200` and `12,50` do.
-    run_on: Option<(usize, String)>,
+    /// The rows whose amount may run on into the next cell.
+    run_on: Vec<RunOn>,
+    /// Of the other rows, the least amount, and the least number after it.
+    least_amount: Option<u64>,
+    least_next: Option<u64>,
+    is_reference_next: bool,
     /// Whether the column after the amount is the reference, or has text. Any other may just be sparse.
     is_text_next: bool,
     /// The first row of each shape that has a space after a comma, as a name like `Cy, Jr` does.
     spaced: BTreeMap<Shape, usize>,
 }
 
+/// Two cells that may be one amount, as `1,200` and `12,50` may.
+struct RunOn {
+    row: usize,
+    text: String,
+    amount: Option<u64>,
+    next: Option<u64>,
+}
+
 impl Shifts {
     pub fn new(columns: &[String]) -> Self {
         let amount = columns.iter().position(|it| it == "amount").expect("it is required");
-        let is_text_next = columns.get(amount + 1).is_some_and(|it| it == "reference");
+        let is_reference_next = columns.get(amount + 1).is_some_and(|it| it == "reference");
         Self {
             amount,
             rows: 0,
             shapes: BTreeMap::new(),
-            run_on: None,
-            is_text_next,
+            run_on: Vec::new(),
+            least_amount: None,
+            least_next: None,
+            is_reference_next,
+            is_text_next: is_reference_next,
             spaced: BTreeMap::new(),
         }
     }
@@ -55,18 +70,23 @@ impl Shifts {
         let is_cents = next.len() == 2 && !next.contains('.');
         let runs_on = is_number(next) && (is_cents || is_group && amount.len() <= 3);
         self.is_text_next |= !next.is_empty() && !is_number(next);
-        if runs_on && self.run_on.is_none() {
-            let joined = format!("{amount},{next}");
-            self.run_on = row.source().contains(&joined).then_some((self.rows, joined));
+        let text = runs_on.then(|| format!("{amount},{next}")).filter(|it| source.contains(it));
+        let (amount, next) = (amount.parse().ok(), next.parse().ok());
+        if let Some(text) = text {
+            self.run_on.push(RunOn { row: self.rows, text, amount, next });
+        } else {
+            self.least_amount = self.least_amount.into_iter().chain(amount).min();
+            self.least_next = self.least_next.into_iter().chain(next).min();
         }
     }
 
     /// Call this once all rows are added.
     pub fn check(&self) -> Result<()> {
-        if let Some((row, joined)) = self.run_on.as_ref().filter(|_| self.is_text_next) {
-            ensure!(
-                self.shapes.keys().all(|shape| shape[self.amount + 1]),
-                "row {row} has {joined}, which may be one amount or two cells; write an amount in \
+        let is_sparse = self.shapes.keys().any(|shape| shape.get(self.amount + 1) == Some(&false));
+        let is_suspect = |it: &&RunOn| self.is_text_next && is_sparse || self.stands_out(it);
+        if let Some(RunOn { row, text, .. }) = self.run_on.iter().find(is_suspect) {
+            bail!(
+                "row {row} has {text}, which may be one amount or two cells; write an amount in \
                  plain digits, or give the file's sum as --total"
             );
         }
@@ -90,6 +110,16 @@ impl Shifts {
             }
         }
         Ok(())
+    }
+
+    /// Whether, as two cells, its amount or its reference is far smaller than any that is beyond doubt.
+    fn stands_out(&self, it: &RunOn) -> bool {
+        let is_below = |number: Option<u64>, least: Option<u64>, times| {
+            number.zip(least).is_some_and(|(number, least)| number < least / times)
+        };
+        let has_thousands = it.text.split(',').nth(1).is_some_and(|next| next.len() > 2);
+        has_thousands && is_below(it.amount, self.least_amount, 100)
+            || self.is_reference_next && is_below(it.next, self.least_next, 4)
     }
 
     /// Where the numbers around the amount begin and end.
