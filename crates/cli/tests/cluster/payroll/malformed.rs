@@ -91,12 +91,18 @@ async fn a_sparse_column_or_a_date_is_no_shift_and_a_control_total_overrules_a_s
     dev.run(&file.pay(trailer, "--from 90 --key jan --total 30")).await.says(1, "add up to 60");
 }
 
-/// A known issue (bug 471).
 #[tokio::test]
-#[should_panic(expected = "it was paid as 1")]
 async fn an_amount_with_a_comma_is_refused_among_numeric_references() {
     let (dev, file) = (firm().await, File::new());
-    let text = "to,amount,reference\n11,950,47110\n12,900,47111\n13,1,200\n";
-    let ran = dev.run(&file.pay(text, "--from 90 --key jan")).await;
-    assert_ne!(ran.code, Some(0), "it was paid as 1");
+    for (text, cause) in [
+        ("to,amount,reference\n11,950,47110\n12,900,47111\n13,1,200\n", "row 3 has 1,200"),
+        ("to,amount,reference\n11,950,4711\n12,900,4712\n13,1250,50\n", "row 3 has 1250,50"),
+        ("to,amount,days\n11,950,5\n12,2,500\n13,1,200\n14,900,7\n", "row 2 has 2,500"),
+    ] {
+        dev.run(&file.pay(text, "--from 90 --key jan")).await.says(1, cause);
+    }
+    let numbered =
+        String::from_iter((1..=999).map(|row| format!("{row},{},{row}\n", 1 + row % 90)));
+    let text = format!("to,amount,reference\n{}", numbered.replace("\n90,1,90\n", "\n"));
+    dev.run(&file.pay(&text, "--from 90 --key jan")).await.says(0, "paid now");
 }
