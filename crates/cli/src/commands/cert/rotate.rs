@@ -111,7 +111,9 @@ async fn rotate(mut rollout: Rollout<'_>, new_authority: bool) -> Result<()> {
 /// The members, but for those that the operator leaves out, and those that are `leaving`.
 fn participants(site: &Site, without: &[String], leaving: &[String]) -> Result<Vec<Machine>> {
     let cluster = &site.cluster;
-    without.iter().try_for_each(|name| site.member(name).map(drop))?;
+    // A removal may name the machine that it takes out, since that is down.
+    let mut remaining = without.iter().filter(|name| !cluster.has_removed(name));
+    remaining.try_for_each(|name| site.member(name).map(drop))?;
     for (number, shard) in cluster.shards.iter().enumerate() {
         let left_out = shard.seats.iter().filter(|it| without.contains(&it.machine)).count();
         ensure!(

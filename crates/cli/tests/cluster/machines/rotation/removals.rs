@@ -96,3 +96,11 @@ async fn a_removal_that_could_not_rotate_does_not_begin_unless_the_rotation_is_p
     site.rotate("", COPY).await.says(0, "Done");
     site.until_advice_is(&[]).await;
 }
+
+#[tokio::test]
+async fn a_removal_may_leave_out_the_machine_that_it_removes() {
+    let (site, load) = Site::about_to_remove_d().await;
+    load.finish().await;
+    site.remove("replace d --without d", COPY).await.says(0, "series 1");
+    site.until_advice_is(&[]).await;
+}
