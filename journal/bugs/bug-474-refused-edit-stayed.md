@@ -22,3 +22,5 @@
 A second, private copy of the file was considered. The servers' copies already are one.
 
 **Tests.** `crates/cli/tests/cluster/machines/refusals.rs`.
+
+**The opposite mistake.** Those four commands rewrote the operator's file as they connected, so even a refused one erased an edit that had kept its revision. They now leave such a file alone until they go on, and then keep it as `cluster.toml.ignored` and say so. Keeping the edit in the rewritten file was not safe: a new machine would have started from it, and spread it as a tie.

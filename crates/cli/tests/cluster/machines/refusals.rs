@@ -105,3 +105,15 @@ async fn a_refused_move_adds_no_machine_and_spreads_no_edit() {
     assert_eq!(site.read("edited.toml").machines, before.machines);
     assert!(!site.scratch.path().join("secrets/machines/d").exists());
 }
+
+#[tokio::test]
+async fn an_edit_that_kept_its_revision_outlasts_a_refused_move_and_one_that_is_made() {
+    let site = Site::revised().await;
+    let edited = site.with_retention(2);
+    site.write("edited.toml", &edited);
+    site.run("move 9.0 --to a --cluster edited.toml").await.says(1, "there is no replica 9.0");
+    assert_eq!(site.read("edited.toml"), edited);
+    site.run("expand --cluster edited.toml").await.says(0, "edited.toml.ignored");
+    assert_eq!(site.read("edited.toml.ignored"), edited);
+    assert_eq!(site.read("edited.toml"), site.cluster());
+}
