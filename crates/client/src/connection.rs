@@ -12,11 +12,12 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tollgate_ledger::{VERSION_18, Version};
 use tollgate_wire::{
     Buffer, Call, LoopId, Node, Response,
     frame::{
-        self, Accepted, BadFrame, ClientFrame, FRAME_BYTES_MAX, STREAM_MAX, ServerFrame, StreamId,
-        Welcome,
+        self, Accepted, BadFrame, ClientFrame, ClientWelcome, FRAME_BYTES_MAX, STREAM_MAX,
+        ServerFrame, StreamId,
     },
     spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
 };
@@ -58,6 +59,8 @@ pub(crate) struct Connection {
     name: u128,
     main: Socket,
     accepted: Option<Accepted>,
+    /// The newest version that the server speaks, once it has said.
+    newest: Option<Version>,
     /// When the server last sent anything, or else when it was dialled.
     heard_at: Instant,
     /// When a part of a large reply last arrived.
@@ -94,6 +97,7 @@ impl Connection {
             name,
             main: dialer.dial(target, Purpose::Main(name)),
             accepted: None,
+            newest: None,
             heard_at: now,
             busy_at: None,
             streams: BTreeMap::new(),
@@ -112,6 +116,11 @@ impl Connection {
 
     pub fn is_welcomed(&self) -> bool {
         self.accepted.is_some()
+    }
+
+    /// Whether the server is known to be too old to read the requests of this version.
+    pub fn is_older_than(&self, version: Version) -> bool {
+        self.newest.is_some_and(|newest| newest < version)
     }
 
     /// The event loop that it reaches, once a shared server has welcomed it.
@@ -195,7 +204,7 @@ impl Connection {
         }
         self.heard_at = now;
         if self.accepted.is_none() {
-            self.accepted = pop_welcome(&mut self.main.input)?;
+            (self.accepted, self.newest) = pop_welcome(&mut self.main.input)?.unzip();
             let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };
             take(self.dialled, Incoming::Welcome(accepted.epoch));
         }
@@ -288,12 +297,17 @@ impl Spare {
     }
 }
 
-/// The server's welcome, once it is all there.
-fn pop_welcome(input: &mut Buffer) -> Result<Option<Accepted>, Loss> {
-    let welcome = input.pop_frame::<Welcome>(FRAME_BYTES_MAX).map_err(|_| {
+/// The server's welcome and the newest version that it speaks, once that is all there.
+fn pop_welcome(input: &mut Buffer) -> Result<Option<(Accepted, Version)>, Loss> {
+    let welcome = input.pop_frame::<ClientWelcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())
     })?;
-    welcome.transpose().map_err(Loss::Mismatch)
+    match welcome {
+        None => Ok(None),
+        Some(ClientWelcome::Accepted(accepted)) => Ok(Some((accepted, VERSION_18))),
+        Some(ClientWelcome::Speaking(accepted, versions)) => Ok(Some((accepted, versions.newest))),
+        Some(ClientWelcome::Refused(why)) => Err(Loss::Mismatch(why)),
+    }
 }
 
 impl From<BadFrame> for Loss {

@@ -81,5 +81,5 @@ pub use outcome::{News, Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
 pub use tollgate_slots::Slots;
-pub use tollgate_wire::tls::CaFile;
+pub use tollgate_wire::{Handling, tls::CaFile};
 pub use wallets::{History, Opened};

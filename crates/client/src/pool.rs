@@ -22,7 +22,7 @@ use std::{
 use futures::task::AtomicWaker;
 use rand::seq::IteratorRandom;
 use slab::Slab;
-use tollgate_wire::{Call, Cluster, LoopId, Node, frame::StreamId};
+use tollgate_wire::{Call, Cluster, LoopId, Node, Refusal, Response, frame::StreamId};
 
 use crate::{
     agenda::Agenda,
@@ -130,6 +130,17 @@ impl Pool {
     pub fn is_welcomed(&self, node: Node) -> bool {
         let Stream::Open(key, _) = self.stream(node) else { return false };
         self.connections[*key].connection.is_welcomed()
+    }
+
+    /// The refusal that stands in for `call`, if the server of `node` would hang up on it.
+    #[inline]
+    pub fn refusal(&self, node: Node, call: &Call) -> Option<Response> {
+        let Call::Request(number, request) = call else { return None };
+        let version = Some(request.needs().version).filter(|&it| it > 0)?;
+        let is_too_old =
+            self.connections[self.connection_of(node)?].connection.is_older_than(version);
+        is_too_old
+            .then(|| Response { request: *number, result: Err(Refusal::needs_version(version)) })
     }
 
     /// The cluster file whose address was used for the stream to `node`, if there is one.

@@ -143,7 +143,11 @@ impl Shard {
         }
         self.router.excuse_silence(|seat| pool.busy_at(Node { shard: self.id, seat }));
         self.router.poll_sending(now, |seat, call| {
-            pool.send(now, Node { shard: self.id, seat }, call);
+            let node = Node { shard: self.id, seat };
+            if pool.refusal(node, &call).is_some() {
+                return Some(call);
+            }
+            pool.send(now, node, call);
             None
         });
         let (leader, last) = (self.router.sighting(), self.last_standing);
@@ -163,7 +167,10 @@ impl Shard {
 
     fn act(&mut self, now: Instant, pool: &mut Pool, action: Action, listener: &mut impl Listener) {
         match action {
-            Action::Send(seat, call) => pool.send(now, self.node(seat), call),
+            Action::Send(seat, call) => match pool.refusal(self.node(seat), &call) {
+                Some(response) => self.router.handle_response(now, seat, response),
+                None => pool.send(now, self.node(seat), call),
+            },
             Action::HangUp(seat) => {
                 pool.hang_up(now, self.node(seat));
                 self.ask_around(now, pool);

@@ -4,7 +4,7 @@ use futures::future::select_all;
 use smallvec::SmallVec;
 use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
 use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
-use tollgate_wire::{Trial, after_flaw};
+use tollgate_wire::{Handling, Trial, after_flaw};
 
 use crate::{
     answers::Answers,
@@ -18,20 +18,20 @@ pub struct Submission {
     pub transfer: Transfer,
     pub after: Vec<TransferId>,
     pub tier: Tier,
-    downgrade: bool,
+    pub handling: Handling,
 }
 
 impl Submission {
     pub fn new(
         transfer: Transfer,
         tier: Tier,
-        downgrade: bool,
+        handling: Handling,
         after: Option<Vec<Text<PartId>>>,
     ) -> Result<Self, Problem> {
         let after: Vec<_> = after.into_iter().flatten().map(|id| id.0.transfer).collect();
         match transfer.flaw().or_else(|| after_flaw(&after)) {
             Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
-            None => Ok(Self { transfer, after, tier, downgrade }),
+            None => Ok(Self { transfer, after, tier, handling }),
         }
     }
 
@@ -40,9 +40,9 @@ impl Submission {
         header: IdempotencyKey,
     ) -> Result<Self, Problem> {
         let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
-        let downgrade = request.downgrade.unwrap_or(true);
+        let handling = request.downgrade.unwrap_or(true).into();
         let after = request.after.take();
-        Self::new(request.into_transfer(header)?, tier, downgrade, after)
+        Self::new(request.into_transfer(header)?, tier, handling, after)
     }
 
     /// In a batch, this says that a funding outside the batch is undecided.
@@ -59,20 +59,20 @@ impl Submission {
     /// Sends it at once. The client library follows a ticket by itself, so a revert is committed and
     /// told even if nobody asks.
     pub fn send(self, client: &Client) -> Sent {
-        let Self { transfer, after, tier, downgrade } = self;
+        let Self { transfer, after, tier, handling } = self;
         let (id, wait) = (transfer.id.clone(), Wait::of(client, &transfer, tier));
-        let answer = client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after);
+        let answer = client.submit_for_acknowledgment(transfer, wait.tier(), handling, after);
         Sent { id, wait, answer }
     }
 
     /// The same, but its outcome is written to one place of `answers`, which is quicker.
     pub fn send_to(self, client: &Client, answers: &Answers, place: usize) -> Collected {
-        let Self { transfer, after, tier, downgrade } = self;
+        let Self { transfer, after, tier, handling } = self;
         let (id, wait) = (transfer.id.clone(), Wait::of(client, &transfer, tier));
         let debit = if let Wait::Escrow(_) = wait {
-            Some(client.submit_for_acknowledgment(transfer, wait.tier(), downgrade, after))
+            Some(client.submit_for_acknowledgment(transfer, wait.tier(), handling, after))
         } else {
-            client.submit_to((answers.collector(), place), transfer, wait.tier(), downgrade, after);
+            client.submit_to((answers.collector(), place), transfer, wait.tier(), handling, after);
             None
         };
         Collected { id, wait, debit }

@@ -7,7 +7,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use smol_str::SmolStr;
 
-use crate::{Asset, BadName, Key, Leg, LegPlace, PartId, Transfer, TransferId, WalletId};
+use crate::{Asset, BadName, Key, Leg, LegPlace, PartId, Transfer, TransferId, Version, WalletId};
 
 /// The rare parts of a [`Transfer`], which its methods read and set. The default is none.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -21,6 +21,14 @@ pub(crate) struct Fields {
     pub capture: Option<Capture>,
     pub asset: Asset,
     pub refund_of: Option<Box<PartId>>,
+}
+
+impl Fields {
+    /// The first version that knows all that are set.
+    fn version(&self) -> Version {
+        let Self { reference: _, legs: _, leg: _, capture: _, asset: _, refund_of: _ } = self;
+        0
+    }
 }
 
 impl Details {
@@ -110,6 +118,12 @@ impl Capture {
 }
 
 impl Transfer {
+    /// The version that its shard needs in order to decide it, or 0 if any will do.
+    #[inline]
+    pub fn version(&self) -> Version {
+        self.details.fields().map_or(0, Fields::version)
+    }
+
     #[inline]
     pub fn reference(&self) -> Option<&Reference> {
         self.details.fields()?.reference.as_ref()

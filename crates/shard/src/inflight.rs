@@ -484,10 +484,10 @@ impl InFlightTable {
                 self.open(id, Some(watcher));
                 return Need::Propose(revert);
             }
-            Ok(&Interest::Resender(ref transfer, downgrade, ref after)) => {
+            Ok(&Interest::Resender(ref transfer, handling, ref after)) => {
                 let (transfer, after) = (Transfer::clone(transfer), after.to_vec());
                 watcher.set_interest(Interest::Sender);
-                return Need::Admit(Submission { transfer, downgrade, after, sender: watcher });
+                return Need::Admit(Submission { transfer, handling, after, sender: watcher });
             }
         }
         Need::Nothing

@@ -290,10 +290,10 @@ impl Leader {
         request: Request,
     ) -> Result<(), Refusal> {
         match request {
-            Request::Submit { transfer, tier, downgrade, after } => {
+            Request::Submit { transfer, tier, handling, after } => {
                 let tier = Submission::tier(&transfer, tier);
                 let sender = Watcher::new(cx.now, caller, tier, Interest::Sender);
-                let submission = Submission { transfer, downgrade, after, sender };
+                let submission = Submission { transfer, handling, after, sender };
                 let result = self.transfers.submit(cx, &mut self.commons, submission);
                 result.inspect_err(|_| cx.counters.refused += 1)?;
             }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_ledger::{Asset, HoldState, Kind, Reason, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
-use tollgate_wire::{Answer, Latency, Refusal, Reply, Ticket, Trial};
+use tollgate_wire::{Answer, Handling, Latency, Refusal, Reply, Ticket, Trial};
 
 use crate::{Caller, Context, Haste, budgets::Permit, request::PATIENCE};
 
@@ -16,7 +16,7 @@ const FOLLOW_UP_CROWDED: Duration = Duration::from_millis(500);
 /// A new transfer and its first sender, whose `wait` is the tier that it is to get.
 pub(crate) struct Submission {
     pub transfer: Transfer,
-    pub downgrade: bool,
+    pub handling: Handling,
     pub after: Vec<TransferId>,
     pub sender: Watcher,
 }
@@ -41,9 +41,9 @@ impl Submission {
 
     /// The ID is somebody else's, so the sender can only ask what has become of it.
     pub fn into_resend(self) -> Inquiry {
-        let Self { transfer, downgrade, after, sender } = self;
+        let Self { transfer, handling, after, sender } = self;
         let id = transfer.id.clone();
-        let interest = Interest::Resender(Box::new(transfer), downgrade, after.into());
+        let interest = Interest::Resender(Box::new(transfer), handling, after.into());
         // It will hear of another decision, which names no downgrade.
         let wait = if sender.downgraded.is_some() { Tier::Instant } else { sender.wait };
         let mut watcher = Watcher { wait, downgraded: None, ..sender };
@@ -119,8 +119,8 @@ pub(crate) enum Interest {
     /// It sent the transfer first.
     #[default]
     Sender,
-    /// It sent this under an ID that was already known, with this `downgrade` and `after`.
-    Resender(Box<Transfer>, bool, Box<[TransferId]>),
+    /// It sent this under an ID that was already known, with this `handling` and `after`.
+    Resender(Box<Transfer>, Handling, Box<[TransferId]>),
     Ticket(Box<Ticket>),
     None,
 }
@@ -163,7 +163,8 @@ impl Watcher {
     /// Whether it has repeated an instant request that allows a downgrade. It is told the cap that
     /// the books record, because the answer that named it may have been lost.
     pub fn inherits_downgrade(&self) -> bool {
-        self.wait == Tier::Instant && matches!(self.interest(), Interest::Resender(_, true, _))
+        self.wait == Tier::Instant
+            && matches!(self.interest(), Interest::Resender(_, it, _) if it.downgrade)
     }
 
     /// Takes the downgrade of a decided ID from the books.

@@ -11,6 +11,7 @@ pub mod descriptors;
 pub mod durable;
 pub mod frame;
 mod freeze;
+mod handling;
 mod hint;
 mod needs;
 mod outage;
@@ -39,6 +40,7 @@ pub use cluster::{
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use freeze::Freeze;
+pub use handling::Handling;
 pub use hint::Hint;
 pub use needs::{Budget, Gate, Needs};
 pub use outage::{Outage, Presence};

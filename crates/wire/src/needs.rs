@@ -6,7 +6,7 @@ use std::slice::from_ref;
 
 use tollgate_ledger::{Kind, Scope, Transfer, TransferId, Version};
 
-use crate::{Reach, Request};
+use crate::{Handling, Reach, Request};
 
 /// What a request needs in order to be served.
 #[derive(Clone, Debug)]
@@ -86,7 +86,9 @@ impl Request {
         let admin = |gate| Needs::new(Some(Scope::Admin), Reach::Everything, gate);
         let public = || Needs::new(None, Reach::Nothing, AnyReplica);
         match self {
-            Self::Submit { transfer, after, .. } => Needs::to_submit(transfer, after),
+            Self::Submit { transfer, handling, after, .. } => {
+                Needs::to_submit(transfer, *handling, after)
+            }
             Self::Cancel(transfer) => {
                 let budget = Budget::Small(transfer.details.heap_bytes());
                 Needs::to_make(transfer, Confirmed(budget)).light()
@@ -188,8 +190,9 @@ impl<'a> Needs<'a> {
     /// What a [`Request::Submit`] needs. Whether a payment is refused or made to wait shows if the balance
     /// covers it. An instant payment cannot afford a read index, so the lease stands in for one.
     #[inline]
-    pub fn to_submit(transfer: &'a Transfer, after: &'a [TransferId]) -> Self {
-        Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after))).traffic()
+    pub fn to_submit(transfer: &'a Transfer, handling: Handling, after: &'a [TransferId]) -> Self {
+        let needs = Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after)));
+        Self { version: needs.version.max(handling.version()), ..needs.traffic() }
     }
 
     /// Each kind of transfer names its scope, and all the wallets that it takes money from or issues to.
@@ -200,7 +203,7 @@ impl<'a> Needs<'a> {
             Kind::Payment(_) | Kind::Split | Kind::Hold { .. } => (Scope::Transfer, owner),
             Kind::Issue | Kind::Redemption => (Scope::Issue, owner),
         };
-        Self::new(Some(scope), Reach::change(wallets), gate)
+        Self { version: transfer.version(), ..Self::new(Some(scope), Reach::change(wallets), gate) }
     }
 
     /// It costs no more to take than a payment.

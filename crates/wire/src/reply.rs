@@ -362,6 +362,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The refusal of a request that [needs](crate::Needs::version) a version which is not active yet.
+    pub fn needs_version(version: tollgate_ledger::Version) -> Self {
+        Self::Invalid(format!("this request needs version {version}; finalize the upgrade first"))
+    }
+
     /// The refusal of a `Ready`. Peers compare it, so its words never change.
     pub fn not_ready(has_intact_disk: bool) -> Self {
         let disk = if has_intact_disk { ", although its disk is intact" } else { "" };

@@ -133,9 +133,12 @@ impl Job {
                 wait: Tier::Safe,
             },
             // The debit is committed, so this only asks. A lookup would need the read scope.
-            None => {
-                Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
-            }
+            None => Request::Submit {
+                transfer,
+                tier: Tier::Safe,
+                handling: false.into(),
+                after: Vec::new(),
+            },
         }
     }
 

@@ -42,11 +42,11 @@ pub async fn authorize(
     Body(mut request): Body<HoldRequest>,
 ) -> Result<Response, Problem> {
     let after = request.after.take();
-    let Submission { transfer, after, tier, .. } =
-        Submission::new(request.into_transfer(header)?, Tier::Safe, false, after)?;
+    let Submission { transfer, after, tier, handling } =
+        Submission::new(request.into_transfer(header)?, Tier::Safe, false.into(), after)?;
     let id = transfer.id.clone();
     let asking = gateway.hints.begin(&client, id.wallet);
-    match client.submit_after(transfer, tier, false, after).acknowledged().await {
+    match client.submit_after(transfer, tier, handling, after).acknowledged().await {
         Ok(outcome) => Ok(asking.respond(&client, Json(Hold::from(outcome)))),
         Err(error) => Err(Problem::explained(&client, id, error).await),
     }

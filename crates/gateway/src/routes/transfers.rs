@@ -195,8 +195,10 @@ async fn submit_safely(
     after: Option<Vec<Text<PartId>>>,
 ) -> Result<Response, Problem> {
     let asking = gateway.hints.begin(client, transfer.id.wallet);
-    let outcome =
-        Submission::new(transfer, Tier::Safe, true, after)?.send(client).answer(client).await?;
+    let outcome = Submission::new(transfer, Tier::Safe, true.into(), after)?
+        .send(client)
+        .answer(client)
+        .await?;
     Ok(asking.respond(client, Json(outcome)))
 }
 

@@ -6,7 +6,7 @@ use mio::net::TcpStream;
 use rustls::ServerConnection;
 use tollgate_wire::{
     Node,
-    frame::{self, Accepted, BadFrame, Hello, Welcome},
+    frame::{self, Accepted, BadFrame, ClientWelcome, Hello, Welcome},
     spare::Purpose,
 };
 
@@ -76,10 +76,15 @@ impl<M: Message> Network<M> {
         };
         self.callers.add(id, hello.versions);
         let is_behind = hello.from.is_some() && hello.epoch < self.cluster.epoch();
+        let asks_for_versions = hello.asks_for_versions();
         let party =
             self.identify(now, id, hello).map_err(|why| self.turn_away(id, why, is_behind))?;
-        let welcome: Welcome =
-            Ok(Accepted { epoch: self.cluster.epoch(), shared: self.own.shared_loop() });
+        let accepted = Accepted { epoch: self.cluster.epoch(), shared: self.own.shared_loop() };
+        let welcome = if asks_for_versions {
+            ClientWelcome::Speaking(accepted, tollgate_ledger::Versions::OURS)
+        } else {
+            ClientWelcome::Accepted(accepted)
+        };
         let connection = self.connection(id);
         (connection.party, connection.deadline, connection.has_frames) = (party, None, true);
         connection.output.push_frame(&welcome);

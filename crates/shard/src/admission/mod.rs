@@ -119,7 +119,7 @@ impl Admission {
         peers: &Peers,
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
-        let Submission { transfer, downgrade, after, sender } = submission;
+        let Submission { transfer, handling, after, sender } = submission;
         let mut mode = self.mode(speculation, transfer);
         mode.by = sender.caller.token;
         let dependents = speculation.dependent_count();
@@ -127,7 +127,9 @@ impl Admission {
             mode.instant = sender.wait == Tier::Instant;
             mode.downgraded = sender.downgraded.filter(|_| !planted::bug("unrecorded-downgrade"));
             let verdict = speculation.submit(cx.now, cx.books, peers, transfer, mode);
-            let (&Verdict::Capped(cap), true) = (&verdict, *downgrade) else { break verdict };
+            let (&Verdict::Capped(cap), true) = (&verdict, handling.downgrade) else {
+                break verdict;
+            };
             sender.wait = Tier::Fast;
             sender.downgraded = Some(cap);
             cx.counters.downgraded[cap as usize] += 1;

@@ -66,9 +66,9 @@ impl Oracle {
                 Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(..))),
             ) => self.check_expiry(shard, request, refusal),
             (_, Err(refusal)) => self.check_refusal(&question, refusal),
-            (Request::Submit { transfer, tier, downgrade, .. }, Ok(Reply::Answer(answer))) => {
+            (Request::Submit { transfer, tier, handling, .. }, Ok(Reply::Answer(answer))) => {
                 if !question.answered {
-                    self.check_tier(transfer, (*tier, *downgrade), answer)?;
+                    self.check_tier(transfer, (*tier, handling.downgrade), answer)?;
                 }
                 let denied = question.answered && matches!(answer.status, Status::Rejected(_));
                 ensure!(!denied, "P6", "{transfer:?} was acknowledged, and then rejected");

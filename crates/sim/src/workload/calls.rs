@@ -177,7 +177,7 @@ impl Workload {
         self.history.push(Record::Sent(sent));
         self.sent.push(transfer.clone());
         let shard = world.shard_of(transfer.id.wallet);
-        let request = Request::Submit { transfer, tier, downgrade, after };
+        let request = Request::Submit { transfer, tier, handling: downgrade.into(), after };
         self.ask(world, shard, request, Purpose::Submit);
     }
 

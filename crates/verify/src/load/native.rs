@@ -73,7 +73,7 @@ impl Native {
     pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
         let Sent { transfer, tier, downgrade, after, .. } = sent;
         let shard = self.map.shard_of(transfer.id.wallet);
-        let request = Request::Submit { transfer, tier, downgrade, after };
+        let request = Request::Submit { transfer, tier, handling: downgrade.into(), after };
         self.ask(from_other_client.into(), shard, slot as Tag, request);
     }
 

@@ -56,9 +56,12 @@ pub fn encode_call(stream: StreamId, call: &Call, buffer: &mut Vec<u8>) {
         {
             return writer.bytes([tag::READ, 1]).number(wallet.get()).end();
         }
-        let Request::Submit { transfer, tier, downgrade, after } = request else { return None };
-        writer.tag(tag::SUBMIT).transfer(transfer).filter(|_| after.is_empty())?;
-        writer.bytes([*tier as u8, (*downgrade).into()]).none().end()
+        let Request::Submit { transfer, tier, handling, after } = request else { return None };
+        writer
+            .tag(tag::SUBMIT)
+            .transfer(transfer)
+            .filter(|_| after.is_empty() && handling.is_plain())?;
+        writer.bytes([*tier as u8, handling.downgrade.into()]).none().end()
     };
     encode_with(buffer, |it| append::<PAYMENT_ROOM>(&ClientFrame::Call(stream, call), it, write));
 }
@@ -185,9 +188,9 @@ fn read_call(reader: &mut Reader) -> Option<ClientFrame> {
     }
     let transfer = reader.transfer()?;
     let tier = *Tier::ALL.get(usize::from(reader.tag()?))?;
-    let downgrade = *[false, true].get(usize::from(reader.tag()?))?;
+    let handling = (*[false, true].get(usize::from(reader.tag()?))?).into();
     reader.expect(tag::NONE)?;
-    let request = Request::Submit { transfer, tier, downgrade, after: Vec::new() };
+    let request = Request::Submit { transfer, tier, handling, after: Vec::new() };
     Some(ClientFrame::Call(stream, Call::Request(number, request)))
 }
 
@@ -286,7 +289,8 @@ mod tests {
         for (transfer, after, is_plain) in cases {
             for ((stream, number), tier) in NUMBERS.into_iter().zip(Tier::ALL.repeat(2)) {
                 let (transfer, after) = (transfer.clone(), after.clone());
-                let request = Request::Submit { transfer, tier, downgrade: stream == 1, after };
+                let request =
+                    Request::Submit { transfer, tier, handling: (stream == 1).into(), after };
                 let (call, mut bytes) = (Call::Request(number, request), Vec::new());
                 encode_call(stream, &call, &mut bytes);
                 assert_eq!(skip_plain(&mut &bytes[..]), (stream < 999).then_some(number));
