@@ -293,7 +293,7 @@ fn read(wallet: WalletId) -> Request {
 fn issue(wallet: WalletId) -> Request {
     let id = TransferId { wallet, key: "issue".parse().unwrap() };
     let transfer = Transfer::new(id, Kind::Issue, Amount(1));
-    Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
+    Request::Submit { transfer, tier: Tier::Safe, handling: false.into(), after: Vec::new() }
 }
 
 #[test]
@@ -869,7 +869,11 @@ fn ask_for_holds(servers: &mut Servers, payer: WalletId, count: u32, gap: usize)
         };
         let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
         let (transfer, after) = (Transfer::new(id, kind, Amount(amount)), Vec::new());
-        servers.ask(0, 1, Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after });
+        servers.ask(
+            0,
+            1,
+            Request::Submit { transfer, tier: Tier::Safe, handling: true.into(), after },
+        );
         servers.run(gap);
     }
     let leader = servers.hosts[0].replica(Node { shard: 0, seat: 0 }).unwrap();

@@ -164,7 +164,7 @@ impl TestCluster {
             let (tier, after) = (Tier::Safe, Vec::new());
             (
                 ShardMap::first(self.shards).shard_of(wallet),
-                Request::Submit { transfer, tier, downgrade: false, after },
+                Request::Submit { transfer, tier, handling: false.into(), after },
             )
         };
         let status = |reply| match reply {
@@ -180,7 +180,7 @@ impl TestCluster {
         let id = TransferId { wallet, key: format!("lone-{number}").parse().unwrap() };
         let transfer = Transfer::new(id, Kind::Redemption, Amount(1));
         let (tier, after, now) = (Tier::Safe, Vec::new(), self.now);
-        let request = Request::Submit { transfer, tier, downgrade: false, after };
+        let request = Request::Submit { transfer, tier, handling: false.into(), after };
         self.leader(ShardMap::first(self.shards).shard_of(wallet)).handle_call(
             now,
             0,
@@ -427,7 +427,7 @@ fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
     let submit = |key: u64, kind, amount| {
         let id = TransferId { wallet: payer, key: key.to_string().parse().unwrap() };
         let transfer = Transfer::new(id, kind, Amount(amount));
-        Request::Submit { transfer, tier: Tier::Instant, downgrade: false, after: Vec::new() }
+        Request::Submit { transfer, tier: Tier::Instant, handling: false.into(), after: Vec::new() }
     };
     cluster.ask(vec![(0, submit(0, Kind::Issue, 100))]).remove(0).unwrap();
     let (now, mut replica) = (cluster.now, cluster.replicas.remove(0));
@@ -483,7 +483,10 @@ fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
     {
         let id = TransferId { wallet: payer, key: key.parse().unwrap() };
         let transfer = Transfer::new(id, kind, Amount(1));
-        cluster.ask(vec![(0, Request::Submit { transfer, tier, downgrade: false, after: vec![] })]);
+        cluster.ask(vec![(
+            0,
+            Request::Submit { transfer, tier, handling: false.into(), after: vec![] },
+        )]);
     }
     cluster.run_until(|it| it.replicas.iter().any(|replica| !replica.lots().is_empty()));
     cluster.away = Some(0);
@@ -506,8 +509,12 @@ fn a_spend_is_not_declined_for_what_a_later_one_took_during_its_roll_call() {
         cluster.requests += 1;
         let id = TransferId { wallet, key: cluster.requests.to_string().parse().unwrap() };
         let (transfer, now) = (Transfer::new(id, kind, Amount(amount)), cluster.now);
-        let request =
-            Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: Vec::new() };
+        let request = Request::Submit {
+            transfer,
+            tier: Tier::Fast,
+            handling: false.into(),
+            after: Vec::new(),
+        };
         cluster.leader(ShardMap::first(2).shard_of(wallet)).handle_call(
             now,
             0,

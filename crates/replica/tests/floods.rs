@@ -280,7 +280,7 @@ fn id(key: &str) -> TransferId {
 
 fn submit(key: &str, kind: Kind, amount: u64, tier: Tier) -> Request {
     let transfer = Transfer::new(id(key), kind, Amount(amount));
-    Request::Submit { transfer, tier, downgrade: false, after: Vec::new() }
+    Request::Submit { transfer, tier, handling: false.into(), after: Vec::new() }
 }
 
 fn pay(key: &str, to: u64, tier: Tier) -> Request {

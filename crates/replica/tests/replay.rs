@@ -116,7 +116,7 @@ impl Machine {
 fn fund(wallet: WalletId) -> Request {
     let id = TransferId { wallet, key: "funding".parse().unwrap() };
     let transfer = Transfer::new(id, Kind::Issue, Amount(1));
-    Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
+    Request::Submit { transfer, tier: Tier::Safe, handling: false.into(), after: Vec::new() }
 }
 
 #[test]

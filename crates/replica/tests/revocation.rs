@@ -58,7 +58,7 @@ fn id(key: &str) -> TransferId {
 
 fn submit(key: &str, kind: Kind, amount: u64, tier: Tier) -> Request {
     let transfer = Transfer::new(id(key), kind, Amount(amount));
-    Request::Submit { transfer, tier, downgrade: true, after: Vec::new() }
+    Request::Submit { transfer, tier, handling: true.into(), after: Vec::new() }
 }
 
 fn grant(name: &str, scopes: &[Scope]) -> Request {
@@ -423,7 +423,11 @@ fn a_replaced_leader_tells_a_revoked_token_nothing_by_how_it_treats_a_payment() 
         shard.answers.clear();
         let transfer = Transfer::new(id("probe"), Kind::Payment(wallet(2)), Amount(150));
         let (tier, after) = (Tier::Instant, Vec::new());
-        shard.send(paused, THIEF, Request::Submit { transfer, tier, downgrade: false, after });
+        shard.send(
+            paused,
+            THIEF,
+            Request::Submit { transfer, tier, handling: false.into(), after },
+        );
         shard.is_paused = false;
         shard.run(3);
         shard.answers
@@ -767,7 +771,8 @@ fn a_closing_that_was_held_up_does_not_land_after_its_resend_was_refused() {
     assert_eq!(shard.ask(OPERATOR, close.clone()), Err(Refusal::NotEmpty));
 
     let transfer = Transfer::new("2:back".parse().unwrap(), Kind::Payment(wallet(1)), Amount(1));
-    let back = Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() };
+    let back =
+        Request::Submit { transfer, tier: Tier::Safe, handling: false.into(), after: Vec::new() };
     shard.ask(OPERATOR, back).unwrap();
     let late = shard.send(leader, THIEF, close);
     assert!(matches!(shard.answer(late), Err(Refusal::StaleClose(_))));

@@ -74,7 +74,7 @@ async fn mangled_requests_crash_nothing() {
     let (watched, transfer) = (Watched::leader(&dev).await, payment(alice, bob, 1));
     let requests = [
         Request::Lookup { id: transfer.id.clone(), ticket: None, wait: Tier::Instant },
-        Request::Submit { transfer, tier: Tier::Instant, downgrade: true, after: Vec::new() },
+        Request::Submit { transfer, tier: Tier::Instant, handling: true.into(), after: Vec::new() },
         Request::Balances(vec![alice; 3]),
         Request::History { wallet: alice, from: Some(2), limit: 9 },
         Request::Feed { after: Some(Default::default()), wallet: Some(alice), limit: u16::MAX },
@@ -154,8 +154,12 @@ async fn stalled_and_vanished_clients_leave_nothing_behind() {
     // These are gone before their answers, and their payments happen all the same, once.
     let payments: Vec<_> = (0..50).map(|_| payment(alice, bob, 1)).collect();
     for transfer in payments.iter().cloned() {
-        let submit =
-            Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() };
+        let submit = Request::Submit {
+            transfer,
+            tier: Tier::Safe,
+            handling: false.into(),
+            after: Vec::new(),
+        };
         let mut raw = Raw::client(dev.cluster(), watched.node, None).await;
         raw.write(&call(submit)).await.unwrap();
     }

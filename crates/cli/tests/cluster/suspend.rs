@@ -55,7 +55,8 @@ async fn a_leader_that_was_suspended_has_lost_its_lease() {
     let successor = until(async || dev.leader(0).await.unwrap(), |&it| it != leader).await;
     let mut prompt = Raw::client(dev.cluster(), successor, None).await;
     prompt.ask(Request::Cancel(transfer.clone())).await.ok();
-    let resend = Request::Submit { transfer, tier: Tier::Instant, downgrade: false, after: vec![] };
+    let resend =
+        Request::Submit { transfer, tier: Tier::Instant, handling: false.into(), after: vec![] };
     let cancelled = prompt.ask(resend.clone()).await;
     let is_rejected = |answer: &Answer| matches!(answer.status, Status::Rejected(_));
     assert!(matches!(&cancelled, Ok(Reply::Answer(it)) if is_rejected(it)), "{cancelled:?}");

@@ -109,8 +109,12 @@ impl Stage {
     }
 
     fn pay(&mut self, key: u64, tier: Tier) {
-        let request =
-            Request::Submit { transfer: transfer(key), tier, downgrade: true, after: Vec::new() };
+        let request = Request::Submit {
+            transfer: transfer(key),
+            tier,
+            handling: true.into(),
+            after: Vec::new(),
+        };
         self.give(order(request, Route::Leader));
     }
 
@@ -905,7 +909,7 @@ fn hanging_up_for_a_change_loses_no_other_order() {
     let pay = |key| Request::Submit {
         transfer: transfer(key),
         tier: Tier::Instant,
-        downgrade: true,
+        handling: true.into(),
         after: Vec::new(),
     };
     let feed = Request::Feed { after: None, wallet: None, limit: 0 };

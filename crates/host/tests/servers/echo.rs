@@ -24,7 +24,11 @@ fn decline(servers: &mut Servers, wallets: &[WalletId]) -> usize {
     let id = TransferId { wallet: wallets[0], key };
     let transfer = Transfer::new(id, Kind::Payment(wallets[1]), Amount(1));
     let (rejected, after) = (counters(servers).rejected, Vec::new());
-    servers.ask(SHARD, 1, Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after });
+    servers.ask(
+        SHARD,
+        1,
+        Request::Submit { transfer, tier: Tier::Fast, handling: false.into(), after },
+    );
     servers.run_until(|it| counters(it).rejected > rejected)
 }
 

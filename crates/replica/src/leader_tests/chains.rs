@@ -26,7 +26,7 @@ impl Chains {
         let transfer = Transfer::new(id, kind, amount);
         self.unanswered.push(Some(transfer.clone()));
         let tier = *Tier::ALL.choose(&mut self.dice).unwrap();
-        let request = Request::Submit { transfer, tier, downgrade: true, after: Vec::new() };
+        let request = Request::Submit { transfer, tier, handling: true.into(), after: Vec::new() };
         let leader = self.cluster.leader(ShardMap::first(SHARDS).shard_of(wallet));
         leader.handle_call(now, 0, Call::Request(number, request));
     }

@@ -51,7 +51,12 @@ fn a_void_that_is_resent_finds_the_end_of_a_hold_that_outlasted_the_retention() 
     shard.issue(0);
     let id = shard.id(0);
     let transfer = Transfer::new(id.clone(), Kind::Hold { expires_in_ms: 900_000 }, Amount(1));
-    shard.send(Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: vec![] });
+    shard.send(Request::Submit {
+        transfer,
+        tier: Tier::Safe,
+        handling: false.into(),
+        after: vec![],
+    });
     assert!((0..40).all(|_| shard.issue(0)));
     assert!(!shard.replicas[0].books().knows(&id, shard.replicas[0].archive()));
     let [first, resent] = [(); 2].map(|()| {

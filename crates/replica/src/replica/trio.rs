@@ -106,7 +106,12 @@ impl Shard {
     pub fn issue(&mut self, lead_ms: i64) -> bool {
         let id = self.id(lead_ms);
         let transfer = Transfer::new(id.clone(), Kind::Issue, Amount(1));
-        self.send(Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: vec![] });
+        self.send(Request::Submit {
+            transfer,
+            tier: Tier::Safe,
+            handling: false.into(),
+            after: vec![],
+        });
         self.replicas[0].books().knows(&id, self.replicas[0].archive())
     }
 }

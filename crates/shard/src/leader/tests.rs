@@ -110,7 +110,7 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
         leader.transfers.inflight().tell(cx, &transfer, &tollgate_ledger::Status::Debited);
 
         // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
-        let claim = Interest::Resender(Box::new(transfer.clone()), true, Box::default());
+        let claim = Interest::Resender(Box::new(transfer.clone()), true.into(), Box::default());
         let resender = Watcher::new(cx.now, caller(1), Tier::Instant, claim);
         leader.transfers.inquire(
             cx,
@@ -164,7 +164,7 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let rent = Transfer::new(id, Kind::Payment(payee), Amount(1));
         submit(leader, cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
-        let claim = Interest::Resender(Box::new(rent.clone()), false, Box::default());
+        let claim = Interest::Resender(Box::new(rent.clone()), false.into(), Box::default());
         let resender = Watcher::new(cx.now, caller(1), Tier::Safe, claim);
         leader.transfers.inquire(
             cx,
@@ -356,7 +356,7 @@ fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
                 let (transfer, tier, after) = (pay(number, "1"), Tier::Safe, Vec::new());
                 let request = match by_ticket {
                     true => show_ticket(transfer),
-                    false => Request::Submit { transfer, tier, downgrade: false, after },
+                    false => Request::Submit { transfer, tier, handling: false.into(), after },
                 };
                 leader.serve(cx, caller(number), request)
             };
@@ -797,7 +797,7 @@ fn submit(
     downgrade: bool,
     after: Vec<TransferId>,
 ) -> Result<(), Refusal> {
-    leader.serve(cx, caller, Request::Submit { transfer, tier, downgrade, after })
+    leader.serve(cx, caller, Request::Submit { transfer, tier, handling: downgrade.into(), after })
 }
 
 fn review_waiting(leader: &mut Leader, cx: &mut Context) {
@@ -819,7 +819,7 @@ fn requests_that_wait_across_their_tokens_expiry_are_dropped() {
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
     let transfer = Transfer::new("2:a".parse().unwrap(), Kind::Payment(payee), Amount(1));
     for request in [
-        Request::Submit { transfer, tier: Tier::Safe, downgrade: true, after: Vec::new() },
+        Request::Submit { transfer, tier: Tier::Safe, handling: true.into(), after: Vec::new() },
         Request::Feed { after: Some(Default::default()), wallet: None, limit: 10 },
         Request::Balances(vec![payer]),
     ] {

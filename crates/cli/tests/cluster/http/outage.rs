@@ -175,7 +175,8 @@ async fn those_who_ask_again_about_escrow_hold_nothing_at_the_healthy_leader() {
 
     // The leader ends a resend with its answer, so before it reads the next request.
     let mut raw = Raw::client(dev.cluster(), Node { shard: 0, seat: 0 }, None).await;
-    let resend = Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: vec![] };
+    let resend =
+        Request::Submit { transfer, tier: Tier::Fast, handling: false.into(), after: vec![] };
     assert_eq!(raw.ask(resend).await, Ok(Reply::Answer(Status::Debited.into())));
     raw.write(&Raw::call(Call::Request(0, Request::Ping))).await.unwrap();
     assert_eq!(raw.response().await.unwrap().result, Err(Refusal::Undecided));
