@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
 use tollgate_ledger::{EPOCH_SHIFT, FIRST_VERSION, Version, Versions};
-use tollgate_wire::{Cluster, Node, ServerId};
+use tollgate_wire::{Cluster, Node, ServerId, Settings};
 
 use crate::{Backup, flaw};
 
@@ -49,6 +49,10 @@ impl Backup {
             cluster.first_stage().active >= least,
             "this backup needs a first_version of {least}"
         );
+        ensure!(
+            cluster.settings.families.is_none(),
+            "a restored cluster keeps its backup's families"
+        );
         let (ours, theirs) = (self.shard_count(), cluster.shard_count());
         ensure!(ours == theirs, "the backup has {ours} shards and the cluster file has {theirs}");
         Ok(())
@@ -71,7 +75,8 @@ impl Backup {
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
             books.forget_terms();
-            books.forget_file_settings();
+            let logged = books.file_settings().map(|it| Settings::from_stored(&it.text));
+            books.forget_file_settings(logged.transpose()?.and_then(|it| it.families));
             books.begin_recovery();
             if has(WITH_WAITING) {
                 books.await_outcomes();

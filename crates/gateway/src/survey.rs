@@ -97,7 +97,7 @@ impl Survey {
     }
 
     /// The settings that a shard's leader goes by, or those of each replica if it has none.
-    pub fn settings(&self, shard: ShardId) -> impl Iterator<Item = &Settings> {
+    pub fn settings(&self, shard: ShardId) -> impl Iterator<Item = &Settings> + Clone {
         let leader = self.leader(shard).map(|leader| leader.node);
         let deciding = move |each: &&ReplicaStatus| leader.is_none_or(|node| node == each.node);
         self.of_shard(shard).filter(deciding).map(|each| &each.settings)

@@ -332,6 +332,11 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
     if let Some(flaw) = config.settings.flaw() {
         bail!("{flaw}");
     }
+    ensure!(
+        config.settings.families(config.shards).fit(config.shards),
+        "--families must be a multiple of the {} shards",
+        config.shards
+    );
     let nodes = usize::from(config.shards) * usize::from(config.replicas);
     ensure!(config.machines != Some(0), "--machines must be at least 1");
     let near = saved.as_ref().map(|saved| saved.shards[0].seats[0].port);

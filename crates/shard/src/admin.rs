@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
 use tollgate_speculation::Speculation;
-use tollgate_wire::{Cluster, Refusal, Reply, Request};
+use tollgate_wire::{Cluster, Refusal, Reply, Request, Settings};
 
 use crate::{
     Caller, Context, Haste, Session,
@@ -126,11 +126,12 @@ impl Admin {
         commons: &mut Commons,
         caller: Caller,
         changes: Vec<(String, Option<u64>)>,
+        in_force: &Settings,
     ) -> Result<(), Refusal> {
         if self.is_setting {
             return Err(Refusal::Undecided);
         }
-        check_overrides(cx.books, &changes).map_err(Refusal::Invalid)?;
+        check_overrides(cx.books, in_force, &changes).map_err(Refusal::Invalid)?;
         let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
         self.admit_change(cx.now, caller.session, Subject::Shard, Request::Set(changes.clone()))?;
         self.begin(permit, None);

@@ -340,7 +340,7 @@ impl Leader {
             Request::Open(wallets) => self.open(cx, caller, wallets, Asset::DEFAULT)?,
             Request::OpenAs(wallets, asset) => self.open(cx, caller, wallets, asset)?,
             Request::Set(changes) => {
-                self.admin.set(cx, &mut self.commons, caller, changes)?;
+                self.admin.set(cx, &mut self.commons, caller, changes, &self.settings)?;
             }
             Request::Recover(outcomes) => {
                 self.transfers.check_load(cx, &self.commons)?;

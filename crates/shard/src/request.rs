@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use tollgate_ledger::{Books, Destination, ShardId, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Books, Destination, Families, ShardId, Transfer, TransferId, VERSION_19, WalletId,
+};
 use tollgate_wire::{BATCH_MAX, Budget, Gate, Refusal, Request, Settings, Trial, after_flaw};
 
 use crate::{
@@ -84,7 +86,11 @@ pub fn check_transfer(
 }
 
 /// No other change of settings may be uncommitted, or the two together might not fit.
-pub fn check_overrides(books: &Books, changes: &[(String, Option<u64>)]) -> Result<(), String> {
+pub fn check_overrides(
+    books: &Books,
+    in_force: &Settings,
+    changes: &[(String, Option<u64>)],
+) -> Result<(), String> {
     if changes.len() > 2 * Settings::CHANGEABLE.len() {
         return Err("that is more changes than there are settings".into());
     }
@@ -95,6 +101,12 @@ pub fn check_overrides(books: &Books, changes: &[(String, Option<u64>)]) -> Resu
     // Books that an earlier release wrote may have too many, and must still take other changes.
     let weights_max = count_weights(&names).max(Settings::WEIGHTS_MAX);
     for (name, value) in changes {
+        if name == Families::SETTING {
+            if books.version() < VERSION_19 {
+                return Err("families can be lowered only once the upgrade is finalized".into());
+            }
+            in_force.families(books.shards()).check_change(*value, books.shards())?;
+        }
         if let Some(value) = value {
             Settings::default().with_override(name, *value)?;
             names.insert(name);

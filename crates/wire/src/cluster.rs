@@ -281,6 +281,12 @@ impl Cluster {
         if self.root_token_hash.as_ref().is_some_and(|hex| blake3::Hash::from_hex(hex).is_err()) {
             return wrong("root_token_hash must be 64 hex digits".into());
         }
+        if !self.settings.families(self.shard_count()).fit(self.shard_count()) {
+            return wrong(format!(
+                "families must be a multiple of the {} shards",
+                self.shards.len()
+            ));
+        }
         self.check_bounds()?;
         let names: BTreeSet<_> = self.machines.iter().map(|machine| &machine.name).collect();
         if names.len() < self.machines.len() {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Asset, Books};
+use tollgate_ledger::{Asset, Books, Families};
 use toml::{Table, Value};
 
 use crate::{Caps, Weights};
@@ -37,6 +37,8 @@ pub struct Settings {
     pub holds_max: u64,
     /// The most assets that one shard may issue, beside the default.
     pub assets_max: u64,
+    /// How many [families](Self::families) a cluster was founded with. Only an override can change it.
+    pub families: Option<u16>,
     /// How often a checkpoint is cut.
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
@@ -89,6 +91,7 @@ impl Default for Settings {
             wallets_max: 10_000_000,
             holds_max: 2_000_000,
             assets_max: 256,
+            families: None,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
             copy_mib_per_s: 8,
@@ -133,6 +136,7 @@ impl Settings {
         "wallets_max",
         "holds_max",
         "assets_max",
+        Families::SETTING,
         "checkpoint_interval_ms",
     ];
 
@@ -205,6 +209,7 @@ impl Settings {
             wallets_max: other.wallets_max,
             holds_max: other.holds_max,
             assets_max: other.assets_max,
+            families: other.families,
             checkpoint_interval_ms: other.checkpoint_interval_ms,
             retention_hours: other.retention_hours,
             caps: other.caps,
@@ -258,6 +263,11 @@ impl Settings {
     /// four seconds of a merchant who takes 8,000 payments a second.
     pub fn window(&self, shards: u16) -> u32 {
         self.window.unwrap_or((65_536 / u32::from(shards)).max(2_048))
+    }
+
+    /// The families of a cluster that has this many shards.
+    pub fn families(&self, shards: u16) -> Families {
+        Families::new(self.families, shards)
     }
 
     /// How long IDs and history are kept, unless that is for good.

@@ -33,6 +33,10 @@ pub struct Args {
     /// How many shards [default: 4, or as many as the folder has]
     #[arg(long)]
     shards: Option<u16>,
+    /// Wallets whose numbers are equal modulo this share a shard for life. It is a multiple of the shards
+    /// [default: 3840, or near it]
+    #[arg(long)]
+    families: Option<u16>,
     /// How many replicas a shard: 1, 3 or 5 [default: 5, or as many as the folder has]
     #[arg(long)]
     replicas: Option<u8>,
@@ -92,6 +96,7 @@ fn configure(args: &Args) -> Result<Config> {
         Some(saved) => saved.settings.clone(),
         None => paced(processes(shards, replicas, machines)),
     };
+    settings.families = args.families.or(settings.families);
     if let Some(rtt) = args.rtt {
         settings.simulated_rtt_us = rtt.as_micros().try_into()?;
         // An election takes two round trips, and a debit one to commit.

@@ -22,6 +22,10 @@ pub struct Args {
     /// How many shards. This cannot be changed later
     #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
     shards: u16,
+    /// Wallets whose numbers are equal modulo this share a shard for life. It is a multiple of the shards,
+    /// and the most that they can grow to. It can be lowered, but never raised [default: 3840, or near it]
+    #[arg(long, conflicts_with = "restore")]
+    families: Option<u16>,
     /// How many replicas a shard: 1, 3 or 5
     #[arg(long, default_value_t = 5)]
     replicas: u8,
@@ -88,7 +92,8 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
     let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
-    let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
+    let settings = Settings { families: args.families, ..Settings::default() };
+    let mut cluster = birth::cluster(machines, shards, args.overrides.apply(settings)?);
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;

@@ -7,7 +7,7 @@ use serde_json::json;
 use tollgate_client::Error;
 use tollgate_ledger::ShardId;
 use tollgate_local::Remote;
-use tollgate_wire::{Reply, Request, Settings};
+use tollgate_wire::{Refusal, Reply, Request, Settings};
 
 use crate::{
     exit::Exit,
@@ -48,7 +48,9 @@ pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
     let changes: Vec<_> = reset.into_iter().map(|name| (name, None)).chain(values).collect();
     if !changes.is_empty() {
         let replies = client.ask_all(Request::Set(changes.clone())).await;
-        if replies.iter().all(|it| it.as_ref().is_err_and(Error::is_about_token)) {
+        let is_final =
+            |it: &Error| it.is_about_token() || matches!(it.refusal(), Some(Refusal::Invalid(_)));
+        if replies.iter().all(|it| it.as_ref().is_err_and(is_final)) {
             check_all(&replies).context("cannot change the settings")?;
         }
         check_all(&replies).context("the change is not in force everywhere; run this again")?;
@@ -87,7 +89,8 @@ fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
     for reply in statuses {
         let Ok(Reply::Status(status)) = reply else { continue };
         let window = Some(status.settings.window(statuses.len() as u16));
-        for (name, value) in (Settings { window, ..status.settings.clone() }).values() {
+        let families = Some(status.settings.families(statuses.len() as u16).count());
+        for (name, value) in (Settings { window, families, ..status.settings.clone() }).values() {
             let key = (value, status.overridden.contains(&name));
             all.entry(name).or_default().entry(key).or_default().push(status.node.shard);
         }

@@ -15,6 +15,7 @@ mod commands;
 mod disks;
 mod drills;
 mod failover;
+mod families;
 mod halted;
 mod harness;
 mod http;

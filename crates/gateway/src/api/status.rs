@@ -30,6 +30,9 @@ pub struct ClusterStatus {
     pub active_version: Option<u32>,
     /// The highest that any shard has accepted. It is higher only while an upgrade is being finalized.
     pub accepted_version: Option<u32>,
+    /// Wallets whose numbers are equal modulo this share a shard for life. While it is being lowered, it is
+    /// the highest that any shard goes by.
+    pub families: u16,
     /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,
     /// In order.

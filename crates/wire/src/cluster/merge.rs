@@ -175,7 +175,8 @@ impl Cluster {
             return Ok(None);
         }
         other.check()?;
-        if !self.is_same_cluster(other) || other.root_token() != self.root_token() {
+        let fixed = |of: &Self| (of.root_token(), of.settings.families);
+        if !self.is_same_cluster(other) || fixed(other) != fixed(self) {
             return Err(BadCluster("it describes another cluster, or another shape".into()));
         }
         // Two copies that are each within bounds may not be so together.
@@ -218,6 +219,10 @@ impl Cluster {
         if origin(given) != origin(self) {
             let flaw =
                 "first_version, root_token_hash and restored_from can never change; undo that";
+            return Err(BadCluster(flaw.into()));
+        }
+        if given.settings.families != self.settings.families {
+            let flaw = "families cannot be edited; undo that, and lower it with `tollgate set`";
             return Err(BadCluster(flaw.into()));
         }
         self.check_removals(given)?;
