@@ -115,8 +115,8 @@ and a retention forgets the balances from which the kept events would have to be
 
 ## Payrolls
 
-**A file whose payers have all been corrected.** Wallet A pays a payee under `--key jan`, and then wallet B does. If B is a correction of A, the second run must pay nothing. If B is another firm, it must pay. The commands, the files and the ledger are the same in both cases, and one operator or two may have run them in either.
-A record that does not depend on the payer, such as the payee's history, finds A's payment in both cases, and so refuses the other firm. [We tried that](bugs/bug-353-payroll-paid-again.md). It would also let any wallet stop another's payroll.
+**An earlier release's payroll whose payers have all been corrected.** Wallet A paid a payee under `--key jan`, and now wallet B is to. If B is a correction of A, it must pay nothing. If B is another firm, it must pay. That release recorded no owner, so the ledger is the same in both cases.
+The command therefore [pays nobody and asks](runs.md#payrolls-of-earlier-releases), if its token can read A. What no design can do is to decide for the user.
 
 ## Finding the cluster
 

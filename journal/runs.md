@@ -44,8 +44,20 @@ The clients end a silent try after 15 s, and the gateway used to drop the run wi
 
 Webhooks at first got `run` events only by name, so a recovery from a default webhook's events lost every run without a warning. They now get them by default.
 
-## What is left
+## Payrolls of earlier releases
 
-A payroll of an earlier release has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers cannot be told from a new payroll.
+Such a payroll has no run. Its rows are found by their keys, and its holds show whether a payer's rows still fit them. A file with only other payers used to pay again, and we called that unfixable, since it looks like another firm's. But a doubt needs no decision: the command now stops, and `--again` overrules it.
+
+Before a run is first recorded, each payee's history is searched for the row's key. A token that cannot read the payees tries the wallets that it may pay from instead. A find counts only if it was a capture from a hold that no run made, at a payer that the token can read. So firms with tied tokens never stop each other, which is what was wrong when [we first asked the payees](bugs/bug-353-payroll-paid-again.md).
+
+No index leads from a key to its payer, and every new payroll pays for this search, so it is bounded: 250,000 events in all, and from 8 to 10,000 for a payee. One find stops the whole file, so a correction is missed only if every paid payee has had more events than that since.
+
+A hold of a file with keys that was larger than the rows was always left alone, as a longer file's. Version 18 wrote a digest of the keys and payees in the hold's reference, which tells a lowered amount from an extract. The hold is now left only if that digest shows other rows.
+
+## Guessing a row
+
+The index of rows answered any token that reached the owner, so a dry run confirmed a guess at another payer's salary. Hiding that only from dry runs would not do, since a real run that is bound to fail asks the same question. The shard now passes over rows whose payer the token cannot read. Two such rows could then fill the index and hide the token's own repeats, so it keeps two more for each payer.
+
+## What is left
 
 The price is speed, which is not on the critical path. On a busy machine, one try each, 300,000 rows took 12.5 s where the old command took 4.3 s, and a second run of the paid file 11.9 s against 3.1 s. Each row is now recorded, compared twice and looked up by itself, where the old command read the payer's history in pages.

@@ -26,7 +26,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 363](bug-363-revert-untold-and-changing-ids.md) | `so_does_one_from_before_version_18` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 213](bug-213-most-clocks-wrong.md) | `the_time_is_right_although_most_clocks_are_wrong` |
 | [Clocks are wrong](../../docs/known-issues.md#clocks-are-wrong) | no fix, [bug 345](bug-345-two-fast-clocks.md) | `the_time_is_right_although_a_bare_majority_has_a_slow_clock_that_is_past_the_last_commit` |
-| [What an application may see](../../docs/known-issues.md#what-an-application-may-see) | no fix, [bug 353](bug-353-payroll-paid-again.md) | `a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_once`, `an_earlier_releases_larger_hold_is_released_by_a_file_with_keys` |
 | [Only the leader checks that a capture came in time](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 351](bug-351-flipped-bit-in-a-leader.md) | `a_follower_refuses_a_capture_that_came_after_the_expiry` |
 | [A backup from the middle of a recovery](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 493](bug-493-backup-during-a-recovery.md) | `a_backup_from_the_middle_of_a_recovery_takes_the_remaining_events` |
 | [A refused funding is forgotten](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 470](bug-470-funded-chain-rejected.md) | `nor_does_it_rule_it_out_later` |

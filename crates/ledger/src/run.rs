@@ -6,7 +6,8 @@
 //! revision that names that draft. So of two writers who start from one revision, only one succeeds.
 //!
 //! The index also leads from a payee, an amount and a reference to the first two of the owner's runs that
-//! had them, which is enough to tell any run whether another has.
+//! had them, which is enough to tell any run whether another has. It leads to two more for each payer, for
+//! a token that may not read the first two.
 //!
 //! With a retention, a run's name is a dated key, and the run is forgotten when that expires, as a transfer is.
 
@@ -110,11 +111,17 @@ impl RunId {
         self.hashed(self.name.date_ms(), &(&self.name, slot))
     }
 
-    /// What the index finds a payment like this by, in the first and in the second of the owner's runs to have one.
-    fn index_ids_of_like(&self, payment: &Transfer, date_ms: u64) -> [TransferId; 2] {
-        let reference = payment.reference().map(|it| it.as_str());
-        ["", "/"]
-            .map(|tag| self.hashed(date_ms, &(tag, payment.payee(), payment.amount, reference)))
+    /// What the index finds a payment like this by: in the first and in the second of the owner's runs to have
+    /// one, and then in the next two that have it from the same payer.
+    fn index_ids_of_like(
+        &self,
+        payment: &Transfer,
+        date_ms: u64,
+    ) -> impl Iterator<Item = TransferId> {
+        let like = (payment.payee(), payment.amount, payment.reference().map(|it| it.as_str()));
+        let tags = ["", "/"].into_iter();
+        let of_any = tags.clone().map(move |tag| self.hashed(date_ms, &(tag, like)));
+        of_any.chain(tags.map(move |tag| self.hashed(date_ms, &(tag, like, payment.id.wallet))))
     }
 
     /// These IDs are stored, so this function never changes.
@@ -214,26 +221,41 @@ impl Books {
         Some(RunRecord::gather(&mut facts).expect("the index leads to a whole record"))
     }
 
-    /// Another of the owner's runs that has had a row with this payee, amount and reference.
+    /// Another of the owner's runs that has had a row with this payee, amount and reference, from a payer
+    /// that `is_readable`. To name any other would confirm a guess at its rows.
     pub fn other_run_with(
         &self,
         run: &RunId,
         payment: &Transfer,
+        is_readable: impl Fn(WalletId) -> bool,
         archive: &dyn Archive,
     ) -> Option<Repeat> {
         let other = |date_ms| {
-            let [first, second] = run.index_ids_of_like(payment, date_ms);
-            match self.run_with(run, &first, archive)? {
-                name if name != run.name => Some(Repeat { run: name, was_first: true }),
-                _ => Some(Repeat { run: self.run_with(run, &second, archive)?, was_first: false }),
+            let mut was_first = true;
+            for id in run.index_ids_of_like(payment, date_ms) {
+                match self.row_at(run, &id, archive)? {
+                    (name, _) if name == run.name => was_first = false,
+                    (name, payer) if is_readable(payer) => {
+                        return Some(Repeat { run: name, was_first });
+                    }
+                    _ => {}
+                }
             }
+            None
         };
         self.likeness_dates().chain([0]).filter_map(other).min_by_key(|it| !it.was_first)
     }
 
-    /// The name of the run whose row the index finds by `id`, among those that have the owner of `run`.
-    fn run_with(&self, run: &RunId, id: &TransferId, archive: &dyn Archive) -> Option<Key> {
-        Some(read_facts(self.find(run.mark(), id, archive)?, 1, archive).next()?.run.name)
+    /// The run's name and the payer of the row that the index finds by `id`, among the rows of this run's owner.
+    fn row_at(
+        &self,
+        run: &RunId,
+        id: &TransferId,
+        archive: &dyn Archive,
+    ) -> Option<(Key, WalletId)> {
+        let fact = read_facts(self.find(run.mark(), id, archive)?, 1, archive).next()?;
+        let RunEntry::Row(row) = fact.entry else { return None };
+        Some((fact.run.name, row.payment.id.wallet))
     }
 
     /// Every date that a row may have been filed under, whatever the retention was then. It was within four
@@ -279,21 +301,18 @@ impl Books {
         };
         let date_ms = self.likeness_step_ms().map_or(0, |step| self.clock_ms() / step * step);
         let mut index = |row: &RunRow| {
-            let [first, second] = run.index_ids_of_like(&row.payment, date_ms);
-            if claimed.contains_key(&second) || self.find(run.mark(), &second, archive).is_some() {
-                return None;
+            for id in run.index_ids_of_like(&row.payment, date_ms) {
+                match claimed.get(&id).cloned().or_else(|| Some(self.row_at(run, &id, archive)?.0))
+                {
+                    Some(name) if name == run.name => break,
+                    Some(_) => {}
+                    None => {
+                        claimed.insert(id.clone(), run.name.clone());
+                        return Some(id);
+                    }
+                }
             }
-            let id = match claimed
-                .get(&first)
-                .cloned()
-                .or_else(|| self.run_with(run, &first, archive))
-            {
-                None => first,
-                Some(name) if name != run.name => second,
-                Some(_) => return None,
-            };
-            claimed.insert(id.clone(), run.name.clone());
-            Some(id)
+            None
         };
         let rows = record.rows().iter().map(|row| {
             let is_indexed = !row.is_withdrawn && date_ms >= self.horizon().at_ms();

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use tollgate_ledger::{
-    Books, Key, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TransferId,
+    Books, Key, Op, RUN_PAGE_ROWS, RunFact, RunId, RunRecord, RunRow, RunSlot, TokenHash,
+    TokenLimits, TransferId, WalletId,
 };
 use tollgate_wire::{Refusal, Reply, RunAction, RunRequest};
 
@@ -40,18 +41,28 @@ impl Runs {
         *cost += LOOKUP_COST * (1 + request.rows().len());
         let RunRequest { run, action } = request;
         let is_recovery = matches!(action, RunAction::Recover(_));
+        let is_readable = |payer| may_read(cx.books, permit.caller, payer);
         let record = match action {
+            RunAction::ReadOwnLimits => {
+                let own =
+                    limits_of(cx.books, permit.caller).map(|(&token, it)| (token, it.clone()));
+                return Ok(Some(Reply::TokenLimits(own.into_iter().collect())));
+            }
             RunAction::Read(slot) => {
                 let record = read(cx, &run, slot)?;
                 let rows = record.as_ref().map_or(&[][..], RunRecord::rows);
                 *cost += ITEM_COST * rows.len();
-                check_payers(cx.books, permit.caller, rows)?;
+                if !rows.iter().all(|row| is_readable(row.payment.id.wallet)) {
+                    return Err(Refusal::OutOfRange(None));
+                }
                 return Ok(Some(Reply::RunRecord(record)));
             }
             RunAction::FindRepeats(rows) => {
                 // With a retention, each row is looked for under dozens of dates.
                 *cost += 8 * LOOKUP_COST * rows.len() * usize::from(cx.books.horizon().at_ms() > 0);
-                let other = |row: &RunRow| cx.books.other_run_with(&run, &row.payment, cx.archive);
+                let other = |row: &RunRow| {
+                    cx.books.other_run_with(&run, &row.payment, is_readable, cx.archive)
+                };
                 return Ok(Some(Reply::Repeats(rows.iter().map(other).collect())));
             }
             RunAction::Write(record) | RunAction::Recover(record) => record,
@@ -123,10 +134,12 @@ fn read(cx: &Context, run: &RunId, slot: RunSlot) -> Result<Option<RunRecord>, R
     Ok(cx.books.run_record(run, slot, cx.archive))
 }
 
-/// A request names only the owner, so the payers in its answer are checked here. The refusal names none.
-fn check_payers(books: &Books, caller: Caller, rows: &[RunRow]) -> Result<(), Refusal> {
-    let limits = books.grant_of(caller.token).and_then(|it| books.token_limits().get(&it.token));
-    let Some(ranges) = limits.and_then(|it| it.read_wallets.as_ref()) else { return Ok(()) };
-    let may_read = |row: &RunRow| ranges.iter().any(|it| it.contains(row.payment.id.wallet));
-    if rows.iter().all(may_read) { Ok(()) } else { Err(Refusal::OutOfRange(None)) }
+fn limits_of(books: &Books, caller: Caller) -> Option<(&TokenHash, &TokenLimits)> {
+    books.token_limits().get_key_value(&books.grant_of(caller.token)?.token)
+}
+
+/// A request names only the owner, so the payers behind its answer are checked with this.
+fn may_read(books: &Books, caller: Caller, payer: WalletId) -> bool {
+    let ranges = limits_of(books, caller).and_then(|(_, it)| it.read_wallets.as_ref());
+    ranges.is_none_or(|ranges| ranges.iter().any(|it| it.contains(payer)))
 }

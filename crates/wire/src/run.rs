@@ -16,12 +16,15 @@ pub struct RunRequest {
 pub enum RunAction {
     /// Gives the `RunRecord` in a slot, if it has one.
     Read(RunSlot),
-    /// Gives `Repeats`: for each of up to a page of rows, another of the owner's runs that has had its like.
+    /// Gives `Repeats`: for each of up to a page of rows, another of the owner's runs that has had its like,
+    /// from a payer that the token may read.
     FindRepeats(Vec<RunRow>),
     /// Gives `Done` once the record's slot has this very record, or `Conflict` if it has another.
     Write(RunRecord),
     /// Writes a record that a backup lacked. Nothing else is done to runs while a cluster is recovering.
     Recover(RunRecord),
+    /// Gives `TokenLimits` with only the caller's own, which say what wallets may have paid its payrolls.
+    ReadOwnLimits,
 }
 
 impl RunRequest {
@@ -30,7 +33,7 @@ impl RunRequest {
         let payers = self.rows().iter().map(|row| row.payment.id.wallet);
         let wallets = self.run.owner.map(|owner| [owner].into_iter().chain(payers).collect());
         match self.action {
-            RunAction::Read(_) | RunAction::FindRepeats(_) => {
+            RunAction::Read(_) | RunAction::FindRepeats(_) | RunAction::ReadOwnLimits => {
                 (Scope::Read, wallets.map_or(Reach::ReadAll, Reach::Read))
             }
             RunAction::Write(_) => {
@@ -53,7 +56,7 @@ impl RunRequest {
 
     pub fn rows(&self) -> &[RunRow] {
         match &self.action {
-            RunAction::Read(_) => &[],
+            RunAction::Read(_) | RunAction::ReadOwnLimits => &[],
             RunAction::FindRepeats(rows) => rows,
             RunAction::Write(record) | RunAction::Recover(record) => record.rows(),
         }

@@ -13,7 +13,8 @@ use tollgate_wire::{Refusal, Request};
 
 use super::{
     Amend, Report, RowReport, RowState, Run, Stop,
-    holds::{Holds, Secured, await_rest},
+    earlier::KeyedRows,
+    holds::{Holds, Secured, await_rest, new_label},
     plan::{Line, Paid, Plan, survey_recorded},
     records::Recorded,
     requests::{ROWS_AT_ONCE, Requests},
@@ -53,20 +54,15 @@ impl<'a> Driver<'a> {
             run,
             recorded: Recorded::new(requests, &run.id),
             amends: None,
-            label: format!("payroll run {:016x}", rand::random::<u64>())
-                .parse()
-                .expect("it is short"),
+            label: new_label(),
             holds: BTreeMap::new(),
             plan: Plan::default(),
             paid: Paid::new(),
             has_sent: false,
         };
-        for row in &run.rows {
-            let former = &mut driver.holds_of(row.from).former;
-            if let Some(key) = &row.key {
-                let (least, sum) = former.take().unwrap_or((key.clone(), 0));
-                *former = Some((least.min(key.clone()), sum + u128::from(row.amount.0)));
-            }
+        run.rows.iter().for_each(|row| _ = driver.holds_of(row.from));
+        for (payer, rows) in KeyedRows::by_payer(&run.rows) {
+            driver.holds_of(payer).keyed = Some(rows);
         }
         driver
     }
@@ -187,8 +183,12 @@ impl<'a> Driver<'a> {
             && let Some(stop) = self.plan.check_unrecorded(&self.holds)
         {
             Ok(Some(stop))
+        } else if let Some(stop) = self.plan.check_repeats(&self.recorded, |_| true).await? {
+            Ok(Some(stop))
+        } else if revision == 0 {
+            self.plan.check_former_payers(self.requests, self.run, &self.recorded).await
         } else {
-            self.plan.check_repeats(&self.recorded, |_| true).await
+            Ok(None)
         }
     }
 

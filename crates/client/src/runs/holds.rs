@@ -5,23 +5,24 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use tollgate_ledger::{Amount, Key, Kind, Reason, Reference, TransferId, WalletId};
+use tollgate_ledger::{Amount, Key, Kind, Reason, Reference, Transfer, TransferId, WalletId};
 use tollgate_wire::Refusal;
 
 use super::{
+    earlier::KeyedRows,
     keys,
     requests::{Requests, is_barred},
 };
 use crate::{Error, Outcome, authorization};
 
+const LABEL: &str = "payroll run ";
 const POLL: Duration = Duration::from_millis(100);
 
 pub struct Holds {
     pub payer: WalletId,
     name: Key,
-    /// If the payer's rows have their own keys: the least, and their sum. Before the ledger recorded runs, their
-    /// holds were named after that key.
-    pub former: Option<(Key, u128)>,
+    /// The payer's rows, if they have their own keys.
+    pub keyed: Option<KeyedRows>,
     /// Tells this call's holds from those of others.
     label: Reference,
     /// How many of the keys are used.
@@ -49,6 +50,17 @@ pub enum Secured {
     Rejected(Reason),
     /// Another call is at work, and pays from this hold.
     Overtaken(TransferId),
+}
+
+/// The reference of one call's holds.
+pub fn new_label() -> Reference {
+    format!("{LABEL}{:016x}", rand::random::<u64>()).parse().expect("it is short")
+}
+
+/// Whether a hold has such a reference. Those of earlier releases are longer or shorter.
+pub fn is_of_a_run(hold: &Transfer) -> bool {
+    let number = hold.reference().and_then(|it| it.as_str().strip_prefix(LABEL));
+    number.is_some_and(|it| it.len() == 16)
 }
 
 fn remaining(hold: &Outcome) -> Amount {
@@ -102,7 +114,7 @@ impl Holds {
         Self {
             payer,
             name,
-            former: None,
+            keyed: None,
             label,
             count: 0,
             active: None,
@@ -142,11 +154,12 @@ impl Holds {
         let before = self.active_key().cloned();
         let mut series = Series::read(requests, self.payer, &self.name).await?;
         (self.count, self.barred) = (series.count, series.barred.take());
-        if let Some((name, sum)) = self.former.as_ref().filter(|_| series.captured.is_none()) {
-            series = Series::read(requests, self.payer, name).await?;
-            // A larger hold is for a file with more rows, whose money must stay held.
+        if let Some(rows) = self.keyed.as_ref().filter(|_| series.captured.is_none()) {
+            series = Series::read(requests, self.payer, &rows.least_key).await?;
+            // The money of a longer file's other rows must stay held.
             let captured = series.captured.unwrap_or(0);
-            series.active.take_if(|it| captured + u128::from(remaining(it).0) > *sum);
+            let sum = |hold: &Outcome| captured + u128::from(remaining(hold).0);
+            series.active.take_if(|it| rows.lack_rows_of(&it.transfer, sum(it)));
         }
         (self.captured, self.unspent) = (series.captured, series.unspent);
         self.is_own =

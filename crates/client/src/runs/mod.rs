@@ -9,6 +9,7 @@
 
 mod checks;
 mod driver;
+mod earlier;
 mod holds;
 mod keys;
 mod plan;

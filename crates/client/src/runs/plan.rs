@@ -44,9 +44,9 @@ pub struct Plan {
 }
 
 /// What makes two rows alike, whoever pays them and under whichever key.
-type Gist = (Kind, Amount, Option<Reference>);
+pub type Gist = (Kind, Amount, Option<Reference>);
 
-fn gist(payment: &Transfer) -> Gist {
+pub fn gist(payment: &Transfer) -> Gist {
     (payment.kind, payment.amount, payment.reference().cloned())
 }
 

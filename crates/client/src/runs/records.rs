@@ -2,7 +2,8 @@
 
 use indexmap::IndexMap;
 use tollgate_ledger::{
-    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, with_encoding,
+    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, WalletId,
+    with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
@@ -92,6 +93,17 @@ impl<'a> Recorded<'a> {
         let mut found = self.requests.each(("comparing", PAGES_AT_ONCE), pages(rows), find).await?;
         found.sort_unstable_by_key(|(number, _)| *number);
         Ok(found.into_iter().flat_map(|(_, runs)| runs).collect())
+    }
+
+    /// The owner, and up to so many of the wallets that the token is tied to.
+    pub async fn own_payers(&self, count: usize) -> Result<Vec<WalletId>, Error> {
+        let reply = self.ask(RunAction::ReadOwnLimits).await.map_err(without_effect)?;
+        let Reply::TokenLimits(limits) = reply else { return Err(Error::wrong_reply()) };
+        let ranges = limits.into_values().filter_map(|it| it.wallets).flatten();
+        let wallets =
+            ranges.flat_map(|it| it.first.get()..=it.last.get()).filter_map(WalletId::new);
+        let others = wallets.filter(|&it| Some(it) != self.id.owner).take(count);
+        Ok(self.id.owner.into_iter().chain(others).collect())
     }
 
     pub async fn store(&self, rows: Vec<RunRow>) -> Result<Draft, Error> {

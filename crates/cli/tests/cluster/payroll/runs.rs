@@ -376,3 +376,55 @@ async fn an_earlier_releases_larger_hold_is_released_by_a_file_with_keys() {
     group.pay_file(lowered, "--key jan").await.says(0, "paid now: 1 row");
     assert_eq!(group.held(10).await, 0, "it stays held");
 }
+
+#[tokio::test]
+async fn a_former_payer_is_found_whatever_the_keys_and_the_token() {
+    let group = Group::new().await;
+    group.begin_unrecorded(("10:jan.hold1", 10), "jan.to900001").await;
+    group.begin_unrecorded(("10:ann.hold1", 10), "ann").await;
+    let tied = format!("--owner 12 --token {}", group.token("10-12").await);
+    let (named, keyed) =
+        ("from,to,amount\n11,900001,12\n", "key,from,to,amount\nann,11,900001,10\n");
+    for text in [named, keyed] {
+        for flags in ["", "--owner 12", &tied] {
+            group.pay_file(text, &format!("--key jan {flags}")).await.says(3, "of wallet 10");
+        }
+    }
+    assert_eq!(group.paid().await, [20, 0, 0]);
+
+    // Another firm is not stopped, whether by an earlier release's payment or by a run's.
+    let other = format!("--key jan --owner 13 --token {}", group.token("13").await);
+    group.pay("13,900001,10\n13,900002,10\n", &other).await.says(0, "paid now: 2 rows");
+    group.pay("12,900002,10\n", "--key jan --owner 12").await.says(0, "paid now: 1 row");
+    group.pay_file(named, "--key jan --again").await.says(0, "paid now: 1 row");
+}
+
+#[tokio::test]
+async fn an_earlier_releases_hold_is_released_only_by_a_file_with_all_its_rows() {
+    let group = Group::new().await;
+    let hold =
+        authorization("10:ann.hold1".parse().unwrap(), Amount(30), Duration::from_secs(3_600));
+    // What f6c168bc wrote for the rows of `both`.
+    let label = "payroll keys fSUgkZ-e_dpueN run CIWtwuecc12286000002ecc12286".parse().unwrap();
+    group.0.client.authorize(hold.with_reference(Some(label))).await.unwrap();
+    let extract = "key,from,to,amount\nann,10,900001,10\n";
+    group.pay_file(extract, "--key part").await.says(0, "paid now: 1 row");
+    assert_eq!(group.held(10).await, 30);
+    let both = format!("{extract}bo,10,900002,5\n");
+    group.pay_file(&both, "--key jan").await.says(0, "paid now: 1 row");
+    assert_eq!((group.paid().await, group.held(10).await), (vec![10, 5, 0], 0));
+}
+
+#[tokio::test]
+async fn a_token_cannot_confirm_a_guess_at_a_row_that_it_may_not_read() {
+    let group = Group::new().await;
+    for name in ["jan", "feb"] {
+        group.pay("11,900001,777\n", &format!("--key {name} --owner 10 --again")).await.says(0, "");
+    }
+    let clerk = format!("--owner 10 --token {}", group.token("10").await);
+    let pay = async |flags| group.pay("10,900001,777\n", &format!("{flags} {clerk}")).await;
+    pay("--key guess --dry-run").await.says(0, "To pay: 1 row");
+    // Its own rows are still noticed under a retyped name.
+    pay("--key mar").await.says(0, "paid now: 1 row");
+    pay("--key Mar").await.says(3, "run mar has the same payee");
+}
