@@ -31,7 +31,9 @@ impl Shard {
     }
 
     fn repeats(&self, run: &RunId, amount: u64) -> Option<String> {
-        self.0.other_run_with(run, &row(amount).payment, &self.1).map(|it| it.run.to_string())
+        self.0
+            .other_run_with(run, &row(amount).payment, |_| true, &self.1)
+            .map(|it| it.run.to_string())
     }
 }
 

@@ -288,9 +288,7 @@ async fn with_a_retention_a_run_is_remembered_until_its_name_is_refused() {
     assert_eq!(group.paid().await, [10, 20, 0]);
 }
 
-/// A known issue (bug 353).
 #[tokio::test]
-#[should_panic(expected = "both have paid")]
 async fn a_payroll_of_an_earlier_release_whose_payers_are_all_corrected_pays_once() {
     let group = Group::new().await;
     group.begin_unrecorded(("10:jan.hold1", 10), "jan.to900001").await;
@@ -366,9 +364,7 @@ async fn a_hold_that_was_only_just_granted_is_left_to_its_command_for_a_while() 
     assert!(began.elapsed() >= Duration::from_secs(2));
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "it stays held")]
 async fn an_earlier_releases_larger_hold_is_released_by_a_file_with_keys() {
     let group = Group::new().await;
     group.begin_unrecorded(("10:ann.hold1", 30), "ann").await;
