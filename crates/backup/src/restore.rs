@@ -77,6 +77,7 @@ impl Backup {
             books.forget_terms();
             let logged = books.file_settings().map(|it| Settings::from_stored(&it.text));
             books.forget_file_settings(logged.transpose()?.and_then(|it| it.families));
+            books.forget_reshard_attempts();
             books.begin_recovery();
             if has(WITH_WAITING) {
                 books.await_outcomes();

@@ -148,6 +148,7 @@ async fn a_restored_log_begins_with_the_nonce_zero() {
         root_token_hash: None,
         restored_from: Some(backup.origin(false)),
         first_version: Some(backup.first_version()),
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines: vec![machine],

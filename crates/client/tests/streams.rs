@@ -65,6 +65,7 @@ impl Servers {
             root_token_hash: None,
             restored_from: None,
             first_version: None,
+            doublings: 0,
             machine_versions: Default::default(),
             settings: Settings::default(),
             machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],

@@ -268,6 +268,7 @@ pub fn idle_follower() -> ReplicaStatus {
         keeps_mark: true,
         is_disk_full: false,
         is_reconciled: true,
+        resharding: None,
         settings: Default::default(),
         overridden: Vec::new(),
         versions: Default::default(),

@@ -175,6 +175,7 @@ fn cluster(shards: u16, seats: u8) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: vec![machine("ours"), machine("another")],

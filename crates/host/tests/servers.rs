@@ -279,6 +279,7 @@ fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings,
         machines: (0..seats).map(machine).collect(),

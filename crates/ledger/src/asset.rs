@@ -167,7 +167,7 @@ impl Books {
     /// balance and no sum of one asset's balances can overflow.
     pub fn issuable(&self, asset: Asset) -> Amount {
         let part = i128::from(u64::MAX / u64::from(self.shards()));
-        Amount(u64::try_from(part - self.issued(asset)).unwrap_or(u64::MAX))
+        Amount(u64::try_from((part - self.issued(asset)).max(0)).unwrap_or(u64::MAX))
     }
 
     fn issued(&self, asset: Asset) -> i128 {

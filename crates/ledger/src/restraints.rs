@@ -113,16 +113,29 @@ impl Drop for Restraints {
 impl Restraints {
     /// The same entries, on the pages that `secret` picks for them.
     pub fn keyed_by(&self, secret: &[u8; 32]) -> Self {
-        let mut keyed = Self::default();
-        keyed.seed = xxh3_64(secret);
-        self.holds_by_expiry(None).for_each(|hold| keyed.insert(hold.clone()));
-        self.frozen().for_each(|id| keyed.set_frozen(id, true));
+        self.copy(xxh3_64(secret), |_| true)
+    }
+
+    /// The entries of the wallets that are kept.
+    pub fn only(&self, is_kept: impl Fn(WalletId) -> bool) -> Self {
+        self.copy(self.seed, is_kept)
+    }
+
+    fn copy(&self, seed: u64, is_kept: impl Fn(WalletId) -> bool) -> Self {
+        // A new table must be copied below, or a doubling would lose it.
+        let Self { seed: _, holds: _, expiries: _, held: _, frozen: _, counts: _ } = self;
+        let mut copy = Self::default();
+        copy.seed = seed;
+        let holds = self.holds_by_expiry(None).filter(|it| is_kept(it.authorization.id.wallet));
+        holds.for_each(|hold| copy.insert(hold.clone()));
+        self.frozen().filter(|&id| is_kept(id)).for_each(|id| copy.set_frozen(id, true));
         for what in Counted::ALL {
-            for (id, count) in (0..BUCKETS).flat_map(|bucket| self.counts_beside(what, bucket)) {
-                keyed.set_count(what, id, count);
+            let counts = (0..BUCKETS).flat_map(|bucket| self.counts_beside(what, bucket));
+            for (id, count) in counts.filter(|&(id, _)| is_kept(id)) {
+                copy.set_count(what, id, count);
             }
         }
-        keyed
+        copy
     }
 
     pub fn held(&self, id: WalletId) -> Amount {

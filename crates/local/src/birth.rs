@@ -24,6 +24,7 @@ pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -
         root_token_hash: None,
         restored_from: None,
         first_version: Some(Versions::OURS.newest),
+        doublings: 0,
         machine_versions: Default::default(),
         settings,
         machines,

@@ -399,6 +399,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
         root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

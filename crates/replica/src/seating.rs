@@ -294,6 +294,7 @@ mod tests {
                 root_token_hash: None,
                 restored_from: None,
                 first_version: None,
+                doublings: 0,
                 machine_versions: Default::default(),
                 settings: Default::default(),
                 machines: (0..6).map(machine).collect(),

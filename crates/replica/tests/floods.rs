@@ -135,6 +135,7 @@ impl Leader {
             root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
             restored_from: None,
             first_version: None,
+            doublings: 0,
             machine_versions: Default::default(),
             settings: Settings { round_gap_us: 0, ..Settings::default() },
             machines: Vec::new(),

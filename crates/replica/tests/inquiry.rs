@@ -22,6 +22,7 @@ fn cluster(shards: u16, seats: usize) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

@@ -33,6 +33,7 @@ impl Machine {
             root_token_hash: None,
             restored_from: None,
             first_version: None,
+            doublings: 0,
             machine_versions: Default::default(),
             settings: Settings { snapshot_bytes: SNAPSHOT_BYTES, ..Settings::default() },
             machines: Vec::new(),

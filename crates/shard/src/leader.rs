@@ -394,6 +394,7 @@ impl Leader {
             | Request::CopyAndMove(_)
             | Request::Serves(..)
             | Request::Ready
+            | Request::Reshard(_)
             | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }
         Ok(())
@@ -741,6 +742,7 @@ impl Leader {
             | Op::Pace(_)
             | Op::Doubt
             | Op::EndDoubt(_)
+            | Op::Reshard(_)
             | Op::Keep(..)
             | Op::RecordedBy(..)
             | Op::Configure(_)

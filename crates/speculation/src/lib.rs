@@ -433,6 +433,7 @@ impl Speculation {
             | Op::Pace(_)
             | Op::Doubt
             | Op::EndDoubt(_)
+            | Op::Reshard(_)
             | Op::RefuseClose(_)
             | Op::Recover(_)
             | Op::Keep(..)

@@ -1,6 +1,7 @@
 //! The cluster file: which replica runs where. It holds no secret, and every machine has a copy.
 
 mod bounds;
+mod doubling;
 mod joining;
 mod loop_id;
 mod merge;
@@ -60,7 +61,7 @@ impl FromStr for Node {
 
 /// A whole cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
 pub struct Cluster {
     /// Random, so that nothing of another cluster is mistaken for this one's.
     pub id: String,
@@ -69,6 +70,9 @@ pub struct Cluster {
     /// A dev cluster is open, listens on loopback only, and takes faults.
     #[serde(default)]
     pub dev: bool,
+    /// How often its shards have been doubled. Tollgate keeps this count, and it is not to be edited.
+    #[serde(default, skip_serializing_if = "doubling::is_zero")]
+    pub doublings: u8,
     /// The hash, in hex, of the token that has every scope until it is revoked. A cluster with
     /// none has neither tokens nor TLS.
     pub root_token_hash: Option<String>,
@@ -77,7 +81,7 @@ pub struct Cluster {
     /// The version that its books begin with. It never changes, and `d3b4137` wrote none.
     pub first_version: Option<Version>,
     /// What can be tuned.
-    #[serde(default, with = "crate::by_name")]
+    #[serde(default)]
     pub settings: Settings,
     /// The machines.
     pub machines: Vec<Machine>,
@@ -288,6 +292,7 @@ impl Cluster {
             ));
         }
         self.check_bounds()?;
+        self.check_doublings()?;
         let names: BTreeSet<_> = self.machines.iter().map(|machine| &machine.name).collect();
         if names.len() < self.machines.len() {
             return wrong("two machines have the same name".into());

@@ -19,6 +19,7 @@ mod reach;
 mod recovery;
 mod reply;
 mod request;
+mod reshard;
 mod reverts;
 mod run;
 mod settings;
@@ -51,6 +52,7 @@ pub use reply::{
     RETRY_AFTER, Refusal, Reply, Response,
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
+pub use reshard::{ReshardOrder, Resharding};
 pub use reverts::RevertRuns;
 pub use run::{RunAction, RunRequest};
 pub use settings::Settings;

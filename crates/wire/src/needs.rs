@@ -145,6 +145,10 @@ impl Request {
                 Needs::new(Some(Scope::Admin), Reach::ReadAll, Confirmed(Budget::Audit))
             }
             Self::Recover(_) => Needs { version: tollgate_ledger::VERSION_19, ..admin(Log) },
+            Self::Reshard(_) => {
+                let gate = Confirmed(Budget::ClusterFile);
+                Needs { version: tollgate_ledger::VERSION_19, ..admin(gate).asked_twice() }
+            }
             Self::Pages { .. } => admin(Confirmed(Budget::Audit)),
             Self::Keep { .. } => admin(Confirmed(Budget::Small(0))),
             Self::Grants | Self::TokenLimits | Self::AdminActs => admin(ReadIndex(Budget::Audit)),

@@ -62,6 +62,9 @@ pub struct ReplicaStatus {
     /// The names of the settings that are overridden.
     pub overridden: Vec<String>,
     pub versions: crate::upgrade::VersionStatus,
+    /// Where it is in a doubling of the shards, if one is under way.
+    #[serde(default)]
+    pub resharding: Option<crate::Resharding>,
     /// What only a leader knows.
     pub leader: Option<LeaderStatus>,
     /// Since it started.

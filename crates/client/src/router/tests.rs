@@ -496,6 +496,7 @@ fn it_takes_a_majority_of_strangers_to_fail_at_once() {
 fn a_former_leader_does_not_answer_for_the_present_one() {
     let status = |leadership, leader| {
         Reply::Status(Box::new(ReplicaStatus {
+            resharding: None,
             versions: Default::default(),
             trouble: None,
             silent: Vec::new(),

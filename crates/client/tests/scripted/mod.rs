@@ -68,6 +68,7 @@ pub fn cluster(shards: &[&[u16]]) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
         machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
@@ -78,6 +79,7 @@ pub fn cluster(shards: &[&[u16]]) -> Cluster {
 /// The status of a leader with empty books.
 pub fn status(leader: LeaderStatus) -> ReplicaStatus {
     ReplicaStatus {
+        resharding: None,
         versions: Default::default(),
         trouble: None,
         silent: Vec::new(),

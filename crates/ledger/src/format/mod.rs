@@ -41,6 +41,7 @@ mod pages;
 pub mod plain;
 mod receipt;
 mod released;
+mod reshard;
 mod run;
 mod sections;
 mod transfer;

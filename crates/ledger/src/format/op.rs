@@ -68,6 +68,7 @@ enum StoredOp {
     Recover(Vec<Recovered>),
     Doubt,
     EndDoubt(bool),
+    Reshard(crate::ReshardStep),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -58,6 +58,7 @@ mod tag {
     pub const KNOWN_RETURNS: Tag = 27;
     pub const DOUBTS: Tag = 28;
     pub const STAGE: Tag = 30;
+    pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
@@ -184,6 +185,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref has_uncounted_closings,
         ref has_uncounted_refunds,
         ref known_returns,
+        ref resharding,
     } = front;
     let mut page = Writer::default();
     page.put(
@@ -215,6 +217,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::UNCOUNTED_CLOSINGS, has_uncounted_closings);
     page.put(tag::UNCOUNTED_REFUNDS, has_uncounted_refunds);
     page.put(tag::KNOWN_RETURNS, known_returns);
+    page.put(tag::RESHARDING, resharding);
     page.finish(&[&VERSIONED[..], &[VERSION]].concat())
 }
 
@@ -254,6 +257,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         has_uncounted_closings: page.take(tag::UNCOUNTED_CLOSINGS)?,
         has_uncounted_refunds: page.take(tag::UNCOUNTED_REFUNDS)?,
         known_returns: page.take(tag::KNOWN_RETURNS)?,
+        resharding: page.take(tag::RESHARDING)?,
     };
     page.finish().map(|()| front)
 }

@@ -18,6 +18,7 @@ pub(super) fn cluster(seats: usize) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

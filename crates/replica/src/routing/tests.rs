@@ -21,6 +21,7 @@ pub(crate) fn cluster(shards: usize) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),

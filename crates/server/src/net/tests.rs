@@ -205,6 +205,7 @@ pub(crate) fn cluster() -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines,

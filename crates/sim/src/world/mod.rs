@@ -366,6 +366,7 @@ fn cluster_file(shape: &Shape) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: Some(shape.release.newest),
+        doublings: 0,
         machine_versions: Default::default(),
         settings: shape.settings.clone(),
         shards,

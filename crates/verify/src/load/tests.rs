@@ -132,6 +132,7 @@ async fn cluster(toy: &Arc<Mutex<Toy>>) -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],

@@ -24,6 +24,7 @@ impl Cluster {
             // These have a fixed size, or a check of their own.
             revision: _,
             dev: _,
+            doublings: _,
             root_token_hash: _,
             settings: _,
         } = self;

@@ -11,6 +11,7 @@
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
 //! | the settings | the `revision` | the operator who edits them |
+//! | how many shards there are | `doublings` | shard 0, by deciding to double |
 //!
 //! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
 //! It may even be given a seat, by a lie or by a move that crossed the removal. It then stays listed at
@@ -32,17 +33,19 @@ fn hash(bytes: &[u8]) -> u64 {
 }
 
 impl Cluster {
-    /// Rises with every change to the seats, the joiners or the machines. It is 1 in a new cluster.
+    /// Rises with every change to the shards, the seats, the joiners or the machines. It is 1 in a new cluster.
     pub fn epoch(&self) -> u64 {
         let joinings = self.shards.iter().map(|shard| &shard.joining_version);
         let versions = self.machine_versions.values().chain(joinings).copied().map(u64::from);
-        1 + self.moves() + versions.sum::<u64>()
+        let doublings = u64::from(self.doublings) << super::doubling::EPOCH_SHIFT;
+        doublings + 1 + self.moves() + versions.sum::<u64>()
     }
 
-    /// Whether it has had no revision and no move, and no machine has been added or removed.
+    /// Whether it has had no revision, move or doubling, and no machine has been added or removed.
     pub fn is_unrevised(&self) -> bool {
         let has_seat = |name: &String| self.nodes().any(|node| self.is_on(node, name));
-        self.revision == 1 && self.moves() == 0 && self.machine_versions.keys().all(has_seat)
+        (self.revision, self.moves(), self.doublings) == (1, 0, 0)
+            && self.machine_versions.keys().all(has_seat)
     }
 
     /// A hash of all the counters. Copies with the same digest differ at most by a tie in their settings.
@@ -103,7 +106,7 @@ impl Cluster {
 
     /// Whether `other` is a copy of this cluster's file, and so can be merged with it.
     pub fn is_same_cluster(&self, other: &Self) -> bool {
-        let identity = |of: &Self| (of.dev, of.shard_count(), of.seat_count());
+        let identity = |of: &Self| (of.dev, of.founding_shards(), of.seat_count());
         self.id == other.id && identity(self) == identity(other)
     }
 
@@ -121,6 +124,8 @@ impl Cluster {
         let rank = |copy: &Self, name: &str| (copy.has_removed(name), copy.machine_version(name));
         let is_newer = |name: &str| rank(other, name) > rank(self, name);
         let mut merged = self.clone();
+        merged.doublings = self.doublings.max(other.doublings);
+        merged.shards.extend(other.shards.iter().skip(self.shards.len()).cloned());
         let seats = merged.shards.iter_mut().flat_map(|shard| &mut shard.seats);
         for (ours, theirs) in seats.zip(other.shards.iter().flat_map(|shard| &shard.seats)) {
             let is_same = (theirs.generation, &theirs.machine) == (ours.generation, &ours.machine);
@@ -212,7 +217,7 @@ impl Cluster {
     /// Edited addresses are taken. That of `machine` itself gets a new version, so that it spreads.
     pub fn restarted_with(&self, given: &Self, machine: &str) -> Result<Self, BadCluster> {
         if !self.is_same_cluster(given) {
-            let flaw = "its ID and its numbers of shards and replicas can never change";
+            let flaw = "its ID and its numbers of shards and replicas can never change by hand";
             return Err(BadCluster(flaw.into()));
         }
         let origin = |of: &Self| (of.first_version, of.root_token(), of.restored_from.clone());

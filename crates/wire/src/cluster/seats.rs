@@ -158,6 +158,12 @@ impl Cluster {
         Some(next)
     }
 
+    /// A seat of a new shard, which a doubling has copied from that `placement`. Its seal is only a checksum,
+    /// since no file has an earlier holder of the seat, to which this one could be a newcomer.
+    pub(super) fn inherited_seat(&self, node: Node, placement: Placement) -> Placement {
+        Placement { seal: Some(self.seal(node, &placement, &"0".repeat(MAC_DIGITS))), ..placement }
+    }
+
     /// Whether a seat has never moved, or is as its shard left it.
     pub(super) fn is_sealed(&self, node: Node, placement: &Placement) -> bool {
         match &placement.seal {

@@ -18,6 +18,8 @@ use crate::Settings;
 /// Comes before the version. Version 1 has neither, and begins with the length of an ID that is never empty.
 const VERSIONED: u8 = 0;
 const VERSION: u8 = 2;
+/// Version 2 behind a byte with the doublings, for a file that has any.
+const DOUBLED: u8 = VERSION | 0x80;
 
 #[derive(Serialize, Deserialize)]
 struct StoredCluster<S> {
@@ -87,7 +89,10 @@ impl Settings {
 impl Cluster {
     /// The bytes that a log keeps.
     pub fn to_stored(&self) -> Box<[u8]> {
-        let mut bytes = vec![VERSIONED, VERSION];
+        let mut bytes = match self.doublings {
+            0 => vec![VERSIONED, VERSION],
+            doublings => vec![VERSIONED, DOUBLED, doublings],
+        };
         tollgate_ledger::encode(&StoredCluster::from(self.clone()), &mut bytes);
         bytes.into()
     }
@@ -96,6 +101,9 @@ impl Cluster {
     pub fn from_stored(bytes: &[u8]) -> Result<Self, BadCluster> {
         match bytes {
             [VERSIONED, VERSION, rest @ ..] => read(rest, |text: String| text),
+            &[VERSIONED, DOUBLED, doublings, ref rest @ ..] => {
+                read(rest, |text: String| text).map(|file| Cluster { doublings, ..file })
+            }
             [VERSIONED, ..] => Err(BadCluster("a later release has logged it".into())),
             _ => read(bytes, |settings: released::SettingsV1| by_name(settings)),
         }
@@ -114,6 +122,7 @@ fn read<S: DeserializeOwned>(
         id: stored.id,
         revision: stored.revision,
         dev: stored.dev,
+        doublings: 0,
         root_token_hash: stored.root_token_hash,
         restored_from: stored.restored_from,
         first_version: None,
@@ -135,6 +144,8 @@ impl From<Cluster> for StoredCluster<String> {
             id,
             revision,
             dev,
+            // It is in the prefix.
+            doublings: _,
             root_token_hash,
             restored_from,
             // No copy takes it from another.

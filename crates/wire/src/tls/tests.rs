@@ -20,6 +20,7 @@ pub(super) fn cluster() -> Cluster {
         root_token_hash: None,
         restored_from: None,
         first_version: None,
+        doublings: 0,
         machine_versions: Default::default(),
         settings: Default::default(),
         machines: vec![machine("a"), machine("b")],

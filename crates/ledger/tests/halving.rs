@@ -1,0 +1,172 @@
+//! Pausing the books, and halving them.
+
+use tollgate_ledger::{
+    Acceptance, Amount, Asset, Binder, Books, Breach, Fork, Kind, MemoryArchive, Op, PAGES,
+    ReshardStep, ShardId, Stage, Totals, Transfer, VERSION_19, WalletId,
+};
+
+#[derive(Clone)]
+struct Shard(Books, MemoryArchive);
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).unwrap()
+}
+
+fn post(id: &str, kind: Kind, amount: u64) -> Op {
+    Op::Post(Transfer::new(id.parse().unwrap(), kind, Amount(amount)), Acceptance::Durable)
+}
+
+fn pay(id: &str, payee: u64) -> Op {
+    post(id, Kind::Payment(wallet(payee)), 5)
+}
+
+fn pause(attempt: u64) -> Op {
+    Op::Reshard(ReshardStep::Pause(attempt, [].into()))
+}
+
+fn halve(shard: ShardId, shards: u16) -> Op {
+    Op::Reshard(ReshardStep::Halve { shard, shards })
+}
+
+impl Shard {
+    /// One of two. It has those of the wallets 1 to 8 that are its own, with 101 in each.
+    fn new(shard: ShardId) -> Self {
+        let mut new = Self(Books::new(shard, 2), MemoryArchive::default());
+        let own = Vec::from_iter((1..=8).filter(|it| it % 2 == u64::from(shard)).map(wallet));
+        new.run([Op::Upgrade(Stage::at(VERSION_19)), Op::Begin(1, [7; 32], 9)]);
+        new.run([Op::Open(own.clone())]);
+        new.run(own.iter().map(|id| post(&format!("{id}:issue"), Kind::Issue, 101)));
+        new
+    }
+
+    fn apply(&mut self, op: &Op) -> Result<(), Breach> {
+        self.0.apply(op, 1, &mut self.1)
+    }
+
+    fn run(&mut self, ops: impl IntoIterator<Item = Op>) {
+        ops.into_iter().for_each(|op| self.apply(&op).unwrap());
+    }
+
+    fn credit_from(&mut self, source: &Self) {
+        let (own, peer) = (self.0.shard(), source.0.shard());
+        let unseen = source.0.channel(own).after(self.0.channel(peer).received.sequence);
+        self.run(unseen.map(|it| Op::Credit {
+            source: peer,
+            term: 1,
+            receipt: it.receipt.clone(),
+        }));
+    }
+
+    fn settle_with(&mut self, peer: &Self) {
+        self.run([Op::Settle(peer.0.shard(), peer.0.channel(self.0.shard()).report())]);
+    }
+
+    fn half(&self, shard: ShardId) -> Self {
+        let mut half = self.clone();
+        half.run([halve(shard, 2 * self.0.shards())]);
+        half
+    }
+}
+
+#[test]
+fn the_halves_share_out_the_wallets_their_restraints_and_the_supply() {
+    let mut whole = Shard::new(0);
+    let hold = |id| post(id, Kind::Hold { expires_in_ms: 9_000 }, 30);
+    whole.run([hold("2:h"), hold("4:h"), Op::Freeze(wallet(6), true), Op::Freeze(wallet(8), true)]);
+    whole.run([Op::RefuseClose(wallet(2)), post("2:odd", Kind::Issue, 1), pause(1)]);
+    let halves = [whole.half(0).0, whole.half(2).0];
+    for id in [2, 4, 6, 8].map(wallet) {
+        let [own, other] = [0, 2].map(|step| &halves[usize::from((id.get() + step) % 4 != 0)]);
+        let all_of = |it: &Books| {
+            let counts = (it.freeze_version(id), it.close_version(id));
+            (it.wallet(id).copied(), it.wallet(id).map(|own| it.restraint(id, own)), counts)
+        };
+        assert_eq!(all_of(own), all_of(&whole.0));
+        assert_eq!(all_of(other), Default::default());
+    }
+    assert_eq!(
+        halves.each_ref().map(|it| (it.hold_count(), it.cut().issued)),
+        [(1, 203), (1, 202)]
+    );
+    for half in halves {
+        let mut binder = Binder::default();
+        (0..PAGES).for_each(|number| binder.add(&half.page(number)).unwrap());
+        assert!(binder.finish().unwrap() == half && !half.is_paused());
+    }
+}
+
+#[test]
+fn channels_go_on_although_a_return_was_not_settled() {
+    let [mut even, mut odd] = [0, 1].map(Shard::new);
+    even.run([pay("2:paid", 1), pay("4:returned", 99), pause(1)]);
+    odd.run([pause(1)]);
+    assert!(!even.0.is_drained() && even.clone().apply(&halve(0, 4)).is_err());
+    odd.credit_from(&even);
+    even.credit_from(&odd);
+    even.settle_with(&odd);
+    assert!(even.0.is_drained() && odd.0.is_drained() && !odd.0.channel(0).outbox.is_empty());
+
+    let mut all = [even.half(0), odd.half(1), even.half(2), odd.half(3)];
+    all[2].run([pay("2:cousin", 3), pay("2:sibling", 4)]);
+    assert!(all[2].apply(&pay("2:paid", 1)).is_err(), "a used key stays used");
+    let payer = all[2].clone();
+    [0, 3].into_iter().for_each(|shard| all[shard].credit_from(&payer));
+    assert_eq!([0, 3].map(|shard| all[shard].0.channel(2).received.sequence), [1, 3]);
+    let totals = Totals::of(&all.map(|it| it.0.cut())).unwrap();
+    assert!(totals.is_balanced() && (totals.issued, totals.escrow) == (808, 0));
+}
+
+#[test]
+fn both_halves_have_one_fork_whatever_terms_each_has_begun() {
+    let mut whole = Shard::new(1);
+    whole.run([pause(1)]);
+    let fork = Fork { shards: 2, event: whole.0.last_event(), leader: (1, 9) };
+    let mut later = whole.clone();
+    later.run([Op::Begin(2, [0; 32], 3), Op::Begin(3, [0; 32], 4)]);
+    let mut upper = later.half(3);
+    upper.run([halve(3, 4)]);
+    assert_eq!([whole.half(1).0.forks(), upper.0.forks()], [[fork]; 2]);
+}
+
+#[test]
+fn the_halves_of_a_shard_at_its_supply_limit_can_issue_no_more() {
+    let mut whole = Shard::new(0);
+    whole.run([post("2:all", Kind::Issue, whole.0.issuable(Asset::DEFAULT).0), pause(1)]);
+    assert_eq!([0, 2].map(|it| whole.half(it).0.issuable(Asset::DEFAULT)), [Amount::ZERO; 2]);
+}
+
+#[test]
+fn a_pause_is_decided_once_and_takes_no_payment() {
+    let step = |step: fn(u64) -> ReshardStep, attempt| Op::Reshard(step(attempt));
+    let (resume, double) = (ReshardStep::Resume, ReshardStep::Double);
+    let mut first = Shard::new(0);
+    for (op, is_taken) in [
+        (halve(0, 4), false),
+        (step(double, 0), false),
+        (pause(1), true),
+        (pay("2:a", 4), false),
+        (step(resume, 1), true),
+        (step(double, 1), false),
+        (pause(1), false),
+        (pay("2:a", 4), true),
+        (pause(2), true),
+        (step(resume, 1), false),
+        (step(double, 2), true),
+        (step(resume, 2), false),
+        (pause(3), false),
+        (halve(1, 4), false),
+        (halve(0, 8), false),
+        (halve(2, 4), true),
+        (halve(0, 4), false),
+    ] {
+        assert_eq!(first.apply(&op).is_ok(), is_taken, "{op:?}");
+    }
+}
+
+#[test]
+fn the_steps_keep_their_bytes() {
+    let half = ReshardStep::Halve { shard: 3, shards: 4 };
+    let steps =
+        [ReshardStep::Pause(1, [9].into()), ReshardStep::Resume(1), ReshardStep::Double(2), half];
+    assert_eq!(postcard::to_stdvec(&steps).unwrap(), [0, 1, 1, 9, 1, 1, 2, 2, 3, 3, 4]);
+}
