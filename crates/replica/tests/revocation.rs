@@ -214,6 +214,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Pages { .. }
         | Request::Keep { .. }
         | Request::Recover(_)
+        | Request::Reshard(_)
         | Request::Lots
         | Request::Wallets(_)
         | Request::Grant(_)
