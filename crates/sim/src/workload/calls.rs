@@ -177,8 +177,20 @@ impl Workload {
         self.history.push(Record::Sent(sent));
         self.sent.push(transfer.clone());
         let shard = world.shard_of(transfer.id.wallet);
+        if !after.is_empty() {
+            self.agenda.add(world.now + 3 * SECOND, Chore::ResendFundings(call, after.clone()));
+        }
         let request = Request::Submit { transfer, tier, handling: downgrade.into(), after };
         self.ask(world, shard, request, Purpose::Submit);
+    }
+
+    pub(super) fn resend_fundings(&mut self, world: &mut World, tag: Tag, named: &[TransferId]) {
+        if self.calls.get(&tag).is_some_and(|call| matches!(call.purpose, Purpose::Submit)) {
+            let fundings = named.iter().filter_map(|id| self.sent.iter().find(|it| it.id == *id));
+            for funding in fundings.cloned().collect::<Vec<_>>() {
+                self.send(world, funding, Tier::Fast, Vec::new());
+            }
+        }
     }
 
     /// The checker takes a cancel for a sending that is never answered, since either may decide the ID.

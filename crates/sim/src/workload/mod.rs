@@ -115,6 +115,8 @@ enum Chore {
     EmptyAndResend(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
     FollowUp(Tag),
+    /// Resends the fundings that this call names, if it still waits. Their senders may have given up.
+    ResendFundings(Tag, Vec<TransferId>),
     WakeStreams,
 }
 
@@ -264,6 +266,7 @@ impl Workload {
     fn attend_to(&mut self, world: &mut World, chore: Chore) {
         match chore {
             Chore::FollowUp(tag) => self.follow_up(world, tag),
+            Chore::ResendFundings(tag, named) => self.resend_fundings(world, tag, &named),
             Chore::WakeStreams => self.wake_streams(world),
             _ if !self.busy || self.sent.len() >= self.mix.transfers_max => {}
             Chore::Act => {
