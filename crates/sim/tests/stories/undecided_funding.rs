@@ -24,6 +24,7 @@ stories! {
         heal
         hand over leader of alice to seat 1
         pay bob carol 60 safe after alice:1       => refused, FundsPending
+        status dave:1                             => completed
         pay alice bob 70 safe as 1                => completed
         pay bob carol 60 safe as 1 after alice:1  => completed
     "
