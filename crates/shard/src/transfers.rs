@@ -14,7 +14,7 @@ use tollgate_wire::{Refusal, Reply, Settings, Trial};
 
 use crate::{
     Caller, Context,
-    admission::{Admission, Decision, Delay, Hope, Review},
+    admission::{Admission, Decision, Delay, Hope, RefusedHolds, Review},
     budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
@@ -37,6 +37,7 @@ const JOINED_SERVED_MAX: usize = 8;
 
 pub(crate) struct Transfers {
     admission: Admission,
+    refused_holds: RefusedHolds,
     inflight: InFlightTable,
     refunds: Refunds,
     payees: Payees,
@@ -61,7 +62,8 @@ impl Transfers {
             commons.proposer.extend(retention.advance([]));
         }
         Self {
-            admission: Admission::new(cx.now, cx.books),
+            admission: Admission::new(cx.now),
+            refused_holds: RefusedHolds::default(),
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
             refunds: Refunds::new(cx.now, term),
             payees: Payees::default(),
@@ -253,7 +255,7 @@ impl Transfers {
         {
             return Ok(Decision::Refused(Refusal::Recovering(Reason::UnknownPayee)));
         }
-        if transfer.drawn_hold().is_some_and(|hold| self.awaits_resend_of(cx, &hold)) {
+        if transfer.drawn_hold().is_some_and(|hold| self.awaits_grant(cx, &hold, submission)) {
             return Ok(Decision::Refused(Refusal::FundsPending(None)));
         }
         commons.speculate(cx.now, |speculation, peers| {
@@ -267,8 +269,8 @@ impl Transfers {
     }
 
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
-        if !(transfer.is_hold() && cx.books.is_recovering()) {
-            self.admission.note_refused(cx.now, transfer);
+        if transfer.is_hold() && !cx.books.is_recovering() {
+            self.refused_holds.insert(&transfer.id);
         }
     }
 
@@ -278,19 +280,24 @@ impl Transfers {
             || !self.inflight.contains(id) && !cx.books.knows(id, cx.archive)
     }
 
-    /// Why a transfer that has not been accepted may yet pay `payee`, or else grant a hold.
-    fn hope(&self, cx: &Context, id: &TransferId, payee: Option<WalletId>) -> Option<Hope> {
-        self.admission.hope(cx.now, id, payee).filter(|_| {
-            self.is_undecided(cx, id)
-                && self.key_rules().check_unexpired(cx.books, cx.archive, id).is_ok()
-        })
+    /// Whether any transfer may still take this ID.
+    fn is_unused(&self, cx: &Context, id: &TransferId) -> bool {
+        !self.inflight.contains(id) && !has_ended(cx, id)
     }
 
-    /// Whether this hold's authorisation has been told to try again, and has not done so.
-    fn awaits_resend_of(&self, cx: &Context, hold: &TransferId) -> bool {
+    /// Why the ID in a query may yet pay its payee, if no transfer has been accepted under it.
+    fn hope(&self, cx: &Context, FundingQuery { id, payee, .. }: &FundingQuery) -> Option<Hope> {
+        match self.admission.waiter_pays(id, *payee) {
+            Some(pays) => pays.then_some(Hope::Waiting),
+            None => self.is_unused(cx, id).then_some(Hope::Unused),
+        }
+    }
+
+    /// Whether a capture is ahead of the authorisation of its hold, or of that one's resend.
+    fn awaits_grant(&self, cx: &Context, hold: &TransferId, capture: &Submission) -> bool {
         cx.books.hold(hold).is_none()
-            && !self.inflight.contains(hold)
-            && self.hope(cx, hold, None).is_some()
+            && (capture.fundings().contains(hold) || self.refused_holds.may_contain(hold))
+            && self.is_unused(cx, hold)
     }
 
     #[inline(always)]
@@ -616,11 +623,15 @@ impl Transfers {
         query: FundingQuery,
         confirmed: bool,
     ) {
-        let hope = self.hope(cx, &query.id, Some(query.payee));
+        // A rejection that has not committed may be lost, and leave the ID to a resend.
+        let is_being_rejected = self.inflight.is_unaccepted(&query.id)
+            && !self.admission.is_waiting(&query.id)
+            && !has_ended(cx, &query.id);
+        let hope = self.hope(cx, &query).or(is_being_rejected.then_some(Hope::Waiting));
         let coming = self.await_funding(cx.now, commons, &query, hope);
         self.send_queries(cx, commons);
-        let news = if hope == Some(Hope::Refused) {
-            Some(DelayNews::Refused)
+        let news = if hope == Some(Hope::Unused) {
+            Some(DelayNews::Unused)
         } else {
             (coming.is_none() && cx.books.version() >= VERSION_19 && has_ended(cx, &query.id))
                 .then_some(DelayNews::Ended)
@@ -636,7 +647,7 @@ impl Transfers {
 
     pub fn take_notice(&mut self, now: Instant, DelayNotice { id, payee, news }: &DelayNotice) {
         match news {
-            DelayNews::Refused => self.admission.note_funding_refused(id, *payee),
+            DelayNews::Unused => self.admission.note_funding_unused(id, *payee),
             DelayNews::Ended => self.admission.note_funding_ended(now, id, *payee),
             DelayNews::Waiting(_) | DelayNews::Rejected => {}
         }
@@ -651,11 +662,11 @@ impl Transfers {
             } else {
                 // Its payee has counted the amount since it was accepted. A "no" needs no read index,
                 // because a rejection commits only if this is still the leader.
-                let hope = self.hope(cx, &query.id, Some(query.payee));
+                let hope = self.hope(cx, &query);
                 let coming = self.await_funding(cx.now, commons, &query, hope);
                 self.admission.take_reply(cx.now, &query, coming.map(|_| Amount::ZERO));
-                if hope == Some(Hope::Refused) {
-                    self.admission.note_funding_refused(&query.id, query.payee);
+                if hope == Some(Hope::Unused) {
+                    self.admission.note_funding_unused(&query.id, query.payee);
                 } else if coming.is_none()
                     // For the same reason, it is enough that its decision has been made here.
                     && (!self.is_undecided(cx, &query.id) || has_ended(cx, &query.id))

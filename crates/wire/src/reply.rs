@@ -270,7 +270,9 @@ pub enum Refusal {
     /// With the shard that has not said whether it is sending the payer money, if there is one.
     #[error(
         "the money for this transfer may still arrive{}; try again shortly, with the same key",
-        .0.map(|shard| format!(", since shard {shard} does not answer")).unwrap_or_default()
+        .0.map_or(", or an ID in its `after` is undecided".into(), |shard| {
+            format!(", since shard {shard} does not answer")
+        })
     )]
     FundsPending(Option<ShardId>),
     #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]

@@ -17,13 +17,22 @@ const GRACE: Duration = Duration::from_millis(20);
 /// When a query that has no reply is made again. It may have been lost with its link.
 const REPEAT_AFTER: Duration = Duration::from_millis(100);
 
+/// Why an ID may yet bring money to a wallet, although no transfer has been accepted under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Hope {
+    /// Its transfer waits in its line, or for the commit of its rejection.
+    Waiting,
+    /// It is unused. Its transfer may have been refused, here or anywhere on its way, or may not have come yet.
+    Unused,
+}
+
 /// What a waiter can hope for from a funding, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Prospect {
     /// It has arrived, or never will.
     Nothing,
-    /// It has been told to try again, so nothing comes of it until its sender does.
-    Refused,
+    /// Its ID is unused, so nothing comes of it until its sender tries again.
+    Unused,
     /// Its shard, which is this one, cannot be asked.
     Unreachable(ShardId),
     /// Its shard has said that nothing is coming, and has yet to confirm that.
@@ -54,8 +63,8 @@ struct Funding {
     ruled_out: Option<Instant>,
     /// Whether the last reply said that it may still arrive.
     is_live: bool,
-    /// Whether that was only because it has been told to try again.
-    is_refused: bool,
+    /// Whether that was only because its ID is unused.
+    is_unused: bool,
     /// Whether its ID is used up, so that no query can have overtaken it.
     has_ended: bool,
     /// Its amount, while it is live and neither its offer nor its receipt has come.
@@ -88,9 +97,9 @@ impl Fundings {
     }
 
     /// Follows a reply which said that it may still arrive.
-    pub fn note_refused(&mut self, id: &TransferId) {
+    pub fn note_unused(&mut self, id: &TransferId) {
         if let Some(funding) = self.named.get_mut(id) {
-            funding.is_refused = true;
+            funding.is_unused = true;
         }
     }
 
@@ -115,7 +124,7 @@ impl Fundings {
     ) -> bool {
         let Some(funding) = self.named.get_mut(&query.id) else { return false };
         funding.answered = funding.answered.max(Some(asked));
-        (funding.is_live, funding.is_refused) = (coming.is_some(), false);
+        (funding.is_live, funding.is_unused) = (coming.is_some(), false);
         if query.confirm && !funding.is_live {
             funding.ruled_out = funding.ruled_out.max(Some(asked));
         }
@@ -141,8 +150,8 @@ impl Fundings {
             Prospect::Unreachable(shard)
         } else if funding.answered < Some(since) {
             Prospect::Unanswered
-        } else if funding.is_refused && funding.answered >= Some(since + GRACE) {
-            Prospect::Refused
+        } else if funding.is_unused && funding.answered >= Some(since + GRACE) {
+            Prospect::Unused
         } else if funding.is_live {
             Prospect::Live
         } else {

@@ -11,12 +11,12 @@
 //! | `line` | One wallet's waiting transfers in order |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
-//! | `undecided` | Which transfers wait or have been refused, for those that name them |
+//! | `refused_holds` | Which authorisations have been told to try again, for their captures |
 
 mod fundings;
 mod line;
+mod refused_holds;
 mod reservations;
-mod undecided;
 mod waiter;
 
 use std::{
@@ -25,17 +25,16 @@ use std::{
 };
 
 use foldhash::HashMap;
-use tollgate_ledger::{Account, Amount, Books, Posting, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Account, Amount, Posting, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Mode, Obstacle, Speculation, Verdict};
 use tollgate_wire::{Refusal, Settings, Trial};
 
+pub(crate) use self::{fundings::Hope, refused_holds::RefusedHolds, waiter::Delay};
 use self::{
     fundings::Prospect,
     line::Line,
-    undecided::Undecided,
     waiter::{Course, Waiter},
 };
-pub(crate) use self::{undecided::Hope, waiter::Delay};
 use crate::{
     Caller, Context,
     budgets::{Budgets, Permit},
@@ -97,17 +96,18 @@ pub(crate) struct Admission {
     /// When each line is next reviewed.
     agenda: BTreeSet<(Instant, WalletId)>,
     queries: Vec<FundingQuery>,
-    undecided: Undecided,
+    /// The payees of each waiting transfer.
+    waiting: HashMap<TransferId, Vec<WalletId>>,
 }
 
 impl Admission {
-    pub fn new(now: Instant, books: &Books) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
             began: now,
             lines: HashMap::default(),
             agenda: BTreeSet::new(),
             queries: Vec::new(),
-            undecided: Undecided::new(now, books),
+            waiting: HashMap::default(),
         }
     }
 
@@ -226,7 +226,7 @@ impl Admission {
     /// Puts a transfer in its wallet's line.
     pub fn join(&mut self, now: Instant, submission: Submission, permit: Permit) {
         let wallet = submission.transfer.id.wallet;
-        self.undecided.note_waiting(&submission.transfer);
+        self.waiting.insert(submission.transfer.id.clone(), submission.transfer.payees().collect());
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(submission.fundings());
         line.join(Waiter::new(now, submission, permit));
@@ -234,23 +234,18 @@ impl Admission {
     }
 
     pub fn is_waiting(&self, id: &TransferId) -> bool {
-        self.undecided.is_waiting(id)
+        self.waiting.contains_key(id)
     }
 
-    /// What `payee`, or else a capture, can hope for from this ID, provided that it has not been decided.
-    pub fn hope(&self, now: Instant, id: &TransferId, payee: Option<WalletId>) -> Option<Hope> {
-        self.undecided.hope(now, id, payee)
+    /// Whether the transfer with this ID pays `payee`, if it is waiting.
+    pub fn waiter_pays(&self, id: &TransferId, payee: WalletId) -> Option<bool> {
+        self.waiting.get(id).map(|payees| payees.contains(&payee))
     }
 
-    /// This transfer has been told to try again.
-    pub fn note_refused(&mut self, now: Instant, transfer: &Transfer) {
-        self.undecided.note_refused(now, transfer);
-    }
-
-    /// The shard of a transfer that `payee`'s waiters name has told it to try again.
-    pub fn note_funding_refused(&mut self, id: &TransferId, payee: WalletId) {
+    /// The shard of an ID that `payee`'s waiters name has said that it is unused.
+    pub fn note_funding_unused(&mut self, id: &TransferId, payee: WalletId) {
         if let Some(line) = self.lines.get_mut(&payee) {
-            line.fundings.note_refused(id);
+            line.fundings.note_unused(id);
         }
     }
 
@@ -262,7 +257,7 @@ impl Admission {
     }
 
     pub fn trim(&mut self) {
-        self.undecided.trim();
+        self.waiting.shrink_to(2 * self.waiting.len());
     }
 
     /// Takes the transfer with this ID out of its line, if it is waiting.
@@ -378,7 +373,7 @@ impl Admission {
     }
 
     fn leave(&mut self, Waiter { submission, .. }: Waiter) -> Submission {
-        self.undecided.note_left(&submission.transfer.id);
+        self.waiting.remove(&submission.transfer.id);
         self.line(submission.transfer.id.wallet).fundings.release(submission.fundings());
         submission
     }

@@ -8,7 +8,7 @@
 //! - Each funding that it names is known to be bringing nothing more.
 //!
 //! Any other wait for money ends in `FundsPending`. So does that for a funding which is itself waiting or
-//! has been refused, and therefore that of transfers which name each other.
+//! whose ID is unused, and therefore that of transfers which name each other.
 
 use std::time::{Duration, Instant};
 
@@ -205,7 +205,7 @@ impl Waiter {
             }
             Prospect::Unreachable(away) if short && is_over => return pending(Some(away)),
             // To wait for a resend would only hold up the rest of its line.
-            Prospect::Refused if short => return pending(None),
+            Prospect::Unused if short => return pending(None),
             _ if is_overdue => return pending(missing()),
             Prospect::Unanswered | Prospect::Unconfirmed if short => {}
             _ if is_over && now >= since + wait && !short && planted::bug("late-money-rejects") => {
@@ -213,7 +213,7 @@ impl Waiter {
             }
             _ if is_over && now >= since + wait => return pending(missing()),
             Prospect::Nothing
-            | Prospect::Refused
+            | Prospect::Unused
             | Prospect::Unreachable(_)
             | Prospect::Unconfirmed
             | Prospect::Live

@@ -105,7 +105,7 @@ pub(crate) enum FundingItem {
     Query(FundingQuery),
     /// If the transfer may still arrive, this has the part of its amount that no offer has announced.
     Reply(FundingQuery, Option<Amount>),
-    /// Follows a reply if the transfer may arrive only because it has been told to try again, or has ended.
+    /// Follows a reply if the transfer may arrive only because its ID is unused, or if it has ended.
     Delayed(DelayNotice),
 }
 
@@ -121,8 +121,8 @@ pub(crate) struct DelayNotice {
 pub(crate) enum DelayNews {
     /// Only `f6c168bc` sends this, and it is ignored.
     Waiting(Amount),
-    /// It has left its line undecided, and may be sent again.
-    Refused,
+    /// Its ID is unused, so it may still be sent.
+    Unused,
     /// Only `f6c168bc` sends this, and it is ignored.
     Rejected,
     /// Its ID is decided for good, and whatever it brings has been sent. This needs version 19.

@@ -1,8 +1,8 @@
 //! Questions between leaders about one transfer that somebody is waiting for.
 //!
-//! The reply says whether the transfer is accepted, waiting or refused, is uncommitted, and pays the wallet that asks. It
+//! The reply says whether the ID may still pay the wallet that asks: it is unused, or its transfer is uncommitted. It
 //! travels behind the transfer's offer or receipt, so "no" means that whatever the transfer brings
-//! has arrived. It is the same "no" for an ID that is unknown, expired, decided, or paying
+//! has arrived. It is the same "no" for an ID that is expired, decided, or paying
 //! another wallet, and a query records nothing.
 //!
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has

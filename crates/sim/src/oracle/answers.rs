@@ -47,10 +47,6 @@ impl Oracle {
         let (shard, asked) = (holder.node.shard, question.asked);
         if let Some((transfer, _)) = question.submission() {
             self.arrivals.answered(transfer.id.wallet, caller);
-            if let Err(Refusal::FundsPending(_)) = response.result {
-                let term = holder.replica.books().last_leader().0;
-                self.funding.postponed(transfer, term, self.tick);
-            }
         }
         if let Request::CopyAndMove(_) = question.request {
             self.check_answer_about_joiner(caller, &response.result)?;

@@ -3,7 +3,7 @@
 //! | step | what it does |
 //! |---|---|
 //! | `authorise alice 60 for 500ms` | holds her money. The hold takes her next key, unless `as 1` follows |
-//! | `capture alice:1 bob 40 instant` | pays from it. Add `keep` to keep the rest |
+//! | `capture alice:1 bob 40 instant` | pays from it. Add `keep` to keep the rest, or `after alice:1` |
 //! | `void alice:1` | gives the hold as it has ended |
 //! | `read alice:1 at seat 0` | a second client asks that seat about it. Only the oracle hears the answer |
 //! | `freeze alice`, `unfreeze alice` | gives her wallet afterwards |
@@ -31,7 +31,8 @@ pub fn play(stage: &mut Stage, words: &[&str]) -> Option<String> {
             let capture = Capture { hold: hold.parse().ok()?, keep: options == ["keep"] };
             let (id, kind) = (stage.name_transfer(payer, None), Kind::Payment(stage.wallet(payee)));
             let payment = Transfer::new(id, kind, Amount(number(amount)));
-            stage.submit(payment.with_capture(Some(capture)), tier.parse().ok()?, true, Vec::new())
+            let after = stage.named(options);
+            stage.submit(payment.with_capture(Some(capture)), tier.parse().ok()?, true, after)
         }
         ["void", hold] => {
             let (name, key) = hold.split_once(':')?;

@@ -28,6 +28,48 @@ stories! {
         pay alice bob 70 safe as 1                => completed
         pay bob carol 60 safe as 1 after alice:1  => completed
     "
+    nor_does_it_rule_it_out_later: "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 100
+        slow disks of dave by 1000ms
+        pay dave alice 80 instant                 => tentative
+        pay alice bob 70 safe                     => refused, FundsPending
+        heal
+        hand over leader of alice to seat 1
+        wait 4000ms
+        pay bob carol 60 safe after alice:1       => refused, FundsPending
+        pay alice bob 70 safe as 1                => completed
+        pay bob carol 60 safe as 1 after alice:1  => completed
+    "
+    nor_a_funding_that_has_never_reached_its_shard: "
+        fund alice 100; fund bob 1; fund carol 1; open erin beside bob; fund erin 100
+        pay bob carol 60 safe after alice:late         => refused, FundsPending
+        pay bob carol 70 safe after erin:late          => refused, FundsPending
+        pay alice bob 60 safe as late                  => completed
+        pay erin bob 70 safe as late                   => completed
+        pay bob carol 60 safe as 1 after alice:late    => completed
+        pay bob carol 70 safe as 2 after erin:late     => completed
+    "
+    nor_one_whose_rejection_may_yet_be_lost: "
+        fund alice 100; fund bob 1; fund carol 1
+        slow disks of alice by 150ms
+        send alice bob 500 safe
+        send bob carol 60 safe after alice:1
+        heard bob:1                               => nothing
+        status alice:1                            => rejected, insufficient_funds
+        status bob:1                              => rejected, insufficient_funds
+    "
+    a_spend_that_gives_up_on_its_funding_leaves_it_out: "
+        fund alice 100; fund bob 1; fund carol 1
+        pay bob carol 60 safe after alice:typo    => refused, FundsPending
+        pay bob carol 60 safe as 1                => rejected, insufficient_funds
+    "
+    a_capture_that_names_its_hold_is_not_rejected_before_that_is_decided: "
+        fund alice 100; fund bob 1
+        capture alice:cart bob 60 safe after alice:cart => refused, FundsPending
+        authorise alice 60 for 60000ms as cart          => active, 60 left
+        capture alice:cart bob 60 safe after alice:cart => completed
+        capture alice:cart bob 60 safe after alice:cart => rejected, hold_not_active
+    "
     a_funding_that_looks_like_an_overdraft_is_waited_for_too: "
         fund alice 1; fund bob 1; fund carol 1; fund dave 100
         stall dave towards alice for 200ms
@@ -60,22 +102,4 @@ stories! {
         pay bob carol 50 safe as 2                => completed
         pay bob carol 6 safe as 3 trial after  bob:2 => completed
     "
-}
-
-/// What is left of bug 470.
-#[test]
-#[should_panic(expected = "at `pay bob carol 60 safe after alice:1")]
-fn nor_does_it_rule_it_out_later() {
-    tollgate_sim::tell(
-        "
-        fund alice 1; fund bob 1; fund carol 1; fund dave 100
-        slow disks of dave by 1000ms
-        pay dave alice 80 instant                 => tentative
-        pay alice bob 70 safe                     => refused, FundsPending
-        heal
-        hand over leader of alice to seat 1
-        wait 4000ms
-        pay bob carol 60 safe after alice:1       => refused, FundsPending
-        ",
-    );
 }
