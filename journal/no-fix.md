@@ -113,6 +113,11 @@ The only remedy is to keep `288e0d4b` from leading, and that is what finalizing 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
 and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bugs/bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
 
+**Events that are missing at the end of a file look like events that never happened.** A stream that was saved whole, and one whose last events a script has dropped, can be the same bytes. `recover` must take the first. Tollgate's own filters therefore [say that they filter](recovery.md), and an earlier release's streams have no runs to lose.
+
+**An earlier release's export does not tell every request.** A capture that takes all that is left, or that fails, leaves the same rows with either `keep`. A reference with the character ESC leaves the same cell as one with the six characters `\u{1b}`. So `recover` names those transfers and applies nothing, until it gets a stream or `--guess`.
+No file of that release has a rejected hold's lifetime, so the recovered hold answers a resend with any. One with another lifetime got a conflict before, and now gets the rejection.
+
 ## Payrolls
 
 **An earlier release's payroll whose payers have all been corrected.** Wallet A paid a payee under `--key jan`, and now wallet B is to. If B is a correction of A, it must pay nothing. If B is another firm, it must pay. That release recorded no owner, so the ledger is the same in both cases.

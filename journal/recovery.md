@@ -30,6 +30,12 @@
 - It only warned of a gap, and went on to void holds and close wallets. A second run with the missing events was then refused for good. Such outcomes now wait.
 - It applied the last freeze in the files that it was given, so an older file undid a freeze, and `freeze_version` went back.
 
+**What was still silent after that.**
+
+- A filter was noticed only by a gap, and the events of a run can be the last of their shard. A filtered stream, webhook or `watch` now says so, as a wallet's history does by its balances, and needs `--past-gaps`. Recognising a run's payments by their keys would not do, because those of a dated name are hashes.
+- An earlier release's export was read by the likeliest meaning. What it [cannot tell](no-fix.md#backups) is now refused by name, before anything is applied. A mark on the recovered transfer, so that any resend fits, would have cost a stored field and still shown a guess in lookups. Only a hold's lifetime has a free value for that, which is 0.
+- Numbers were taken to tell old events from new ([bug 493](bugs/bug-493-backup-during-a-recovery.md)).
+
 **One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
 
 **What remains.** Recovered events have the time of the recovery, and lose the token and any downgrade of the first. In an earlier release's events, a hold that took over another shows as a void and a plain hold, so a resend of it gets a conflict. Events name no cluster, so another's are noticed only if they begin before the backup. If the payer's shard is recorded less far than the payee's, a split with a missing leg is refused whole.

@@ -78,9 +78,10 @@ impl Backup {
             let logged = books.file_settings().map(|it| Settings::from_stored(&it.text));
             books.forget_file_settings(logged.transpose()?.and_then(|it| it.families));
             books.forget_reshard_attempts();
-            books.begin_recovery();
             if has(WITH_WAITING) {
                 books.await_outcomes();
+            } else {
+                books.begin_recovery();
             }
             if !has(WITH_TOKENS) {
                 books.revoke_tokens();

@@ -84,6 +84,11 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// Whether a reader of these `types` misses some of the cluster's events. A recovery must know that.
+    pub fn is_filtered(&self, client: &Client, types: &Types) -> bool {
+        types.0.is_some() || self.wallet.is_some() || self.shards != (0..client.shard_count())
+    }
+
     /// One wallet, one shard or everything, after a cursor, from [`START`], or else from now.
     pub fn new(
         client: &Client,

@@ -28,6 +28,8 @@ impl Hold {
     /// How long a hold lasts if its caller does not say.
     pub const LIFETIME_MS_DEFAULT: u64 = 7 * DAY_MS;
     pub const LIFETIME_MS_MAX: u64 = 365 * DAY_MS;
+    /// The lifetime of a recovered authorisation whose events do not tell it. No request may ask for this.
+    pub const LIFETIME_UNRECORDED: u64 = 0;
 }
 
 /// The active hold whose place an authorisation takes. One op voids the old hold and grants the new one,
@@ -101,6 +103,22 @@ impl Transfer {
     #[inline]
     pub fn is_unseen_hold(&self) -> bool {
         self.is_hold() && self.amount.is_zero()
+    }
+
+    /// Whether this recorded authorisation lacks some of what was asked for, and `request` agrees with the rest.
+    pub fn stands_for(&self, request: &Self) -> bool {
+        let lacks_lifetime = self.kind == Kind::Hold { expires_in_ms: Hold::LIFETIME_UNRECORDED };
+        let is_alike = (self.amount, self.reference()) == (request.amount, request.reference());
+        request.is_hold() && (self.is_unseen_hold() || (lacks_lifetime && is_alike))
+    }
+
+    /// What makes it no transfer that an event could tell of.
+    pub fn flaw_as_recorded(&self) -> Option<&'static str> {
+        let mut sent = self.as_sent().into_owned();
+        if let Kind::Hold { expires_in_ms: lifetime @ Hold::LIFETIME_UNRECORDED } = &mut sent.kind {
+            *lifetime = Hold::LIFETIME_MS_DEFAULT;
+        }
+        sent.flaw().filter(|_| !self.is_unseen_hold())
     }
 
     /// Whether it is the authorisation of a hold.

@@ -223,9 +223,7 @@ impl Watcher {
         status: &Status,
     ) -> Option<Wait> {
         let refusal = match self.interest() {
-            Interest::Resender(late, ..) if late.is_hold() && transfer.is_unseen_hold() => {
-                return None;
-            }
+            Interest::Resender(late, ..) if transfer.stands_for(late) => return None,
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
             Interest::Resender(other, ..) if **other != *transfer => {
                 if *status == Status::Tentative {

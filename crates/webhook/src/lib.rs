@@ -84,8 +84,9 @@ pub async fn run(
     tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
 
     let is_restored = client.cluster().restored_from.is_some();
-    let composer =
-        Composer { cluster_id: client.cluster().id.clone(), is_restored, wallet, types, batch };
+    let (cluster_id, is_filtered) =
+        (client.cluster().id.clone(), selection.is_filtered(client, &types));
+    let composer = Composer { cluster_id, is_restored, is_filtered, wallet, types, batch };
     let webhook = Arc::new(Webhook { receiver, composer, delivered: Mutex::new(cursor) });
     let shards = selection.shards.zip(followers);
     let mut shards: JoinSet<_> =

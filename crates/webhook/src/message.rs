@@ -30,6 +30,8 @@ pub struct Message {
 struct Payload<T> {
     r#type: &'static str,
     timestamp: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    filtered: Option<bool>,
     data: T,
 }
 
@@ -53,6 +55,7 @@ struct Selected {
 pub struct Composer {
     pub cluster_id: String,
     pub is_restored: bool,
+    pub is_filtered: bool,
     pub wallet: Option<WalletId>,
     pub types: Types,
     pub batch: Option<NonZeroU16>,
@@ -96,16 +99,17 @@ impl Composer {
         let last = events.last().expect("no chunk is empty");
         let time = UNIX_EPOCH + Duration::from_millis(last.at_ms.min(TIME_MAX_MS));
         let timestamp = humantime::format_rfc3339_millis(time).to_string();
+        let filtered = self.is_filtered.then_some(true);
         let body = if self.batch.is_some() {
             let data = Vec::from_iter(
                 events
                     .chunks(1)
                     .map(|one| BatchItem { event_id: self.id(shard, one), data: &one[0].data }),
             );
-            serde_json::to_vec(&Payload { r#type: "batch", timestamp, data })
+            serde_json::to_vec(&Payload { r#type: "batch", timestamp, filtered, data })
         } else {
             let r#type = last.data.name();
-            serde_json::to_vec(&Payload { r#type, timestamp, data: &last.data })
+            serde_json::to_vec(&Payload { r#type, timestamp, filtered, data: &last.data })
         };
         let id = self.id(shard, events);
         Message { id, body: body.expect("the API's types are JSON").into(), through: last.through }
@@ -151,7 +155,14 @@ mod tests {
         let facts = [Fact::Term(3, 7, Vec::new()), Fact::Freeze("1".parse().unwrap(), true, 0)];
         let last_message = |after: u64, batch| {
             let (cluster_id, types) = ("ours".into(), Types::parse(None).unwrap());
-            let composer = Composer { cluster_id, is_restored: true, wallet: None, types, batch };
+            let composer = Composer {
+                cluster_id,
+                is_restored: true,
+                is_filtered: false,
+                wallet: None,
+                types,
+                batch,
+            };
             let event = |fact| tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact };
             let all =
                 (1..).zip(facts.clone()).map(|(number, it)| FeedItem::Event(number, event(it)));

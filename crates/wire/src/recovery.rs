@@ -10,7 +10,7 @@ pub const RECOVERY_WORK_MAX: usize = 384;
 pub struct Recovery {
     /// For the first few outcomes, or for all. The others have not been tried.
     pub fits: Vec<Fit>,
-    /// The last event that the backup is known to have had.
+    /// The last event that is known to be from before the recovery.
     pub restored_through: u64,
     /// For each other shard that has any, the first few receipts that it has not reported.
     pub escrow: Vec<Vec<Receipt>>,

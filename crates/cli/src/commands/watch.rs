@@ -41,7 +41,9 @@ pub async fn run(args: Args) -> Result<Exit> {
     let explain = |problem: api::Problem| anyhow!(problem.detail);
     let types = Types::parse(args.types.as_deref()).map_err(explain)?;
     let client = args.remote.connect().await?;
-    let shards = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?.shards;
+    let selection = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?;
+    let is_marked = args.format.json && selection.is_filtered(&client, &types);
+    let shards = selection.shards;
     let starts = if args.from_start {
         vec![Cursor::default(); shards.len()]
     } else {
@@ -53,8 +55,9 @@ pub async fn run(args: Args) -> Result<Exit> {
             starts => starts?,
         }
     };
-    let feeds =
-        shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &types, &args));
+    let feeds = shards
+        .zip(starts)
+        .map(|(shard, start)| follow(&client, shard, start, (&types, is_marked), &args));
     try_join_all(feeds).await?;
     Ok(Exit::Done)
 }
@@ -63,7 +66,7 @@ async fn follow(
     client: &Client,
     shard: ShardId,
     mut cursor: Cursor,
-    types: &Types,
+    (types, is_marked): (&Types, bool),
     args: &Args,
 ) -> Result<()> {
     let mut pending = PendingTracker::default();
@@ -72,7 +75,8 @@ async fn follow(
             Ok(feed) => {
                 let items = pending.complete(feed.items, usize::MAX);
                 let to_line = |item| line(shard, item, &feed.names, types, args);
-                print_lines(items.into_iter().filter_map(to_line))?;
+                let lines = items.into_iter().filter_map(to_line);
+                print_lines(lines.map(|it| if is_marked { marked(it) } else { it }))?;
                 cursor = feed.cursor;
             }
             Err(error) => {
@@ -92,6 +96,12 @@ async fn follow(
             }
         }
     }
+}
+
+/// Adds to a JSON object that its stream is filtered, for `recover`. A line of its own would upset other readers.
+fn marked(mut object: String) -> String {
+    object.insert_str(object.len() - 1, r#","filtered":true"#);
+    object
 }
 
 fn line(

@@ -89,7 +89,12 @@ impl From<Committed> for Data {
 #[schema(as = StreamMarker)]
 enum Marker {
     /// Where a reader would resume.
-    Cursor { cursor: String },
+    Cursor {
+        cursor: String,
+        /// True if the stream has only some wallets, shards or types.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        filtered: Option<bool>,
+    },
     /// This shard cannot be reached.
     Stalled { shard: u16 },
 }
@@ -120,6 +125,7 @@ pub async fn events(
     tokens::authorize(&client, Scope::Read).await?;
     let room = gateway.feeds.reserve(client.token_id(), selection.shards.len())?;
     let (cursor, followers) = selection.open(&client, &gateway.feeds).await?;
+    let is_filtered = selection.is_filtered(&client, &types);
     let feeds = selection
         .shards
         .zip(followers)
@@ -131,6 +137,7 @@ pub async fn events(
         cursor_due: Instant::now() + HEARTBEAT,
         wallet,
         types,
+        is_filtered,
         _room: room,
     };
     let messages = reader.into_stream().take_until(gateway.stopping.clone().cancelled_owned());
@@ -151,6 +158,7 @@ struct Reader {
     cursor_due: Instant,
     wallet: Option<WalletId>,
     types: Types,
+    is_filtered: bool,
     _room: Charge,
 }
 
@@ -220,7 +228,8 @@ impl Reader {
     }
 
     fn cursor_message(&self) -> sse::Event {
-        self.message("cursor", Data::Marker(Marker::Cursor { cursor: self.cursor.text() }))
+        let (cursor, filtered) = (self.cursor.text(), self.is_filtered.then_some(true));
+        self.message("cursor", Data::Marker(Marker::Cursor { cursor, filtered }))
     }
 
     fn message(&self, name: &str, data: Data) -> sse::Event {

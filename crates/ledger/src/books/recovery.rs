@@ -12,20 +12,23 @@ use crate::{
 
 pub(crate) const SHORT: Breach = Breach("its payer lacks the money, so earlier events are missing");
 const INCOMPLETE: Breach = Breach("the events lack some of its legs, or the end of one");
+const UNOPENED: &str = "no event tells that wallet's asset; give a full export, or open it first";
 const NO_HOLD: Breach = Breach("its hold is not active");
 
 impl Books {
     /// The override that marks a restored shard until an operator resets it.
     pub const RECOVERING: &str = "recovering";
 
-    /// Marks the books that a new cluster is founded on as [recovering](Self::is_recovering).
+    /// Marks the books that a new cluster is founded on as [recovering](Self::is_recovering), as `f6c168bc` did.
     pub fn begin_recovery(&mut self) {
         self.front.overrides.insert(Self::RECOVERING.into(), 1);
     }
 
-    /// Then notes where their backup ends, and puts their escrow [in doubt](Receipt::is_in_doubt).
+    /// Marks them so, notes where their backup ends, and puts their escrow [in doubt](Receipt::is_in_doubt).
+    /// A backup from the middle of a recovery keeps its note, because its later events are not the lost cluster's.
     pub fn await_outcomes(&mut self) {
-        self.front.overrides.insert(Self::RECOVERING.into(), self.last_event() + 1);
+        let next = self.last_event() + 1;
+        self.front.overrides.entry(Self::RECOVERING.into()).or_insert(next);
         let escrow = self.front.channels.iter_mut().flat_map(|it| &mut it.outbox);
         for sent in escrow.filter(|it| it.receipt.returned.is_none()) {
             sent.receipt.attempt = Some(Attempt::IN_DOUBT);
@@ -39,7 +42,7 @@ impl Books {
         self.front.overrides.contains_key(Self::RECOVERING)
     }
 
-    /// During a recovery: the last event that the backup is known to have had.
+    /// During a recovery: the last event that is known to be from before it.
     pub fn last_restored_event(&self) -> u64 {
         self.front.overrides.get(Self::RECOVERING).map_or(0, |next| next.saturating_sub(1))
     }
@@ -74,6 +77,7 @@ impl Books {
             Recovered::Frozen(id, frozen, at_ms) => {
                 // Later requests count on from it, and JSON keeps a number exact up to here.
                 require(at_ms < 1 << 52, "its time is out of range")?;
+                require(self.wallet(id).is_some(), UNOPENED)?;
                 self.freeze(id, frozen, archive)?;
                 self.restraints.set_count(Counted::Freezes, id, at_ms.max(self.freeze_version(id)));
                 Ok(())
@@ -190,10 +194,9 @@ fn join(parts: &[(Transfer, Step)]) -> Result<Transfer, Breach> {
         require(sum.is_some(), "its legs add up to too much")?;
         whole = whole.into_split(legs);
     }
-    let is_forestalled = *step == Step::Rejected(Reason::Cancelled)
-        && whole.is_unseen_hold()
-        && whole.leg().is_none();
-    whole.as_sent().flaw().filter(|_| !is_forestalled).map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
+    let is_cancelled = *step == Step::Rejected(Reason::Cancelled) && whole.leg().is_none();
+    require(is_cancelled || !whole.is_unseen_hold(), "the amount must be at least 1")?;
+    whole.flaw_as_recorded().map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
     let is_whole = whole.parts().len() == parts.len()
         && whole
             .parts()

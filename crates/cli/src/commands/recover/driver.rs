@@ -20,7 +20,6 @@ use tollgate_wire::{RECOVERY_WORK_MAX, Recovery, Reply, Request};
 
 use super::plan::{Item, Plan};
 
-const SAMPLED_MAX: usize = 1_024;
 const PAUSE: Duration = Duration::from_millis(5);
 /// How long escrow that should move is waited for. This decides nothing, since the command can be run again.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -40,7 +39,6 @@ pub struct Report {
 
 pub struct Driver<'a> {
     client: &'a Client,
-    restored_through: Vec<u64>,
     /// What each shard has last said, and when its escrow or another's last changed.
     shards: Vec<Recovery>,
     changed_at: Instant,
@@ -66,7 +64,6 @@ impl<'a> Driver<'a> {
             try_join_all((0..client.shard_count()).map(|it| ask(client, it, Vec::new()))).await?;
         Ok(Self {
             client,
-            restored_through: shards.iter().map(|it| it.restored_through).collect(),
             shards,
             changed_at: Instant::now(),
             ends: HashMap::new(),
@@ -79,16 +76,15 @@ impl<'a> Driver<'a> {
         })
     }
 
-    /// Each shard's last event in the backup.
-    pub fn restored_through(&self) -> &[u64] {
-        &self.restored_through
+    /// Each shard's last event from before the recovery.
+    pub fn restored_through(&self) -> impl Iterator<Item = u64> {
+        self.shards.iter().map(|it| it.restored_through)
     }
 
     pub async fn run(
         mut self,
         Plan { openings, transfers, freezes, closings, .. }: Plan,
     ) -> Result<Report> {
-        self.check_origin(&transfers).await?;
         self.closing.extend(closings.iter().map(|it| it.wallet));
         for (item, fit) in self.send(openings).await? {
             self.unpayable
@@ -115,21 +111,6 @@ impl<'a> Driver<'a> {
         self.report.in_doubt = doubts.map(|it| it.transfer.part_id().to_string()).collect();
         self.report.in_doubt_count = self.shards.iter().map(|it| it.in_doubt).sum();
         Ok(self.report)
-    }
-
-    /// Fails if the backup lacks most of a sample of the transfers that it should have. Events name no cluster.
-    async fn check_origin(&mut self, transfers: &[Item]) -> Result<()> {
-        let old = transfers.iter().filter(|it| !it.is_new).take(SAMPLED_MAX);
-        let fits = self.send(old.cloned().collect()).await?;
-        let misfits = Vec::from_iter(fits.iter().filter(|(_, fit)| is_misfit(fit)));
-        if 2 * misfits.len() > fits.len() {
-            bail!(
-                "nothing was recovered, because these events are from another cluster: the backup \
-                 lacks most of those that are older than it, such as {}",
-                misfits[0].0.name()
-            );
-        }
-        Ok(())
     }
 
     /// Notes how an outcome's parts have ended. If a payee would send its money back, it is only checked.

@@ -19,12 +19,22 @@ pub struct Events {
     pub wallets: Vec<Fact>,
     /// Whether the files would number every event.
     pub are_numbered: bool,
+    /// A file that says that it is filtered. No gap need show that, since what it lacks may come last.
+    pub filtered: Option<PathBuf>,
+    /// What was guessed about an event, because only an earlier release's export tells of it.
+    guesses: BTreeMap<(ShardId, u64), &'static str>,
 }
 
 impl Events {
     pub fn read(paths: &[PathBuf], map: ShardMap) -> Result<Self> {
-        let mut events =
-            Self { map, all: BTreeMap::new(), wallets: Vec::new(), are_numbered: true };
+        let mut events = Self {
+            map,
+            all: BTreeMap::new(),
+            wallets: Vec::new(),
+            are_numbered: true,
+            filtered: None,
+            guesses: BTreeMap::new(),
+        };
         let mut files = Vec::from_iter(paths.iter().flat_map(|it| files(it)));
         // The first word on an event counts, and `history.csv` says the least.
         files.sort_by_key(|it| is_csv(it));
@@ -36,13 +46,14 @@ impl Events {
         Ok(events)
     }
 
-    /// Adds an event, which may name its shard.
+    /// Adds an event, which may name its shard, and may rest on a guess.
     pub fn add(
         &mut self,
         shard: Option<ShardId>,
         number: u64,
         at_ms: u64,
         fact: Fact,
+        guess: Option<&'static str>,
     ) -> Result<()> {
         let homes = Vec::from_iter(wallets(&fact).iter().map(|&it| self.map.shard_of(it)));
         let shard = shard.or(homes.first().copied()).context("it names no wallet")?;
@@ -51,7 +62,10 @@ impl Events {
             "it is from a cluster that has another number of shards"
         );
         match self.all.entry((shard, number)) {
-            Entry::Vacant(place) => _ = place.insert((at_ms, fact)),
+            Entry::Vacant(place) => {
+                self.guesses.extend(guess.map(|it| (*place.key(), it)));
+                place.insert((at_ms, fact));
+            }
             Entry::Occupied(known) => ensure!(
                 known.get().0 == at_ms && are_alike(&known.get().1, &fact),
                 "another event has number {number} on shard {shard}, so the files are from two \
@@ -59,6 +73,16 @@ impl Events {
             ),
         }
         Ok(())
+    }
+
+    /// The transfers that are later than the backup and rest on a guess, each with what is unknown.
+    pub fn guesses(&self, restored_through: &[u64]) -> BTreeMap<String, &'static str> {
+        let named = |(place @ &(shard, number), &guess): (&(ShardId, u64), _)| {
+            let Fact::Transfer { transfer, .. } = &self.all[place].1 else { return None };
+            (number > restored_through[usize::from(shard)])
+                .then(|| (transfer.id.to_string(), guess))
+        };
+        self.guesses.iter().filter_map(named).collect()
     }
 
     /// The shard, first and last number of each run of events that is missing since the backup.
@@ -113,15 +137,20 @@ fn wallets(fact: &Fact) -> Vec<WalletId> {
     }
 }
 
-/// Whether two files tell of one event. Older ones lack some of a transfer's details.
-fn are_alike(one: &Fact, other: &Fact) -> bool {
-    let (
-        Fact::Transfer { transfer: a, step, .. },
-        Fact::Transfer { transfer: b, step: theirs, .. },
-    ) = (one, other)
-    else {
-        return one == other;
-    };
-    (a.part_id(), a.payee(), a.amount) == (b.part_id(), b.payee(), b.amount)
-        && (discriminant(step), step.reason_name()) == (discriminant(theirs), theirs.reason_name())
+/// Whether these can be one event. Files lack the books' own links, and older ones some of a transfer's details.
+pub fn are_alike(one: &Fact, other: &Fact) -> bool {
+    match (one, other) {
+        (
+            Fact::Transfer { transfer: a, step, .. },
+            Fact::Transfer { transfer: b, step: theirs, .. },
+        ) => {
+            (a.part_id(), a.payee(), a.amount) == (b.part_id(), b.payee(), b.amount)
+                && (discriminant(step), step.reason_name())
+                    == (discriminant(theirs), theirs.reason_name())
+        }
+        (Fact::Term(a, ..), Fact::Term(b, ..)) => a == b,
+        (Fact::Freeze(a, frozen, _), Fact::Freeze(b, theirs, _)) => (a, frozen) == (b, theirs),
+        (Fact::Run(a), Fact::Run(b)) => (&a.run, &a.entry) == (&b.run, &b.entry),
+        _ => one == other,
+    }
 }

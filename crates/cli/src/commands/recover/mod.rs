@@ -6,13 +6,15 @@
 mod driver;
 mod events;
 mod old_export;
+mod origin;
 mod plan;
 mod runs;
 mod stream;
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use serde_json::json;
 use tollgate_client::Client;
 use tollgate_ledger::{Books, VERSION_19};
@@ -25,7 +27,7 @@ use self::{
     plan::Plan,
 };
 use crate::{
-    exit::Exit,
+    exit::{Declined, Exit},
     output::{Format, counted, note, warn},
 };
 
@@ -37,18 +39,29 @@ pub struct Args {
     /// The lost cluster's events: an export's folder, or a saved stream, as from `tollgate watch --json`
     #[arg(required = true)]
     events: Vec<PathBuf>,
-    /// End holds and close wallets although the files lack earlier events: those are lost, or already recovered
+    /// Go on although the files are filtered or have gaps: what they lack is lost, or already recovered
     #[arg(long)]
     past_gaps: bool,
+    /// Take the likeliest reading where an earlier release's export has two
+    #[arg(long)]
+    guess: bool,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Args { events, past_gaps, format, remote }: Args) -> Result<Exit> {
+pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     let events = Events::read(&events, client.shard_map())?;
+    if let Some(path) = events.filtered.as_ref().filter(|_| !past_gaps) {
+        bail!(Declined(format!(
+            "nothing was recovered, because {} has only some wallets, shards or types of event, and a \
+             payroll whose run it lacks could be paid again. Give an export or an unfiltered stream, or \
+             pass --past-gaps if you have none",
+            path.display()
+        )));
+    }
     if is_restored_from_older_release(&client).await? {
         Plan::new(&events, &vec![0; client.shard_count().into()])?;
         note(
@@ -57,11 +70,26 @@ pub async fn run(Args { events, past_gaps, format, remote }: Args) -> Result<Exi
         super::upgrade::require_newest(&client, &remote.options()?).await?;
     }
     let mut driver = Driver::begin(&client).await?;
-    let gaps = events.gaps(driver.restored_through());
-    driver.whole = events.whole_shards(driver.restored_through());
+    let restored = (0..).zip(driver.restored_through());
+    let shared = restored.map(|(shard, it)| origin::shared_through(&client, &events, shard, it));
+    let shared = try_join_all(shared).await?;
+    let guesses = events.guesses(&shared);
+    for (id, why) in guesses.iter().take(SHOWN_MAX) {
+        warn(format_args!("the export does not say of {id} {why}"));
+    }
+    ensure!(
+        guess || guesses.is_empty(),
+        Declined(format!(
+            "nothing was recovered, because the export leaves {} open. Give a saved stream too, or pass \
+             --guess",
+            counted(guesses.len() as u64, "transfer"),
+        ))
+    );
+    let gaps = events.gaps(&shared);
+    driver.whole = events.whole_shards(&shared);
     driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
-    let mut plan = Plan::new(&events, driver.restored_through())?;
-    let runs = runs::gather(&events, driver.restored_through());
+    let mut plan = Plan::new(&events, &shared)?;
+    let runs = runs::gather(&events, &shared);
     drop(events);
     plan.look_up_refunded(&client).await?;
     let refused_runs = runs::send(&client, runs).await?;
@@ -92,6 +120,7 @@ pub async fn run(Args { events, past_gaps, format, remote }: Args) -> Result<Exi
         "refused": Vec::from_iter(refused.iter().map(|(id, why)| json!({"id": id, "reason": why}))),
         "in_doubt": in_doubt,
         "in_doubt_count": in_doubt_count,
+        "guessed": Vec::from_iter(guesses.iter().map(|(id, why)| json!({"id": id, "unknown": why}))),
         "gaps": Vec::from_iter(gaps.iter().map(|it| json!({"shard": it.0, "first": it.1, "last": it.2}))),
     });
     format.report(&report, lines.join("\n"));

@@ -2,6 +2,7 @@
 //!
 //! That history lacks some details, which follow from its other rows. A split has as many legs as its deciding
 //! rows show, and a capture keeps its hold unless it is the last of one that ended as captured. Only `holds.csv` has expiries.
+//! Where two requests would have left the same rows, the likelier is taken, and noted as a guess.
 
 use std::{collections::HashMap, path::Path};
 
@@ -12,7 +13,6 @@ use tollgate_gateway::api::{Event, Text};
 use tollgate_ledger::{Asset, Fact, Hold, PartId, TransferId, WalletId};
 
 use super::{events::Events, stream};
-use crate::output::warn;
 
 #[derive(Deserialize)]
 struct Balance {
@@ -46,6 +46,26 @@ struct Row {
     reference: Option<String>,
 }
 
+/// What the rows say of one hold.
+#[derive(Default)]
+struct HoldRows {
+    /// What its captures have left, if its grant is among the rows.
+    left: Option<u64>,
+    last_capture: Option<TransferId>,
+    /// Whether a capture has ended it, if it has ended.
+    is_captured: Option<bool>,
+}
+
+impl HoldRows {
+    /// The `keep` of a capture that was paid. Either value ends a hold of which nothing is left.
+    fn is_kept_by(&self, capture: &TransferId) -> Option<bool> {
+        if self.is_captured == Some(true) && self.last_capture.as_ref() == Some(capture) {
+            return (self.left > Some(0)).then_some(false);
+        }
+        Some(true)
+    }
+}
+
 pub fn read(path: &Path, events: &mut Events) -> Result<()> {
     if path.ends_with("balances.csv") {
         return each_row(path, |Balance { wallet, closed, asset }| {
@@ -61,17 +81,24 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
         let note = |it: ActiveHold| Ok(_ = expiries.insert(it.id, it.expires_at_ms));
         each_row(&holds, note).context("its holds.csv")?;
     }
-    // How many legs each split has, the last capture of each hold, and how each has ended.
-    let (mut legs, mut captures, mut ends) = (HashMap::new(), HashMap::new(), HashMap::new());
+    // How many legs each split has, and what became of each hold.
+    let (mut legs, mut holds) = (HashMap::new(), HashMap::<String, HoldRows>::new());
     each_row(path, |row: Row| {
         let Some(id) = row.id else { return Ok(()) };
         let PartId { transfer, leg } = id.parse()?;
         let is_superseded = row.reason.as_deref() == Some("superseded");
-        if let ("completed" | "debited", Some(hold)) = (&*row.step, row.hold) {
-            captures.insert(hold, transfer.clone());
-        }
-        if row.step == "released" {
-            ends.insert(id, row.reason.is_some_and(|it| it == "captured"));
+        match (&*row.step, row.hold) {
+            ("held", _) => holds.entry(id).or_default().left = row.amount,
+            ("completed" | "debited", Some(hold)) if row.from == Some(row.wallet) => {
+                let hold = holds.entry(hold).or_default();
+                hold.left = hold.left.zip(row.amount).map(|(left, it)| left.saturating_sub(it));
+                hold.last_capture = Some(transfer.clone());
+            }
+            ("released", _) => {
+                let is_captured = row.reason.is_some_and(|it| it == "captured");
+                holds.entry(id).or_default().is_captured = Some(is_captured);
+            }
+            _ => {}
         }
         if let Some(leg) = leg {
             let count = legs.entry((transfer, is_superseded)).or_insert(0);
@@ -89,6 +116,7 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
                     row.event,
                     at_ms,
                     Fact::Freeze(row.wallet, step == "frozen", 0),
+                    None,
                 );
             }
             "settled" => "completed",
@@ -96,31 +124,39 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
         };
         let Some(id) = &row.id else { bail!("it has no `id`") };
         let part: PartId = id.parse()?;
-        let ends_hold = |hold: &String| {
-            ends.get(hold) == Some(&true) && captures.get(hold) == Some(&part.transfer)
-        };
-        let expires_at_ms = (step == "held").then(|| {
-            expiries.get(id).copied().unwrap_or_else(|| {
-                if !ends.contains_key(id) {
-                    warn(format_args!(
-                        "this export does not say when hold {id} expires, so it lasts 7 days"
-                    ));
-                }
-                at_ms.saturating_add(Hold::LIFETIME_MS_DEFAULT)
-            })
+        let has_failed = matches!(step, "rejected" | "reverted");
+        let keep = row.hold.as_ref().map(|it| {
+            holds.get(it).filter(|_| !has_failed).and_then(|it| it.is_kept_by(&part.transfer))
         });
+        let has_ended = holds.get(id).is_some_and(|it| it.is_captured.is_some());
+        let expiry = expiries.get(id).copied();
+        let expires_at_ms = (step == "held")
+            .then(|| expiry.unwrap_or(at_ms.saturating_add(Hold::LIFETIME_MS_DEFAULT)));
+        let expires_in_ms = has_ended.then_some(Hold::LIFETIME_UNRECORDED);
+        let cell = row.reference.as_deref().map(|it| it.strip_prefix('\'').unwrap_or(it));
+        let reference = cell.map(unspelt);
+        let guess = if keep == Some(None) {
+            Some("whether it was to keep its hold; the guess is no")
+        } else if reference.as_deref() != cell {
+            Some(
+                "whether its reference has a control character or only spells one; the guess is the first",
+            )
+        } else {
+            (step == "held" && expiry.is_none() && !has_ended)
+                .then_some("when it expires; the guess is after 7 days")
+        };
         let split = (part.transfer.clone(), row.reason.as_deref() == Some("superseded"));
         let refund_of = row.refund_of.as_deref().map(str::parse::<PartId>).transpose()?;
         let event = json!({
             "type": step, "id": id, "key": Text(&part.transfer.key), "kind": row.kind, "from": row.from,
             "to": row.to, "amount": row.amount, "asset": row.asset, "reason": row.reason, "caused_by": row.cause,
-            "reference": row.reference.as_deref().map(unquoted), "hold": row.hold,
-            "keep": row.hold.as_ref().map(|it| !ends_hold(it)), "expires_at_ms": expires_at_ms,
+            "reference": reference, "hold": row.hold, "keep": keep.map(Option::unwrap_or_default),
+            "expires_at_ms": expires_at_ms, "expires_in_ms": expires_in_ms,
             "refund_of": refund_of.as_ref().map(|it| Text::<&TransferId>(&it.transfer)),
             "leg": refund_of.as_ref().and_then(|it| it.leg), "leg_count": legs.get(&split),
             "debit": row.from.filter(|_| row.step == "completed"), "shard": 0, "at_ms": at_ms,
         });
-        events.add(None, row.event, at_ms, stream::fact(Event::deserialize(event)?)?)
+        events.add(None, row.event, at_ms, stream::fact(Event::deserialize(event)?)?, guess)
     })
 }
 
@@ -136,9 +172,9 @@ fn each_row<T: DeserializeOwned>(path: &Path, mut take: impl FnMut(T) -> Result<
     Ok(())
 }
 
-/// Undoes what [`tollgate_backup::Quoted`] does beyond CSV's own quoting.
-fn unquoted(cell: &str) -> String {
-    let cell = cell.strip_prefix('\'').unwrap_or(cell).to_owned();
+/// Undoes the spelling of control characters by [`tollgate_backup::Quoted`], which a user may have typed too.
+fn unspelt(cell: &str) -> String {
+    let cell = cell.to_owned();
     if !cell.contains("\\u{") {
         return cell;
     }

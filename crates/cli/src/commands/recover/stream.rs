@@ -21,6 +21,7 @@ use tollgate_ledger::{
 use super::events::Events;
 
 pub fn read(path: &Path, events: &mut Events) -> Result<()> {
+    let mut is_filtered = false;
     for (number, line) in (1..).zip(BufReader::new(File::open(path)?).lines()) {
         let mut take = |line: String| {
             let line = line.trim_start_matches('\u{feff}').trim();
@@ -31,20 +32,25 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
                 return Ok(());
             }
             let json = serde_json::from_str(line.strip_prefix("data:").unwrap_or(line));
-            add(&json.context("it is not one whole event in JSON")?, events)
+            add(&json.context("it is not one whole event in JSON")?, events, &mut is_filtered)
         };
         line.map_err(Into::into).and_then(&mut take).with_context(|| format!("line {number}"))?;
+    }
+    if is_filtered {
+        events.filtered = Some(path.into());
     }
     Ok(())
 }
 
-fn add(json: &Value, events: &mut Events) -> Result<()> {
+fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<()> {
+    // Only the events of one wallet's history have a balance.
+    *is_filtered |= json["filtered"] == true || json.get("balance_after").is_some();
     if let Some(batch) = json.as_array() {
-        return batch.iter().try_for_each(|it| add(it, events));
+        return batch.iter().try_for_each(|it| add(it, events, is_filtered));
     }
     // A webhook wraps its events, and so does a page of a history.
     if let Some(data) = json.get("data").or_else(|| json.get("events")) {
-        return add(data, events);
+        return add(data, events, is_filtered);
     }
     // A stream may end with a problem.
     if json.get("type").is_none() && Problem::deserialize(json).is_ok() {
@@ -75,7 +81,7 @@ fn add(json: &Value, events: &mut Events) -> Result<()> {
             }
             _ => (Place::deserialize(json)?, fact(Event::deserialize(json)?)?),
         };
-    events.add(Some(shard), number, at_ms, fact)
+    events.add(Some(shard), number, at_ms, fact, None)
 }
 
 /// What an event about a transfer says.
@@ -84,7 +90,7 @@ pub fn fact(event: Event) -> Result<Fact> {
     // Earlier releases tell only when a granted hold expires.
     let granted =
         event.expires_at_ms.zip(event.at_ms).map(|(end, start)| end.saturating_sub(start));
-    let lifetime = event.expires_in_ms.or(granted).unwrap_or(Hold::LIFETIME_MS_DEFAULT);
+    let lifetime = event.expires_in_ms.or(granted).unwrap_or(Hold::LIFETIME_UNRECORDED);
     let mut transfer = transfer(event.transfer, lifetime)?;
     if let Some(old) = event.replaces.filter(|_| transfer.is_hold()) {
         transfer = transfer.taking_over(old.0.key, event.may_grow.context("it has no `may_grow`")?);
@@ -145,7 +151,7 @@ fn transfer(movement: Movement, expires_in_ms: u64) -> Result<Transfer> {
         .with_capture(capture.transpose().map_err(anyhow::Error::msg)?)
         .with_refund_of(movement.refund_of.map(|it| PartId { transfer: it.0, leg: movement.leg }))
         .with_asset(movement.asset.map_or(Asset::DEFAULT, |it| it.0));
-    if let Some(flaw) = transfer.as_sent().flaw().filter(|_| !transfer.is_unseen_hold()) {
+    if let Some(flaw) = transfer.flaw_as_recorded() {
         bail!(flaw);
     }
     ensure!(
