@@ -61,7 +61,8 @@ def test_the_events_of_the_last_release_bring_back_every_outcome(source, tmp_pat
             new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
         new.up()
         new.wait_until_healthy()
-        assert new.report("recover", source)["refused"] == []
+        needs = ["--past-gaps"] if source == "stream" else []
+        assert new.report("recover", source, *needs)["refused"] == []
         new.run("set", "--reset", "recovering")
         for now, before in zip(answers(new, EARLIER + LATER), told, strict=True):
             assert {name: now[name] for name in before} == before

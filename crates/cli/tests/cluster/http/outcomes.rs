@@ -207,8 +207,8 @@ async fn every_kind_of_outcome_comes_back_from_every_kind_of_file() {
     copy_folder(Path::new(&kept.path("lost")), Path::new(&kept.path("old")));
     fs::remove_file(kept.path("old/events.jsonl")).unwrap();
 
-    for source in ["lost", "stream", "old"] {
-        dev = kept.restore(dev, &format!("for-{source}")).await;
+    for (number, source) in ["lost", "stream", "old --guess"].into_iter().enumerate() {
+        dev = kept.restore(dev, &format!("for-{number}")).await;
         has(
             &kept.recover(&dev, source).await.says(0, "").json(),
             json!({"refused": [], "gaps": []}),
@@ -219,8 +219,8 @@ async fn every_kind_of_outcome_comes_back_from_every_kind_of_file() {
         let http = Http::new(&dev);
         for (now, before) in answers(&http, &sent).await.into_iter().zip(&told) {
             // The old form does not say when a hold that has ended was to expire.
-            let unknown =
-                (source == "old" && now["status"] == "voided").then(|| &before["expires_at_ms"]);
+            let unknown = (source.starts_with("old") && now["status"] == "voided")
+                .then(|| &before["expires_at_ms"]);
             assert_eq!(
                 with(now, unknown.map_or(json!({}), |it| json!({"expires_at_ms": it}))),
                 *before,
@@ -459,7 +459,7 @@ async fn a_takeover_comes_back_as_it_was_sent_from_a_history_that_a_problem_foll
     fs::write(kept.path("saved"), format!("{}\ndata: {}\n", page.text, problem.text)).unwrap();
 
     let dev = kept.lose(dev).await;
-    kept.recover(&dev, "saved").await.says(0, "");
+    kept.recover(&dev, "saved --past-gaps").await.says(0, "");
     assert_eq!(send(&dev, second).await, Status::Completed);
     kept.assert_like_lost(&dev).await;
 }
@@ -522,9 +522,8 @@ async fn later_events_leave_room_for_earlier_ones_and_a_freeze_outlasts_both() {
     kept.assert_like_lost(&dev).await;
 }
 
-/// A known issue (bug 493).
+/// Bug 493.
 #[tokio::test]
-#[should_panic(expected = "the later events count as old")]
 async fn a_backup_from_the_middle_of_a_recovery_takes_the_remaining_events() {
     let dev = Dev::start(1, 1).await;
     dev.run("wallet open 1 2").await.says(0, "");
