@@ -176,4 +176,27 @@ mod tests {
         let batch: serde_json::Value = serde_json::from_slice(&batch).unwrap();
         assert_eq!(batch["data"][1]["event_id"], id);
     }
+
+    #[test]
+    fn a_message_says_whether_its_webhook_leaves_events_out() {
+        for (is_filtered, batch) in [(true, None), (true, NonZeroU16::new(2)), (false, None)] {
+            let (cluster_id, types) = ("ours".into(), Types::parse(None).unwrap());
+            let composer = Composer {
+                cluster_id,
+                is_restored: false,
+                is_filtered,
+                wallet: None,
+                types,
+                batch,
+            };
+            let fact = Fact::Freeze("1".parse().unwrap(), true, 0);
+            let page = vec![FeedItem::Event(
+                1,
+                tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact },
+            )];
+            let messages = composer.compose(0, Cursor::default(), page, &TokenNames::default());
+            let body: serde_json::Value = serde_json::from_slice(&messages[0].body).unwrap();
+            assert_eq!(body["filtered"] == true, is_filtered);
+        }
+    }
 }

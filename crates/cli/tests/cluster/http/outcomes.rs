@@ -545,3 +545,99 @@ async fn a_backup_from_the_middle_of_a_recovery_takes_the_remaining_events() {
         "the later events count as old"
     );
 }
+
+/// Bug 493. The recovered freeze has a later time than the unfreeze that followed it.
+#[tokio::test]
+async fn it_takes_the_recovering_clusters_own_events_too_but_a_later_backup_takes_only_those() {
+    let mut dev = Dev::start(1, 1).await;
+    dev.run("wallet open 1 2").await.says(0, "");
+    let kept = Kept::backup(&dev).await;
+    dev.run("wallet freeze 2").await.says(0, "");
+    kept.export(&dev, "earlier").await;
+    dev.run("wallet unfreeze 2").await.says(0, "");
+    dev = kept.lose(dev).await;
+    kept.recover(&dev, "earlier").await.says(0, "");
+    kept.export(&dev, "own").await;
+    kept.recover(&dev, "lost").await.says(0, "");
+    let during = Kept::backup(&dev).await;
+    end_recovery(&dev).await;
+    let after = Kept::backup(&dev).await;
+
+    dev = during.restore(dev, "second").await;
+    has(&kept.recover(&dev, "own").await.says(0, "").json(), json!({"recovered": 0, "gaps": []}));
+    kept.assert_like_lost(&dev).await;
+    dev = after.restore(dev, "third").await;
+    kept.recover(&dev, "lost").await.says(1, "another history");
+    kept.recover(&dev, "own").await.says(0, "");
+}
+
+#[tokio::test]
+async fn a_filtered_stream_is_refused_although_it_has_no_gap() {
+    let dev = Dev::start(2, 1).await;
+    let (http, kept) = (Http::new(&dev), Kept::backup(&dev).await);
+    dev.run("wallet open 1").await.says(0, "");
+    decided(&http, "/v1/issues", &json!({"key": "funds", "to": 1, "amount": 100})).await;
+    let save = |name: &str, text: String| fs::write(kept.path(name), text).unwrap();
+    for (name, filter) in [("all", ""), ("types", "--types opened"), ("shard", "--shard 1")] {
+        let mut watch = Daemon::start(dev.command(&format!("watch --json --from-start {filter}")));
+        save(name, format!("{{{}", watch.prints("{").await));
+    }
+    let mut stream = http.request("GET /v1/events?wallet=1").send().await.unwrap();
+    save("wallet", String::from_utf8(stream.chunk().await.unwrap().unwrap().into()).unwrap());
+    save("history", http.get("/v1/wallets/1/history").await.text);
+
+    let dev = kept.lose(dev).await;
+    for name in ["types", "shard", "wallet", "history"] {
+        kept.recover(&dev, name).await.says(3, &format!("{} has only some", kept.path(name)));
+    }
+    kept.recover(&dev, "all").await.says(0, "");
+    kept.recover(&dev, "types --past-gaps").await.says(0, "");
+}
+
+#[tokio::test]
+async fn what_an_earlier_releases_export_leaves_open_is_refused_by_name() {
+    let dev = Dev::start(1, 1).await;
+    let http = Http::new(&dev);
+    dev.run("wallet open 1-2").await.says(0, "");
+    decided(&http, "/v1/issues", &json!({"key": "funds", "to": 1, "amount": 100})).await;
+    let kept = Kept::backup(&dev).await;
+    let hold = |key, amount| {
+        ("/v1/holds", json!({"key": key, "from": 1, "amount": amount, "expires_in_ms": 900_000}))
+    };
+    let send = |key, amount, more| ("/v1/transfers", with(pay(key, 1, 2, amount), more));
+    let clear = [
+        hold("too-much", 500),
+        hold("cart", 20),
+        send("some", 5, json!({"hold": "1:cart", "keep": true})),
+        send("enough", 5, json!({"hold": "1:cart"})),
+        hold("tab", 20),
+    ];
+    let unclear = [
+        send("all", 20, json!({"hold": "1:tab", "keep": true})),
+        send("late", 1, json!({"hold": "1:cart", "keep": true})),
+        send("spelt", 1, json!({"reference": "\\u{1b}"})),
+        hold("open", 1),
+    ];
+    answers(&http, &clear).await;
+    answers(&http, &unclear).await;
+    dev.run("wallet open 3").await.says(0, "");
+    dev.run("wallet freeze 3").await.says(0, "");
+
+    let dev = kept.lose(dev).await;
+    // An export of a period has no other file.
+    fs::write(kept.path("history.csv"), kept.read("lost/history.csv")).unwrap();
+    let refused = kept.recover(&dev, "history.csv").await;
+    for text in ["1:all ", "1:late ", "1:spelt ", "1:open ", "leaves 4 transfers open"] {
+        refused.says(3, text);
+    }
+    let report = kept.recover(&dev, "history.csv --guess").await.says(3, "wallet's asset").json();
+    has(&report["refused"][0], json!({"id": "the freeze of 3"}));
+    dev.run("wallet open 3").await.says(0, "");
+    kept.recover(&dev, "history.csv --guess").await.says(0, "");
+    end_recovery(&dev).await;
+    let http = Http::new(&dev);
+    let statuses =
+        Vec::from_iter(answers(&http, &clear).await.iter().map(|it| it["status"].clone()));
+    assert_eq!(statuses, ["rejected", "captured", "completed", "completed", "captured"]);
+    http.post("/v1/holds", hold("too-much", 501).1).await.problem(409, "conflict");
+}
