@@ -112,6 +112,7 @@ impl Budget {
             log_bytes: limit(log_bytes, self.borrowed_log_bytes.get()),
             request_bytes: limit(request_bytes, self.request_bytes.get()),
             room: self.room(),
+            may_double: self.size_in_wallets.get() <= self.pools.wallets / 2,
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             snapshot_transfers: copies

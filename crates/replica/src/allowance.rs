@@ -39,6 +39,8 @@ pub struct Allowance {
     pub request_bytes: usize,
     /// What its books may grow by.
     pub room: Room,
+    /// Whether its server could hold all its books twice, as it does for a moment when the shards double.
+    pub may_double: bool,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,
     /// Whether it may fetch a snapshot from a peer.
@@ -58,6 +60,7 @@ impl Allowance {
         log_bytes: usize::MAX,
         request_bytes: usize::MAX,
         room: Room::WalletsAndHolds,
+        may_double: true,
         may_freeze: true,
         fetch: FetchTurn::Always,
         snapshot_transfers: usize::MAX,

@@ -69,6 +69,8 @@ pub(crate) enum Body {
     /// From a leader to a shard whose channel with it has halted: the generations of
     /// that shard's seats that it has heard of.
     HeardOf(Vec<u32>),
+    /// Between shard 0 and every other replica, from version 19.
+    Doubling(Box<crate::replica::doubling::Message>),
 }
 
 impl PeerMessage {

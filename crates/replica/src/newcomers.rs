@@ -41,8 +41,8 @@ impl Newcomers {
             return None;
         }
         let shard = newcomer.node.shard;
-        if shard != books.shard() {
-            let key = (shard < books.shards()).then(|| books.channel(shard).seal_key)??;
+        if !books.lead_to(shard) {
+            let key = books.channel(shard).seal_key?;
             return cluster.with_newcomer(newcomer, &key);
         }
         let secret = books.secret().or(self.logged_secret.as_ref());

@@ -227,8 +227,8 @@ impl Snapshots {
             Ok(None) if self.turn == FetchTurn::Now && fetch.gain.has_ceased() => self.fetch = None,
             Ok(None) => {}
             Ok(Some(snapshot)) => {
-                let sound = snapshot.books.shard() == books.shard()
-                    && snapshot.books.shard_map() == books.shard_map()
+                let sound = snapshot.books.lead_to(self.node.shard)
+                    && snapshot.books.shards() % books.shards() == 0
                     && snapshot.books.last_event() <= archive.last();
                 self.fetched = sound.then_some(snapshot);
                 self.fetch = None;

@@ -66,6 +66,7 @@ pub struct EventLoop {
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
     pub is_disk_full: bool,
+    pub has_room_to_double: bool,
     pub network: Sockets<PeerMessage>,
     pub gossip: GossipFilter<Option<PeerId>>,
     pub overload: Overload,
@@ -145,6 +146,10 @@ impl EventLoop {
             }
             if has_moved || self.is_machine_elsewhere() {
                 return Ok(Exit::Moved);
+            }
+            if let Some(doubled) = self.host.doubled_cluster() {
+                self.cluster_writer.file.add(doubled);
+                return Ok(if stop_by.is_some() { Exit::Drained } else { Exit::Doubled });
             }
             match stop_by {
                 Some(deadline) if now >= deadline => {
@@ -233,6 +238,7 @@ impl EventLoop {
                     _ = answer.send(self.lifecycle.loading().collect())
                 }
                 Some(Event::DiskFull(is_full)) => self.set_disk_full(is_full),
+                Some(Event::RoomToDouble(has_room)) => self.set_room_to_double(has_room),
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
         }
@@ -245,6 +251,25 @@ impl EventLoop {
         }
     }
 
+    fn set_room_to_double(&mut self, has_room: bool) {
+        self.has_room_to_double = has_room;
+        let obstacle = self.obstacle_to_doubling();
+        for node in Vec::from_iter(self.host.replicas().map(|it| it.node())) {
+            self.host.replica_mut(node).expect("it runs").set_doubling_obstacle(obstacle);
+        }
+    }
+
+    /// What each of its replicas is to hold against a doubling of the shards.
+    fn obstacle_to_doubling(&self) -> Option<&'static str> {
+        if !self.is_shared {
+            Some("has a process of its own, and only a machine's shared server can add replicas")
+        } else if !self.has_room_to_double {
+            Some("is on a disk with no room for copies of its server's log and snapshots")
+        } else {
+            None
+        }
+    }
+
     /// The port opens only now, so that until a replica can answer, callers try another.
     fn start(&mut self, node: Node, mut loaded: Loaded) -> Result<()> {
         if self.store.vouches_for(node) {
@@ -253,6 +278,7 @@ impl EventLoop {
         if !self.store.keeps_mark() {
             loaded.replica.note_no_mark();
         }
+        loaded.replica.set_doubling_obstacle(self.obstacle_to_doubling());
         loaded.replica.set_disk_full(self.is_disk_full);
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));

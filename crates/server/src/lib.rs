@@ -79,6 +79,8 @@ pub enum Exit {
     /// Its one seat, or its whole machine, is now elsewhere or out of the cluster. It must not be
     /// started again.
     Moved,
+    /// The shards have been doubled, and it has saved the new cluster file. Run it again at once, in a new process.
+    Doubled,
 }
 
 /// Runs a server until it stops. The process should end when this returns.

@@ -128,7 +128,7 @@ impl Admin {
         changes: Vec<(String, Option<u64>)>,
         in_force: &Settings,
     ) -> Result<(), Refusal> {
-        if self.is_setting {
+        if self.is_setting || commons.pause.is_on() {
             return Err(Refusal::Undecided);
         }
         check_overrides(cx.books, in_force, &changes).map_err(Refusal::Invalid)?;

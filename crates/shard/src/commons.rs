@@ -25,6 +25,7 @@ pub(crate) struct Commons {
     pub budgets: Budgets,
     pub tokens: Tokens,
     pub recovery: Recovery,
+    pub pause: crate::pause::Pause,
 }
 
 impl Commons {

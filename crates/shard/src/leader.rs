@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Archive, Asset, Batch, Books, FileSettings, Grant, Op, ShardId, Term, Tier,
-    TokenHash, TokenLimits, Transfer, WalletId,
+    ANTICIPATED_MAX, Archive, Asset, Batch, Books, FileSettings, Grant, Op, ReshardAttempt,
+    ReshardStep, ShardId, Term, Tier, TokenHash, TokenLimits, Transfer, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
@@ -29,6 +29,7 @@ use crate::{
     handover::Handover,
     holds::{self, HoldRequests},
     inflight::Need,
+    pause::Pause,
     peer::{
         Disagreement, Frame, Intake, LinkMessage, Peers, Priority,
         message::{FundingItem, Item, OfferItem, PayeeItem, RefundItem},
@@ -100,6 +101,7 @@ impl Leader {
             budgets: Budgets::default(),
             tokens: Tokens::new(now, wall_ms),
             recovery: Default::default(),
+            pause: Pause::new(books),
         };
         commons.speculation.set_clock(now, wall_ms);
         Self {
@@ -147,6 +149,29 @@ impl Leader {
             self.commons.proposer.mark_urgent();
             self.stirred = Some(now);
         }
+    }
+
+    /// Takes no more changes, and logs the pause for this attempt to double the shards, unless that is over.
+    pub fn pause(&mut self, now: Instant, books: &Books, attempt: ReshardAttempt, plan: Box<[u8]>) {
+        self.commons.pause.begin(books, attempt, plan);
+        self.stirred = Some(now);
+    }
+
+    /// Logs a `Resume` or a `Double`, if that is for the pause under way.
+    pub fn end_pause(&mut self, now: Instant, books: &Books, step: ReshardStep) {
+        self.commons.pause.end(books, &mut self.commons.proposer, step);
+        self.stirred = Some(now);
+    }
+
+    /// Whether it takes no changes, because its books are paused or are about to be.
+    #[inline]
+    pub fn is_pausing(&self) -> bool {
+        self.commons.pause.is_on()
+    }
+
+    /// The attempt that it is pausing for, unless a step of it is uncommitted.
+    pub fn paused_for(&self, books: &Books) -> Option<ReshardAttempt> {
+        self.commons.pause.attempt(books)
     }
 
     /// Logs these settings of the cluster file, ahead of all that it decides by them.
@@ -444,6 +469,9 @@ impl Leader {
         order: Option<(Instant, Caller, String)>,
         next: &Cluster,
     ) -> Result<(), Refusal> {
+        if self.is_pausing() {
+            return Err(Refusal::Invalid("the shards are being doubled; try again later".into()));
+        }
         let op = self.admin.begin_move(order.as_ref().map(|&(_, caller, _)| caller), next)?;
         if let Some((now, caller, what)) = order {
             self.record(now, caller, what);
@@ -730,6 +758,7 @@ impl Leader {
                 self.commons.peers.witnessed(op)
             }
             Op::Cut(_) => self.cuts.applied(cx.books, &self.commons.peers),
+            Op::Reshard(_) => self.commons.pause.follow(cx.books, &mut self.commons.proposer),
             Op::Act(_) => self.admin.recorded(),
             Op::Run(facts) => self.runs.applied(cx, facts),
             Op::TrimGrants(..)
@@ -742,7 +771,6 @@ impl Leader {
             | Op::Pace(_)
             | Op::Doubt
             | Op::EndDoubt(_)
-            | Op::Reshard(_)
             | Op::Keep(..)
             | Op::RecordedBy(..)
             | Op::Configure(_)
@@ -925,7 +953,7 @@ impl Leader {
                 if reply.is_some() {
                     return Ok(reply);
                 }
-                self.commons.recovery.check_idle()?;
+                self.commons.check_open()?;
                 self.commons
                     .speculate(cx.now, |it, _| holds::prepare_freeze(cx, it, id, freeze))?;
                 self.holds.freeze(cx.now, &mut self.commons, permit, id, freeze.frozen);
@@ -960,8 +988,11 @@ impl Leader {
         self.commons.release_receipts(cx);
         self.commons.unwind(cx);
         self.commons.speculation.set_clock(cx.now, wall_ms);
+        let is_pausing = self.is_pausing();
         self.commons.speculate(cx.now, |speculation, _| {
-            speculation.expire_holds(cx.now, cx.books);
+            if !is_pausing {
+                speculation.expire_holds(cx.now, cx.books);
+            }
             speculation.end_abandoned_drains(cx.now);
         });
         self.transfers.review_waiting(cx, &mut self.commons, &mut self.roll, &self.settings);
@@ -983,6 +1014,8 @@ impl Leader {
             self.commons.proposer.strain(),
         );
 
+        let tentative = self.commons.speculation.exposure().count;
+        self.commons.pause.poll(&mut self.commons.proposer, tentative);
         let has_proposed = self.commons.proposer.poll(cx, wall_ms, log);
         let has_asked = self.commons.read_index.poll(log);
         let uncommitted = self.commons.speculation.exposure().count + self.admin.unrecorded();
@@ -996,7 +1029,7 @@ impl Leader {
             self.stirred,
             self.intake.next_wake(),
             self.commons.speculation.next_unwind(self.polled_at),
-            self.commons.speculation.next_expiry(),
+            self.commons.speculation.next_expiry().filter(|_| !self.is_pausing()),
             self.transfers.next_wake(self.polled_at),
             self.roll.next_review(),
             self.roll.next_hub_work(),

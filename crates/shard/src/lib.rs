@@ -40,6 +40,7 @@ mod handover;
 mod holds;
 mod inflight;
 mod leader;
+mod pause;
 mod payees;
 mod peer;
 mod proposer;

@@ -29,10 +29,10 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    /// Fails while outcomes are being committed.
+    /// Whether outcomes are being committed.
     #[inline]
-    pub fn check_idle(&self) -> Result<(), Refusal> {
-        if self.pending.is_some() { Err(Refusal::Overloaded) } else { Ok(()) }
+    pub fn is_committing(&self) -> bool {
+        self.pending.is_some()
     }
 
     pub fn is_holding(&self, source: ShardId) -> bool {

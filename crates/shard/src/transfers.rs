@@ -140,7 +140,9 @@ impl Transfers {
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
         commons.proposer.extend(self.retention.record_pace());
-        commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));
+        if !commons.pause.is_on() {
+            commons.proposer.extend(self.retention.search.poll(cx.books, cx.archive));
+        }
         if !cx.books.is_recovering() {
             commons.proposer.extend(self.retention.advance(self.inflight.undecided()));
         }
@@ -158,7 +160,7 @@ impl Transfers {
     pub fn check_load(&self, cx: &Context, commons: &Commons) -> Result<(), Refusal> {
         let is_overloaded =
             commons.proposer.is_full(cx.now) || self.inflight.is_full() || cx.archive.is_behind();
-        if is_overloaded { Err(Refusal::Overloaded) } else { commons.recovery.check_idle() }
+        commons.check_open().and(if is_overloaded { Err(Refusal::Overloaded) } else { Ok(()) })
     }
 
     /// A transfer with a new ID is admitted. Any other is a resend, which can only ask about the first.
@@ -220,7 +222,7 @@ impl Transfers {
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
         let token = commons.tokens.check_token(cx, submission.sender.caller);
-        if let Err(refusal) = token.and_then(|()| commons.recovery.check_idle()) {
+        if let Err(refusal) = token.and_then(|()| commons.check_open()) {
             return Ok(Decision::Refused(refusal));
         }
         if let Some(Trial { behind: Some(earlier) }) = submission.trial()
@@ -484,7 +486,7 @@ impl Transfers {
                 if let Op::Revert(lost, ..) = &op {
                     self.retention.note_accepted(&lost.id);
                 }
-                commons.proposer.push_urgent(op);
+                commons.pause.propose_revert(&mut commons.proposer, op);
             }
             Need::Supersede(transfer) => {
                 if self.check_load(cx, commons).is_ok()

@@ -31,6 +31,15 @@ pub enum Error {
     Unfinalized,
     #[error("the data folder already holds a replica; a new cluster needs an empty one")]
     AlreadyFounded,
+    #[error(
+        "the data folder has seen the shards doubled, and this cluster file is from before that; \
+         nothing was changed, so start it with another machine's cluster file"
+    )]
+    Doubled,
+    #[error(
+        "the shards have been doubled, and such a cluster needs one server for all of a machine's replicas"
+    )]
+    DoubledAlone,
     #[error("the cluster has no replica {0}")]
     NoSuchReplica(String),
     #[error(

@@ -86,6 +86,7 @@ impl<A: Archive> Store<A> {
         let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
         // Only now, since the log has recorded whatever the mark held against the folder.
         raise_format(&*files, &identity, &log, speaks.oldest)?;
+        crate::fork::fork(&*files, &log, cluster, server)?;
         retire_deleted(&*files, server, &log, moved_groups(&log, cluster))?;
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
@@ -267,8 +268,12 @@ pub(crate) fn folder_name(server: &ServerId, GroupId { node, generation }: Group
     }
 }
 
+pub(crate) fn node_of_folder(name: &str) -> Option<Node> {
+    name.split_once("-g").map_or(name, |(node, _)| node).parse().ok()
+}
+
 fn is_folder_name(name: &str) -> bool {
-    name.split_once("-g").map_or(name, |(node, _)| node).parse::<Node>().is_ok()
+    node_of_folder(name).is_some()
 }
 
 pub(crate) fn is_of_log(name: &str) -> bool {

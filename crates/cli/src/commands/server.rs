@@ -1,8 +1,8 @@
 //! `tollgate server` and `tollgate replica`: the process of a machine's replicas, or of one of them.
 
-use std::path::PathBuf;
+use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tollgate_ledger::ShardId;
 use tollgate_local::read_cluster;
 use tollgate_server::{MEMORY_BYTES_DEFAULT, Options, default_memory_bytes};
@@ -88,7 +88,7 @@ fn run(
     let memory_bytes = memory_bytes.unwrap_or_else(default_memory_bytes);
     crate::huge_pages::allow_for_server(server.nodes(&cluster).len(), memory_bytes);
     crate::purging::move_to_background();
-    tollgate_server::run(Options {
+    let exit = tollgate_server::run(Options {
         cluster,
         watch,
         server,
@@ -100,5 +100,17 @@ fn run(
         memory_bytes,
         loops,
     })?;
+    if exit == tollgate_server::Exit::Doubled {
+        return Err(start_again()).context("cannot start again after the shards were doubled");
+    }
     Ok(Exit::Done)
+}
+
+/// Runs the same command in place of this process, which keeps its ID and so its supervisor.
+fn start_again() -> io::Error {
+    let mut words = env::args_os();
+    // The program may have been replaced on the disk since it started.
+    let program = env::current_exe().ok().filter(|path| path.exists());
+    let program = program.unwrap_or_else(|| "/proc/self/exe".into());
+    Command::new(program).arg0(words.next().unwrap_or_default()).args(words).exec()
 }

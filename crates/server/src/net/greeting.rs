@@ -5,7 +5,7 @@ use std::{io::ErrorKind, net::SocketAddr, time::Instant};
 use mio::net::TcpStream;
 use rustls::ServerConnection;
 use tollgate_wire::{
-    Node,
+    Cluster, Node,
     frame::{self, Accepted, BadFrame, ClientWelcome, Hello, Welcome},
     spare::Purpose,
 };
@@ -114,6 +114,10 @@ impl<M: Message> Network<M> {
             return Err(format!(
                 "this replica belongs to cluster {ours}, not {theirs:?}; check the cluster file"
             ));
+        }
+        // After a doubling, a shard with the same number is another shard.
+        if hello.from.is_some() && Cluster::doublings_in(hello.epoch) != self.cluster.doublings {
+            return Err(format!("this server has {} shards", self.cluster.shard_count()));
         }
         // A shared server may have dropped that replica since it accepted, and still has the others.
         let is_ours = |to: &Node| me.runs(&self.cluster, *to) || self.listeners.contains_key(to);

@@ -7,7 +7,7 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -195,6 +195,11 @@ pub(super) struct Appender {
 impl Appender {
     /// Continues the file at `offset`. Whatever a crash has left beyond that is cut off.
     pub fn new(path: &Path, name: Name, offset: u64) -> Result<Self> {
+        // Since a doubling, the shard's other half has this very file.
+        if fs::metadata(path).is_ok_and(|file| file.nlink() > 1) {
+            crate::files::copy_file(path, &draft_of(path))?;
+            publish(path)?;
+        }
         let file = File::options().write(true).create(offset == 0).truncate(false).open(path);
         let file = file.map_err(classify)?;
         file.set_len(offset)?;

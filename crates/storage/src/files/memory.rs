@@ -290,6 +290,17 @@ impl Files for MemoryDisk {
         names.iter().try_for_each(|name| self.rename(name, &format!("{ASIDE}/{name}")))
     }
 
+    fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
+        let (from, to) = (self.within(from), self.within(to));
+        self.step()?.names.retain(|name, _| !name.starts_with(&to.prefix));
+        for name in names {
+            let mut copy = Files::open(&to, name)?;
+            copy.write_at(0, &from.read(name)?.ok_or(ErrorKind::NotFound)?)?;
+            copy.sync()?;
+        }
+        to.sync_names()
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         let mut state = self.step()?;
         state.syncs += 1;

@@ -10,7 +10,7 @@ mod real;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
-pub(crate) use real::{RealFiles, is_in_memory};
+pub(crate) use real::{RealFiles, copy_file, is_in_memory};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;
 
@@ -48,6 +48,10 @@ pub(crate) trait Files: Send + Sync {
     /// Moves files to the folder [`ASIDE`], each in place of any that has its name there. The others
     /// stay, since they may be from this same discarding, which a kill has interrupted.
     fn set_aside(&self, names: &[String]) -> io::Result<()>;
+
+    /// Makes the folder `to` anew, durably, with copies of these `names` in the folder `from`. Files that lie
+    /// deeper may be linked instead, so whoever writes to one of those must first make it its own.
+    fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()>;
 
     /// Makes every creation, renaming and removal durable, but not those in subfolders.
     fn sync_names(&self) -> io::Result<()>;

@@ -67,6 +67,28 @@ fn create_durably(dir: &Path) -> io::Result<()> {
     fs::File::open(parent.join("."))?.sync_all()
 }
 
+/// Copies a file, and syncs the copy.
+pub(crate) fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
+    fs::copy(from, to).and_then(|_| fs::File::open(to)?.sync_all())
+}
+
+/// Makes a folder with the same files and folders, but for drafts, which are written over in place.
+fn link_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if from.extension().is_some_and(|it| it == "draft") {
+        } else if entry.file_type()?.is_dir() {
+            link_folder(&from, &to)?;
+        } else {
+            // Some file systems have no links.
+            fs::hard_link(&from, &to).or_else(|_| copy_file(&from, &to))?;
+        }
+    }
+    fs::File::open(to)?.sync_all()
+}
+
 pub(crate) fn is_in_memory(path: &Path) -> bool {
     const TMPFS_MAGIC: u64 = 0x0102_1994;
     rustix::fs::statfs(path).is_ok_and(|system| u64::try_from(system.f_type) == Ok(TMPFS_MAGIC))
@@ -142,6 +164,16 @@ impl Files for RealFiles {
             fs::rename(self.path.join(name), to)?;
         }
         fs::File::open(aside)?.sync_all()
+    }
+
+    fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
+        let (from, to) = (self.path.join(from), self.path.join(to));
+        unless_absent(fs::remove_dir_all(&to))?;
+        create_durably(&to)?;
+        for (from, to) in names.iter().map(|name| (from.join(name), to.join(name))) {
+            if from.is_dir() { link_folder(&from, &to) } else { copy_file(&from, &to) }?;
+        }
+        fs::File::open(to)?.sync_all()
     }
 
     fn sync_names(&self) -> io::Result<()> {

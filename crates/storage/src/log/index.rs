@@ -136,6 +136,12 @@ impl Index {
         }
     }
 
+    /// Holds `evidence`, and no other, against one group.
+    pub fn accuse(&mut self, id: GroupId, evidence: Evidence) {
+        self.groups.get_mut(&id).expect("it is in the log").state.evidence = evidence;
+        self.unsaved.insert(id);
+    }
+
     /// The group that has the writes of this node.
     pub fn open_group(&self, node: Node) -> Option<GroupId> {
         let session = self.sessions.get(&node).filter(|session| !session.is_retired)?;

@@ -1,0 +1,364 @@
+//! Doubling the shards, up to the decision, which the leader of shard 0 takes for all.
+//!
+//! 1. It asks every replica of the cluster whether anything is in the way. Nothing is paused yet.
+//! 2. It logs its own pause, with the new cluster file, and then has every other shard log one.
+//! 3. Each reports once its escrow has drained.
+//! 4. It logs `Double` if all have in time, and otherwise `Resume`. A successor does the same, or finds it done.
+//!
+//! Every later message states only what has committed, so any may be lost, late or repeated. A paused shard
+//! never resumes by itself: it keeps reporting until a replica of shard 0 says that the attempt is over.
+//! A doubling reaches it as the new cluster file, with which its server starts again (see `storage`'s `fork`).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Archive, Op, ReshardAttempt, ReshardStep, ShardId, VERSION_19};
+use tollgate_shard::{Caller, Leader};
+use tollgate_wire::{Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding};
+
+use super::Replica;
+use crate::message::Body;
+
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
+/// How long the replicas have to answer, and the shards to drain, unless an election takes longer.
+const PATIENCE: Duration = Duration::from_millis(1_500);
+/// Any more who ask for the same doubling are told to ask again.
+const CALLERS_MAX: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// To every replica, under a number that its answer repeats: is anything in the way?
+    Ask(u64),
+    Answer(u64, Option<String>),
+    Pause(ReshardAttempt),
+    /// From a leader that pauses, to shard 0.
+    Report(ReshardAttempt, Progress),
+    Resume(ReshardAttempt),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Draining,
+    /// With the generations of the shard's seats, which cannot move during a pause.
+    Drained(Vec<u32>),
+    /// Why it cannot be doubled after all.
+    Unfit(String),
+}
+
+#[derive(Default)]
+pub(super) struct Doubling {
+    /// What its server has against a doubling.
+    obstacle: Option<&'static str>,
+    has_announced: bool,
+    /// The rest lasts for one term of its own.
+    callers: Vec<Caller>,
+    stage: Stage,
+    /// When what is unanswered is sent again.
+    pub repeat_at: Option<Instant>,
+    reported: Option<Progress>,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Asking {
+        number: u64,
+        plan: Box<Cluster>,
+        unheard: BTreeSet<Node>,
+        until: Instant,
+    },
+    Draining {
+        reports: BTreeMap<ShardId, Progress>,
+        until: Instant,
+    },
+    /// With the reason.
+    CalledOff(String),
+}
+
+impl<A: Archive> Replica<A> {
+    /// Tells it why its server could not double its replicas, if it could not.
+    pub fn set_doubling_obstacle(&mut self, obstacle: Option<&'static str>) {
+        self.doubling.obstacle = obstacle;
+    }
+
+    /// Whether the shards have been doubled, and its books are still those from before.
+    pub(crate) fn awaits_halving(&self) -> bool {
+        self.cluster().doublings > 0 && self.books().shards() < self.cluster().shard_count()
+    }
+
+    /// The op with which a leader then begins. Its log may have one already, and the second does nothing.
+    pub(super) fn halving(&self) -> Option<Op> {
+        let (shard, shards) = (self.node.shard, self.cluster().shard_count());
+        self.awaits_halving().then_some(Op::Reshard(ReshardStep::Halve { shard, shards }))
+    }
+
+    pub(super) fn resharding(&self) -> Option<Resharding> {
+        let stages = [
+            (self.awaits_halving(), Resharding::Halving),
+            (self.books().is_paused(), Resharding::Paused),
+            (self.leader.as_ref().is_some_and(Leader::is_pausing), Resharding::Pausing),
+        ];
+        stages.into_iter().find_map(|(is_there, stage)| is_there.then_some(stage))
+    }
+
+    /// Takes an order, as a leader. Gives the answer unless that comes later.
+    pub(crate) fn order_doubling(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        order: ReshardOrder,
+    ) -> Result<Option<Reply>, Refusal> {
+        let cluster = self.cluster().clone();
+        let (shards, founding) = (cluster.shard_count(), cluster.founding_shards());
+        if (0..cluster.doublings).any(|doublings| founding << doublings == order.shards) {
+            return Ok(Some(Reply::Done));
+        } else if (self.node.shard, order.shards) != (0, shards) {
+            return Err(Refusal::Invalid(format!("ask shard 0 to double its {shards} shards")));
+        } else if self.doubling.callers.len() == CALLERS_MAX {
+            return Err(Refusal::Undecided);
+        }
+        let until = now + self.patience();
+        let leader = self.leader.as_mut().expect("followers were turned away");
+        if matches!(self.doubling.stage, Stage::Idle) && !leader.is_pausing() {
+            let plan = cluster.doubled(&order.ports).map_err(|flaw| Refusal::Invalid(flaw.0))?;
+            leader.admit_change(caller, Request::Reshard(order))?;
+            self.obstacle_to_doubling().map_or(Ok(()), |why| Err(refusal(self.node, &why)))?;
+            let number = self.consensus.nonce() ^ caller.request ^ self.applied.index << 32;
+            let unheard = cluster.nodes().filter(|&node| node != self.node).collect();
+            self.doubling.stage = Stage::Asking { number, plan: plan.into(), unheard, until };
+        }
+        self.doubling.callers.push(caller);
+        self.doubling.repeat_at = Some(now);
+        Ok(None)
+    }
+
+    pub(super) fn handle_doubling(&mut self, now: Instant, from: Node, message: Message) {
+        let books = &self.state.books;
+        match (message, &mut self.leader, &mut self.doubling.stage) {
+            (Message::Ask(number), ..) => {
+                self.tell_of_doubling([from], &Message::Answer(number, self.obstacle_to_doubling()))
+            }
+            (Message::Answer(answered, why), _, Stage::Asking { number, unheard, .. })
+                if answered == *number =>
+            {
+                unheard.remove(&from);
+                why.into_iter().for_each(|why| self.conclude_doubling(Err(refusal(from, &why))));
+            }
+            (Message::Pause(attempt), Some(leader), _) if from.shard == 0 => {
+                leader.pause(now, books, attempt, Box::default())
+            }
+            (Message::Resume(attempt), Some(leader), _) if from.shard == 0 => {
+                leader.end_pause(now, books, ReshardStep::Resume(attempt))
+            }
+            (Message::Report(attempt, progress), _, stage) if self.node.shard == 0 => {
+                let latest = books.reshard_attempt();
+                if attempt < latest || (attempt == latest && !books.is_paused()) {
+                    self.tell_of_doubling([from], &Message::Resume(attempt));
+                } else if let Stage::Draining { reports, .. } = stage
+                    && attempt == latest
+                    && progress != Progress::Draining
+                {
+                    reports.insert(from.shard, progress);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Does what is due, before its leader is polled.
+    #[inline]
+    pub(super) fn poll_doubling(&mut self) {
+        if self.books().has_decided_to_double() {
+            self.announce_doubling();
+        } else if self.leader.as_ref().is_some_and(Leader::is_pausing)
+            || self.doubling.repeat_at.is_some()
+        {
+            let is_due = self.doubling.repeat_at.is_none_or(|at| at <= self.now);
+            if is_due {
+                self.doubling.repeat_at = Some(self.now + REPEAT_AFTER);
+            }
+            if self.node.shard == 0 { self.coordinate(is_due) } else { self.report_pause(is_due) }
+        }
+    }
+
+    fn coordinate(&mut self, is_due: bool) {
+        let (now, patience) = (self.now, self.patience());
+        let (books, leader) = (&self.state.books, self.leader.as_mut().expect("its term goes on"));
+        match &mut self.doubling.stage {
+            Stage::Asking { plan, unheard, .. } if unheard.is_empty() => {
+                let what = format!("double the shards to {}", plan.shard_count());
+                leader.record(now, self.doubling.callers[0], what);
+                leader.pause(now, books, books.reshard_attempt() + 1, plan.to_stored());
+                self.doubling.stage = Stage::Idle;
+            }
+            Stage::Asking { unheard, until, .. } if now >= *until => {
+                let silent = *unheard.first().expect("it is not empty");
+                self.conclude_doubling(Err(refusal(silent, "does not answer")));
+            }
+            Stage::Asking { number, unheard, .. } => {
+                let (to, ask) = (unheard.clone(), Message::Ask(*number));
+                self.tell_of_doubling(to.into_iter().filter(|_| is_due), &ask);
+            }
+            Stage::CalledOff(why) if !leader.is_pausing() => {
+                let why = format!("the doubling was called off, and nothing has changed: {why}");
+                self.conclude_doubling(Err(Refusal::Invalid(why)));
+            }
+            Stage::Idle if books.is_paused() => {
+                let (reports, until) = (BTreeMap::new(), now + patience);
+                self.doubling.stage = Stage::Draining { reports, until };
+                self.decide_doubling(true);
+            }
+            Stage::Draining { .. } => self.decide_doubling(is_due),
+            Stage::Idle | Stage::CalledOff(_) => {}
+        }
+    }
+
+    fn decide_doubling(&mut self, is_due: bool) {
+        let (own, books) = (self.progress(), &self.state.books);
+        let (attempt, shards) = (books.reshard_attempt(), 0..books.shards());
+        let leader = self.leader.as_mut().filter(|it| it.paused_for(books).is_some());
+        let (Some(leader), Stage::Draining { reports, until }) = (leader, &self.doubling.stage)
+        else {
+            return;
+        };
+        let report = |shard| if shard == 0 { Some(&own) } else { reports.get(&shard) };
+        let is_late = |&shard: &ShardId| report(shard).is_none_or(|it| *it == Progress::Draining);
+        let mut late = Vec::from_iter(shards.clone().filter(is_late));
+        late.retain(|&shard| shard == 0 || !planted::bug("double-before-all-have-drained"));
+        let flaw = match late.first() {
+            Some(shard) if self.now >= *until => {
+                Some(format!("shard {shard} did not drain in time"))
+            }
+            Some(_) => {
+                let nodes = self.gossip.cluster.nodes().filter(|it| is_due && it.shard != 0);
+                let to = Vec::from_iter(nodes.filter(|it| late.contains(&it.shard)));
+                return self.tell_of_doubling(to, &Message::Pause(attempt));
+            }
+            None => {
+                let plan = Cluster::from_stored(books.reshard_plan()).expect("it was logged so");
+                let flaw = |shard: ShardId| match report(shard)? {
+                    Progress::Unfit(why) => Some(format!("shard {shard} {why}")),
+                    Progress::Drained(its)
+                        if *its != plan.shards[usize::from(shard)].generations() =>
+                    {
+                        Some(format!("a replica of shard {shard} has just moved"))
+                    }
+                    Progress::Drained(_) | Progress::Draining => None,
+                };
+                shards.clone().find_map(flaw)
+            }
+        };
+        let decision = if flaw.is_some() { ReshardStep::Resume } else { ReshardStep::Double };
+        leader.end_pause(self.now, books, decision(attempt));
+        if let Some(why) = flaw {
+            tracing::warn!(why, "calling the doubling off");
+            self.doubling.stage = Stage::CalledOff(why);
+        }
+    }
+
+    fn report_pause(&mut self, is_due: bool) {
+        let leader = self.leader.as_ref().expect("its term goes on");
+        if !leader.is_pausing() {
+            (self.doubling.repeat_at, self.doubling.reported) = (None, None);
+        } else if let Some(attempt) = leader.paused_for(self.books()) {
+            let is_logged = attempt == self.books().reshard_attempt();
+            let progress = if is_logged { self.progress() } else { Progress::Draining };
+            let is_news =
+                self.doubling.reported.replace(progress.clone()).as_ref() != Some(&progress);
+            let seats = (0..self.cluster().seat_count()).filter(|_| is_due || is_news);
+            let report = Message::Report(attempt, progress);
+            self.tell_of_doubling(seats.map(|seat| Node { shard: 0, seat }), &report);
+        }
+    }
+
+    /// How far its paused books are.
+    fn progress(&self) -> Progress {
+        let generations = super::generations(self.cluster(), self.node);
+        // A leader that has installed a snapshot may know of a move from consensus before it has the file.
+        let is_current = self.unsaved_move.is_none()
+            && (0..).zip(&generations).all(|(seat, &it)| self.consensus.generation(seat) == it);
+        match self.misfit_for_doubling() {
+            Some(why) => Progress::Unfit(why),
+            None if is_current && self.books().is_drained() => Progress::Drained(generations),
+            None => Progress::Draining,
+        }
+    }
+
+    /// What its shard has logged that rules a doubling out.
+    fn misfit_for_doubling(&self) -> Option<String> {
+        let (books, shards) = (self.books(), self.cluster().shard_count());
+        let (families, stage) = (self.settings().families(shards), books.stage());
+        Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
+            "has not finalized its upgrade".into()
+        } else if books.is_recovering() {
+            "is recovering from a restore".into()
+        } else if let Some((node, _)) = self.cluster().joining(self.node.shard) {
+            format!("waits for {node} to be moved")
+        } else if !families.fit(2 * shards) {
+            format!("has {} families, which {} shards do not divide", families.count(), 2 * shards)
+        } else {
+            return None;
+        })
+    }
+
+    /// Why this replica is against a doubling now, in words that follow its name.
+    fn obstacle_to_doubling(&self) -> Option<String> {
+        let halted = self.leader.as_ref().and_then(|leader| leader.peers().halted().next());
+        let is_behind = self.is_rejoining() || self.awaits_halving();
+        Some(if let Some(obstacle) = self.doubling.obstacle {
+            obstacle.into()
+        } else if let Some(trouble) = self.trouble() {
+            format!("is in trouble: {trouble}")
+        } else if is_behind || self.draining || !self.consensus.would_outlast_a_restart() {
+            "is starting or stopping".into()
+        } else if !self.allowance.may_double {
+            "is on a server that cannot hold its wallets twice; raise its --memory".into()
+        } else if let Some(peer) = halted {
+            format!("has halted its channel with shard {peer}")
+        } else {
+            return self.misfit_for_doubling();
+        })
+    }
+
+    /// Hands the new cluster file to its own server and to every other. One that misses it hears from its peers.
+    fn announce_doubling(&mut self) {
+        if self.awaits_halving() || mem::replace(&mut self.doubling.has_announced, true) {
+            return;
+        }
+        let plan = Cluster::from_stored(self.books().reshard_plan()).expect("it was logged so");
+        let file = Arc::new(self.cluster().merged(&plan));
+        tracing::info!(shards = file.shard_count(), "the shards are being doubled");
+        let others = self.cluster().nodes().filter(|&node| node != self.node);
+        let on_machine = |node| Some((&file.placement(node)?.machine, node));
+        let receivers = BTreeMap::from_iter(others.filter_map(on_machine)).into_values();
+        self.state.out.peers.extend(receivers.map(|to| (to, Body::Cluster(file.clone()).into())));
+        self.state.out.doubled = Some(file);
+        self.conclude_doubling(Ok(Reply::Done));
+    }
+
+    /// Answers all who wait, and forgets what it knew of the attempt as a leader.
+    pub(super) fn conclude_doubling(&mut self, result: Result<Reply, Refusal>) {
+        let Doubling { callers, stage, repeat_at, reported, .. } = &mut self.doubling;
+        callers.drain(..).for_each(|caller| self.state.out.answer(caller, result.clone()));
+        (*stage, *repeat_at, *reported) = Default::default();
+    }
+
+    fn tell_of_doubling(&mut self, to: impl IntoIterator<Item = Node>, message: &Message) {
+        let body = || Body::Doubling(Box::new(message.clone())).into();
+        self.state.out.peers.extend(to.into_iter().map(|to| (to, body())));
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE.max(Duration::from_millis(self.cluster().settings.election_timeout_ms))
+    }
+}
+
+fn refusal(node: Node, why: &str) -> Refusal {
+    Refusal::Invalid(format!("the shards cannot be doubled now, since replica {node} {why}"))
+}

@@ -1,0 +1,101 @@
+//! Copying each replica for the shard that a doubling adds.
+//!
+//! A server does this when it first opens its folder with a doubled cluster file, before any replica runs, and
+//! it never speaks to a server with the old file again. The copy has the snapshot, the history and the log with
+//! every vote, and whatever speaks against the disk. So to consensus, each of the two shards is the old one
+//! going on. It does not matter how far the replica had got, or for how long its server has slept.
+//!
+//! The originals do not change until every copy is whole, so an interrupted fork is simply made again.
+
+use tollgate_wire::{Cluster, Node, ServerId};
+
+use crate::{
+    Error,
+    error::Result,
+    files::Files,
+    identity::{IDENTITY, Identity},
+    log::{GroupId, SharedLog},
+    recovery,
+    store::{folder_name, node_of_folder},
+};
+
+/// An empty file with this name and a number says for how many doublings the replicas have been copied.
+const DOUBLED: &str = "doubled-";
+/// Its name while those copies may be incomplete.
+const DOUBLING: &str = "doubling-";
+
+/// Makes the replicas that `cluster` has added to this server by doubling, unless that has been done.
+pub(crate) fn fork(
+    files: &dyn Files,
+    log: &SharedLog,
+    cluster: &Cluster,
+    server: &ServerId,
+) -> Result<()> {
+    let names = files.list()?;
+    let done = doublings_done(&names, cluster, server);
+    if done > cluster.doublings {
+        return Err(Error::Doubled);
+    } else if done == cluster.doublings {
+        if done > highest(&names, DOUBLED) {
+            files.open(&format!("{DOUBLED}{done}"))?;
+            files.sync_names()?;
+        }
+        return Ok(());
+    } else if !server.is_shared() {
+        return Err(Error::DoubledAlone);
+    }
+    let [begun, ended] = [DOUBLING, DOUBLED].map(|name| format!("{name}{}", cluster.doublings));
+    files.open(&begun)?;
+    files.sync_names()?;
+    let shards = cluster.founding_shards() << done;
+    for node in server.nodes(cluster).into_iter().filter(|node| node.shard >= shards) {
+        let copy = GroupId::new(cluster, node)?;
+        // A seat that has moved since has a later generation, and is filled by its peers.
+        let original = GroupId { node: Node { shard: node.shard % shards, ..node }, ..copy };
+        log.retire(copy);
+        if names.contains(&folder_name(server, original)) {
+            copy_replica(files, log, (cluster, server), original, copy)?;
+        }
+    }
+    log.flush()?;
+    files.rename(&begun, &ended)?;
+    tracing::info!("copied the replicas for {} shards", cluster.shard_count());
+    Ok(files.sync_names()?)
+}
+
+/// An original that has been halved must never be copied again. So a whole copy counts too, in case somebody
+/// has deleted the file that says so.
+fn doublings_done(names: &[String], cluster: &Cluster, server: &ServerId) -> u8 {
+    let noted = highest(names, DOUBLED);
+    let are_whole = server.is_shared() && highest(names, DOUBLING) <= noted;
+    let copies = names.iter().filter_map(|name| node_of_folder(name)).filter(|_| are_whole);
+    let listed = copies.filter(|node| node.shard < cluster.shard_count());
+    let needed = |node: Node| (node.shard / cluster.founding_shards()).checked_ilog2();
+    listed.filter_map(needed).map(|it| it as u8 + 1).fold(noted, u8::max)
+}
+
+fn highest(names: &[String], prefix: &str) -> u8 {
+    names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).max().unwrap_or(0)
+}
+
+fn copy_replica(
+    files: &dyn Files,
+    log: &SharedLog,
+    (cluster, server): (&Cluster, &ServerId),
+    original: GroupId,
+    copy: GroupId,
+) -> Result<()> {
+    let [from, to] = [original, copy].map(|id| folder_name(server, id));
+    let source = files.subfolder(&from)?;
+    let identity = source.read(IDENTITY)?.unwrap_or_default();
+    let is_own = Identity::of_group(cluster, original).check(&identity).is_ok();
+    let mut names = source.list()?;
+    names.retain(|name| is_own && recovery::is_own(name) && name != IDENTITY);
+    files.copy_folder(&from, &to, &names)?;
+    if is_own {
+        let target = files.subfolder(&to)?;
+        Identity::of_group(cluster, copy).write(&*target, IDENTITY)?;
+        log.copy_group((original, source.stamp(IDENTITY)?), (copy, target.stamp(IDENTITY)?))?;
+    }
+    Ok(())
+}
