@@ -265,6 +265,7 @@ fn requests() -> Vec<Request> {
         Request::Pages { checkpoint: 1, from: 0 },
         Request::Keep { backup: 1, after: 0 },
         Request::Recover(Vec::new()),
+        Request::Reshard(tollgate_wire::ReshardOrder { shards: 1, ports: vec![7, 8, 9] }),
         Request::Lots,
         Request::Wallets(0),
         grant("planted", &Scope::ALL),
