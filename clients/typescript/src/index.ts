@@ -29,6 +29,7 @@ export {
 } from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
+export { walletNumber } from "./numbering.js";
 export type {
   Authorization,
   Issue,

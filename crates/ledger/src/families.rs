@@ -45,6 +45,14 @@ impl Families {
         self.of(one) == self.of(other)
     }
 
+    /// The number of one of an owner's 256 wallets, unless the owner's is too large. All of them are of one
+    /// family, and consecutive owners spread evenly. Keep to these families even if the cluster's are lowered.
+    pub fn wallet_number(self, owner: u64, index: u8) -> Option<WalletId> {
+        let count = u64::from(self.0);
+        let row = owner.checked_div(count)?.checked_mul(256)?.checked_add(u64::from(index) + 1)?;
+        WalletId::new(row.checked_mul(count)?.checked_add(owner % count)?)
+    }
+
     /// Whether each family would be on one shard, if there were this many.
     pub fn fit(self, shards: u16) -> bool {
         self.0 > 0 && self.0.is_multiple_of(shards)
@@ -61,6 +69,13 @@ impl Families {
                  shards; anything else would part wallets that were numbered to stay together"
             )
         })
+    }
+}
+
+/// Those of most clusters.
+impl Default for Families {
+    fn default() -> Self {
+        Self(Self::USUAL)
     }
 }
 
@@ -83,6 +98,15 @@ mod tests {
         }
         let counts = [1, 4, 5, 15, 64, 7, 512].map(|it| Families::new(None, it).count());
         assert_eq!(counts, [3_840, 3_840, 3_840, 3_840, 3_840, 3_584, 2_048]);
+    }
+
+    /// Python's and TypeScript's tests have the same numbers.
+    #[test]
+    fn an_owners_wallets_are_of_one_family_and_nobody_elses() {
+        let number =
+            |(owner, index)| Families::default().wallet_number(owner, index).map(WalletId::get);
+        let numbers = [(0, 0), (7, 0), (7, 255), (3_847, 0), (1 << 57, 0)].map(number);
+        assert_eq!(numbers, [Some(3_840), Some(3_847), Some(983_047), Some(986_887), None]);
     }
 
     #[test]

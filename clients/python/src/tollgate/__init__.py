@@ -1,6 +1,7 @@
 """A client of the Tollgate ledger that retries safely and follows tickets."""
 
 from ._client import AsyncClient, Client
+from ._numbering import wallet_number
 from ._runs import Row, RowOutcome, Run
 from ._types import (
     Event,
@@ -41,4 +42,5 @@ __all__ = [
     "TollgateError",
     "Wallet",
     "new_key",
+    "wallet_number",
 ]
