@@ -191,9 +191,15 @@ impl Backup {
     pub(crate) fn ends_as_base(&self, cluster: &Cluster) -> Result<Vec<Cursor>> {
         let (dir, Manifest { cluster: theirs, flaw, .. }) = (self.dir.display(), &self.manifest);
         ensure!(
-            *theirs == cluster.id && self.shard_map() == cluster.shard_map(),
+            *theirs == cluster.id,
             "{dir} is a backup of cluster {theirs}, and this is {}; {WITHOUT_BASE}",
             cluster.id
+        );
+        ensure!(
+            self.shard_map() == cluster.shard_map(),
+            "{dir} has {} shards, and the cluster has {}; {WITHOUT_BASE}",
+            self.shard_count(),
+            cluster.shard_count()
         );
         ensure!(flaw.is_none(), "in {dir} {}; {WITHOUT_BASE}", flaw.as_deref().unwrap_or_default());
         let end = |shard| {

@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tollgate_client::Forks;
 use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{
     Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, ShardMap, Step,
@@ -72,12 +73,13 @@ impl Backup {
             BTreeSet::from_iter(books.frozen())
                 .iter()
                 .try_for_each(|id| frozen.row(format_args!("{id}")))?;
-            let forgotten = books.horizon().forgotten();
+            let (forgotten, inherited) =
+                (books.horizon().forgotten(), Forks::of(&books).inherited());
             if forgotten > 0 {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
-                history.add((shard, books.shard_map()), number, &event?)?;
+                history.add((shard, books.shard_map()), inherited, number, &event?)?;
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
@@ -105,15 +107,19 @@ impl History {
         })
     }
 
-    /// Adds an event of one shard of `map`.
+    /// Adds an event of one shard of `map`. If it is one of those that the shard has [`inherited`](Forks::inherited),
+    /// it adds only the rows of that shard's wallets, since another tells of the event.
     pub fn add(
         &mut self,
         (shard, map): (ShardId, ShardMap),
+        inherited: u64,
         number: u64,
         event: &Event,
     ) -> Result<()> {
         let place = Place::new(shard, number, event, &TokenNames::default());
-        if let Some(told) = Committed::of(place, event.fact.clone(), None) {
+        if number > inherited
+            && let Some(told) = Committed::of(place, event.fact.clone(), None)
+        {
             self.events.row(format_args!("{}", serde_json::to_string(&told)?))?;
         }
         write_event(&mut self.rows, (shard, map), number, event)
@@ -228,6 +234,7 @@ fn write_event(
 ) -> Result<()> {
     let (transfer, step) = match event.fact {
         Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
+        Fact::Freeze(wallet, ..) if map.shard_of(wallet) != shard => return Ok(()),
         Fact::Freeze(wallet, frozen, _) => {
             let step = if frozen { "frozen" } else { "unfrozen" };
             return write_bare(table, (wallet, 0, None), step, Some(event), number);
@@ -242,10 +249,10 @@ fn write_event(
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
     let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
     for wallet in step.histories(transfer).into_iter().flatten() {
-        let change = event.change_of(wallet);
-        if change == 0 && map.shard_of(wallet) != shard {
+        if map.shard_of(wallet) != shard {
             continue;
         }
+        let change = event.change_of(wallet);
         table.row(format_args!(
             "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference}"
         ))?;

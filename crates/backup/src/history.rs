@@ -36,7 +36,7 @@ fn lead(
     let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
     // A sum with a random weight for each wallet stands for all balances, and takes no memory.
     let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
-    let mut are_known = true;
+    let (mut are_known, doubled_after) = (true, books.forks().last().map_or(0, |it| it.event));
     let weigh_all = |books: &Books| {
         let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
         balances.fold(0, i128::wrapping_add)
@@ -55,7 +55,10 @@ fn lead(
             | Fact::Opened(..)
             | Fact::Closed(_) => {}
             Fact::Transfer { transfer, step, .. } => {
-                for (id, change) in step.changes(&transfer).flat_map(Change::signed) {
+                // Before a doubling, the wallets of the other half were here too.
+                let is_ours = |&(id, _): &_| number > doubled_after || books.remote(id).is_none();
+                for (id, change) in step.changes(&transfer).flat_map(Change::signed).filter(is_ours)
+                {
                     are_known &= books.wallet(id).is_some_and(|it| it.last_event >= number);
                     sum = sum.wrapping_add(weigh(id, change));
                 }

@@ -6,7 +6,7 @@ use std::{fmt, path::Path};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
-use tollgate_client::Client;
+use tollgate_client::{Client, Forks};
 use tollgate_ledger::{Books, Event, Period, ShardId, Span};
 use tollgate_wire::{Refusal, Reply, Request, durable};
 
@@ -31,6 +31,16 @@ pub struct ExportedPeriod {
 
 /// Exports a period of a running cluster into `dir`.
 pub async fn export_period(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
+    loop {
+        let client = client.current();
+        match export_from_shards(&client, period, dir).await {
+            Err(_) if client.is_outdated() => {}
+            result => return result,
+        }
+    }
+}
+
+async fn export_from_shards(client: &Client, period: Period, dir: &Path) -> Result<ExportedPeriod> {
     // The horizon waits for a reader, but one of its steps may have been under way.
     for _ in 0..RESTARTS_MAX {
         match try_export(client, period, dir).await {
@@ -93,7 +103,9 @@ async fn export_span(
         each_event(client, shard, (span.after, latest), undo).await?;
         balances.write(table, span.after)?;
     }
-    let write = |number, event: &_| table.add((shard, client.shard_map()), number, event);
+    let inherited = client.forks(shard).await?.inherited();
+    let write =
+        |number, event: &_| table.add((shard, client.shard_map()), inherited, number, event);
     each_event(client, shard, (span.after, span.through), write).await
 }
 
@@ -119,18 +131,21 @@ impl Backup {
         let shards = self.shard_count();
         let find = |shard| {
             let books = self.books(shard)?;
-            anyhow::Ok((books.horizon().forgotten(), self.span(&books, period)?))
+            anyhow::Ok((
+                (books.horizon().forgotten(), Forks::of(&books).inherited()),
+                self.span(&books, period)?,
+            ))
         };
         let (starts, spans): (Vec<_>, Vec<_>) = (0..shards).map(find).collect::<Result<_>>()?;
         let mut table = History::create(dir)?;
-        for ((shard, start), span) in (0..).zip(starts).zip(&spans) {
+        for ((shard, (start, inherited)), span) in (0..).zip(starts).zip(&spans) {
             if period.from_ms.is_none() && start > 0 {
                 bring_forward(&mut table, &self.books(shard)?, self.events(shard)?)?;
             }
             for (number, event) in (start + 1..=span.through).zip(self.events(shard)?) {
                 let event = event?;
                 if number > span.after {
-                    table.add((shard, self.shard_map()), number, &event)?;
+                    table.add((shard, self.shard_map()), inherited, number, &event)?;
                 }
             }
         }

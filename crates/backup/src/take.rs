@@ -10,7 +10,11 @@
 //! if it is of another history, and the last must end at an event of the same leader. Two histories
 //! can also be served by turns, so the books that are read back must name that leader too.
 
-use std::{fs::File, path::Path, time::Duration};
+use std::{
+    fs::{self, File},
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -49,17 +53,29 @@ impl Backup {
         dir: &Path,
         base: Option<Self>,
     ) -> Result<(Self, Checkpoint)> {
-        let (earlier, cluster) = (base.clone(), client.cluster().clone());
-        let starts = tokio::task::spawn_blocking(move || match earlier {
-            Some(base) => base.ends_as_base(&cluster),
-            None => Ok(vec![after(0); cluster.shard_count().into()]),
-        });
-        let starts = starts.await??;
-        folder::create_for_backup(dir)?;
         let (mut lock, mut bookmarks) = (None, Vec::new());
-        let fetched = fetch(client, dir, (&mut lock, &mut bookmarks), &starts).await;
-        Bookmark::remove_all(&mut bookmarks).await;
-        let (checkpoint, shards, ends) = fetched?;
+        // A backup lies wholly before a doubling or wholly after it, so one in its middle makes it begin again.
+        let (starts, (checkpoint, shards, ends)) = loop {
+            let client = &client.current();
+            let (earlier, cluster) = (base.clone(), client.cluster().clone());
+            let starts = tokio::task::spawn_blocking(move || match earlier {
+                Some(base) => base.ends_as_base(&cluster),
+                None => Ok(vec![after(0); cluster.shard_count().into()]),
+            });
+            let starts = starts.await??;
+            lock.as_ref().map_or_else(|| folder::create_for_backup(dir), |_| Ok(()))?;
+            let fetched = fetch(client, dir, (&mut lock, &mut bookmarks), &starts).await;
+            Bookmark::remove_all(&mut bookmarks).await;
+            if fetched.is_ok() || !client.is_outdated() {
+                break (starts, fetched?);
+            }
+            // A write that was given up may still reach the old file.
+            for shard in (0..client.shard_count()).filter(|_| lock.is_some()) {
+                for part in [Part::Books, Part::Events] {
+                    _ = fs::remove_file(part.path(dir, shard));
+                }
+            }
+        };
         let inherited = |(start, cut): (&Cursor, &Cut)| start.event.saturating_sub(cut.forgotten);
         let describe = |base: &Self| {
             anyhow::Ok(Base {
@@ -104,6 +120,7 @@ async fn fetch(
             announce_backup(client).await;
         }
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
+        ensure!(!client.is_outdated(), "the shards have been doubled");
         let remind = |shard| Reminder::of_books(&apart, shard, checkpoint.number);
         let mut reminders = Vec::from_iter((0..client.shard_count()).map(remind)).into_iter();
         let place = |(shard, cut): (ShardId, &Cut)| {

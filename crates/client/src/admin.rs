@@ -36,6 +36,10 @@ impl Client {
     }
 
     async fn tell_all(&self, requests: &[Request]) -> Result<(), Error> {
+        self.across_doublings(|client| async move { client.tell_each(requests).await }).await
+    }
+
+    async fn tell_each(&self, requests: &[Request]) -> Result<(), Error> {
         let tell = async |shard| {
             for (done, request) in requests.iter().enumerate() {
                 let reply = self.insist(shard, request.clone()).await;
@@ -83,8 +87,11 @@ impl Client {
     pub async fn token_limits(&self) -> Result<BTreeMap<TokenHash, TokenLimits>, Error> {
         let mut all = BTreeMap::<TokenHash, Option<TokenLimits>>::new();
         // A grant follows its limits, so it is read first.
-        let grants = self.ask_all(Request::Grants).await;
-        for (grants, limits) in grants.into_iter().zip(self.ask_all(Request::TokenLimits).await) {
+        let read = |client: Self| async move {
+            (client.ask_each(Request::Grants).await, client.ask_each(Request::TokenLimits).await)
+        };
+        let (grants, limits) = self.across_doublings(read).await;
+        for (grants, limits) in grants.into_iter().zip(limits) {
             let (Reply::Grants(grants), Reply::TokenLimits(limits)) = (grants?, limits?) else {
                 return Err(Error::wrong_reply());
             };
@@ -107,8 +114,14 @@ impl Client {
         Ok(all)
     }
 
-    /// Asks every shard's leader at once, and gives the replies in the order of shards.
+    /// Asks every shard's leader at once, and gives the replies in the order of shards. If those are doubled
+    /// meanwhile, it asks them all again.
     pub async fn ask_all(&self, request: Request) -> Vec<Result<Reply, Error>> {
+        let request = &request;
+        self.across_doublings(|client| async move { client.ask_each(request.clone()).await }).await
+    }
+
+    async fn ask_each(&self, request: Request) -> Vec<Result<Reply, Error>> {
         join_all((0..self.shard_count()).map(|shard| self.insist(shard, request.clone()))).await
     }
 }

@@ -96,6 +96,10 @@ impl Client {
     }
 
     async fn cut_anew(&self) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
+        self.across_doublings(|client| async move { client.cut_each().await }).await
+    }
+
+    async fn cut_each(&self) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
         // A deposed leader would name a number that its successor has cut long ago. A read finds
         // the true ones, and those are then asked.
         self.gather(Request::Balances(Vec::new()), Ok).await?;

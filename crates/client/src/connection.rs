@@ -14,7 +14,7 @@ use std::{
 
 use tollgate_ledger::{VERSION_18, Version};
 use tollgate_wire::{
-    Buffer, Call, LoopId, Node, Response,
+    Buffer, Call, Cluster, LoopId, Node, Response,
     frame::{
         self, Accepted, BadFrame, ClientFrame, ClientWelcome, FRAME_BYTES_MAX, STREAM_MAX,
         ServerFrame, StreamId,
@@ -50,6 +50,8 @@ pub(crate) enum Incoming {
     /// The epoch of the server's cluster file, if this is the replica that was dialled.
     Welcome(u64),
     Response(Response),
+    /// From a server that has more or fewer shards than the stream was opened for. To it the shard is another.
+    Foreign(Response),
 }
 
 pub(crate) struct Connection {
@@ -208,6 +210,7 @@ impl Connection {
             let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };
             take(self.dialled, Incoming::Welcome(accepted.epoch));
         }
+        let doublings = self.accepted.map(|it| Cluster::doublings_in(it.epoch));
         let mut unread = self.main.input.bytes();
         while let Some(frame) = frame::decode_server(&mut unread)? {
             match frame {
@@ -215,7 +218,9 @@ impl Connection {
                     let Some(stream) = self.streams.get(&id) else { continue };
                     self.spacing.note_answered(&stream.writes, response.request);
                     self.spacing.time_answer(now, &stream.writes, response.request);
-                    take(stream.target.node, Incoming::Response(response));
+                    let is_foreign = doublings != Some(stream.target.cluster.doublings);
+                    let incoming = if is_foreign { Incoming::Foreign } else { Incoming::Response };
+                    take(stream.target.node, incoming(response));
                 }
                 ServerFrame::Closed(id) => {
                     closed.extend(self.streams.remove(&id).map(|stream| stream.target.node));

@@ -3,7 +3,10 @@
 use std::{
     io,
     net::SocketAddr,
-    sync::{Arc, PoisonError, RwLock},
+    sync::{
+        Arc, PoisonError, RwLock,
+        atomic::{AtomicU16, Ordering},
+    },
     time::Duration,
 };
 
@@ -15,7 +18,7 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::pki_types::ServerName};
-use tollgate_ledger::Versions;
+use tollgate_ledger::{ShardMap, Versions};
 use tollgate_wire::{
     Cluster, Node,
     frame::Hello,
@@ -24,7 +27,10 @@ use tollgate_wire::{
     tls::{self, CaFile},
 };
 
-use crate::{Error, certificates::Revocable, router::Loss, sightings::Sightings, socket::Socket};
+use crate::{
+    Error, certificates::Revocable, forks::KnownForks, router::Loss, sightings::Sightings,
+    socket::Socket,
+};
 
 /// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
@@ -47,6 +53,9 @@ pub(crate) struct Target {
 
 pub(crate) struct Dialer {
     cluster: RwLock<Arc<Cluster>>,
+    /// How many that file has, for those who ask with every request.
+    shards: AtomicU16,
+    pub forks: KnownForks,
     ca: Option<CaFile>,
     /// Signalled while a shard answers at none of its addresses.
     pub lost: watch::Sender<()>,
@@ -60,7 +69,9 @@ impl Dialer {
             // Or whoever could forge a cluster file would be sent the token in the clear.
             (None, Some(_)) => Err(Error::config("a CA was given, but this cluster has no TLS")),
             _ => Ok(Self {
-                sightings: Sightings::new(cluster.shard_count()),
+                sightings: Sightings::new(Cluster::SHARDS_MAX as u16),
+                shards: cluster.shard_count().into(),
+                forks: KnownForks::default(),
                 cluster: RwLock::new(Arc::new(cluster)),
                 ca,
                 lost: watch::Sender::new(()),
@@ -70,6 +81,10 @@ impl Dialer {
 
     pub fn cluster(&self) -> Arc<Cluster> {
         self.cluster.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    pub fn shard_map(&self) -> ShardMap {
+        ShardMap::first(self.shards.load(Ordering::Acquire))
     }
 
     /// Takes what is new in a replica's copy of the cluster file. Says whether the copy was acceptable.
@@ -83,6 +98,7 @@ impl Dialer {
             let merged = ours.merged(theirs);
             if merged != **ours {
                 *ours = Arc::new(merged);
+                self.shards.store(ours.shard_count(), Ordering::Release);
             }
         }
         is_acceptable

@@ -15,7 +15,7 @@ use tollgate_wire::Reply;
 use crate::{
     Collector, Error, ErrorKind, Handle, Listener, News, Options, Pipeline, Progress, Slots,
     router::{Order, Tag},
-    shard::Standing,
+    shard::{Standing, Standings},
 };
 
 /// Who is told what becomes of an order.
@@ -79,7 +79,7 @@ impl Listener for Waiters {
 
 #[derive(Default)]
 struct Inbox {
-    orders: Vec<(ShardId, Order, Waiter)>,
+    orders: Vec<((ShardMap, ShardId), Order, Waiter)>,
     /// How many of them are for each shard.
     counts: Vec<usize>,
     waker: Option<Waker>,
@@ -90,28 +90,27 @@ struct Inbox {
 /// The client's end of its task. Once it is dropped, the task ends with its last order.
 pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
-    /// By shard.
-    standings: Vec<watch::Receiver<Standing>>,
-    pub shard_map: ShardMap,
+    standings: Arc<Standings>,
     pub options: Options,
 }
 
 impl Driver {
     pub fn spawn(pipeline: Pipeline, options: &Options) -> Self {
-        let (standings, shard_map) = (pipeline.standings(), pipeline.shard_map());
-        let inbox = Inbox { counts: vec![0; standings.len()], ..Inbox::default() };
-        let inbox = Arc::new(Mutex::new(inbox));
+        let (standings, inbox) = (pipeline.standings(), Arc::<Mutex<Inbox>>::default());
         let waiters = Waiters { by_tag: Slots::default(), follow_until: options.follow_until };
         tokio::spawn(Task { inbox: inbox.clone(), orders: Vec::new(), pipeline, waiters });
-        Self { inbox, standings, shard_map, options: options.clone() }
+        Self { inbox, standings, options: options.clone() }
     }
 
-    pub fn standing(&self, shard: ShardId) -> Option<&watch::Receiver<Standing>> {
-        self.standings.get(usize::from(shard))
+    pub fn standing(&self, shard: ShardId) -> Option<&watch::Sender<Standing>> {
+        self.standings.of(shard)
     }
 
-    pub fn send(&self, shard: ShardId, order: Order, waiter: Waiter) {
+    pub fn send(&self, (map, shard): (ShardMap, ShardId), order: Order, waiter: Waiter) {
         let mut inbox = lock(&self.inbox);
+        if inbox.counts.len() <= shard.into() {
+            inbox.counts.resize(usize::from(shard) + 1, 0);
+        }
         if inbox.closed || inbox.counts[usize::from(shard)] >= self.options.outstanding_max {
             let error =
                 if inbox.closed { Error::unknown(ErrorKind::Closed) } else { Error::backlog() };
@@ -119,7 +118,7 @@ impl Driver {
             return waiter.fail(error);
         }
         inbox.counts[usize::from(shard)] += 1;
-        inbox.orders.push((shard, order, waiter));
+        inbox.orders.push(((map, shard), order, waiter));
         wake(inbox);
     }
 }
@@ -147,7 +146,7 @@ fn wake(mut inbox: MutexGuard<'_, Inbox>) {
 struct Task {
     inbox: Arc<Mutex<Inbox>>,
     /// Empty between turns. It trades places with the inbox's, so neither is allocated again.
-    orders: Vec<(ShardId, Order, Waiter)>,
+    orders: Vec<((ShardMap, ShardId), Order, Waiter)>,
     pipeline: Pipeline,
     waiters: Waiters,
 }
@@ -176,7 +175,7 @@ impl Task {
         let closed = inbox.closed;
         drop(inbox);
         for (shard, order, waiter) in self.orders.drain(..) {
-            self.pipeline.send(now, shard, self.waiters.by_tag.insert(waiter) as Tag, order);
+            self.pipeline.send_by(now, shard, self.waiters.by_tag.insert(waiter) as Tag, order);
         }
         closed
     }

@@ -32,6 +32,10 @@ pub enum ErrorKind {
     /// The other end is of another version or another cluster.
     #[error("{0}")]
     Mismatch(String),
+    /// The request was about a whole shard, which has since become two. [`Client::current`](crate::Client::current)
+    /// knows both.
+    #[error("the shards have been doubled meanwhile; try again")]
+    Resharded,
     /// The URL, the cluster file or the options cannot work.
     #[error("{0}")]
     Config(String),

@@ -15,7 +15,7 @@ use std::{
 };
 
 use rand::seq::IteratorRandom;
-use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
+use tokio::{runtime, task::unconstrained, time::Sleep};
 use tollgate_ledger::{ShardId, ShardMap, Transfer, WalletId};
 use tollgate_wire::{Cluster, Node, Reply, Request};
 
@@ -27,7 +27,7 @@ use crate::{
     payees::PAYEES,
     pool::Pool,
     router::{Loss, Order, Tag},
-    shard::{Shard, Standing},
+    shard::{Shard, Standings},
 };
 
 /// The least time between two questions to other shards about one that cannot be found.
@@ -65,6 +65,10 @@ pub trait Listener {
 /// It spares each order a lock, a callback and two wake-ups. Whenever the owner's task is woken, it
 /// must call [`receive`](Self::receive), [`send`](Self::send) any orders, and [`flush`](Self::flush).
 pub struct Pipeline {
+    /// What the numbers of shards mean to its owner.
+    first_map: ShardMap,
+    options: Options,
+    standings: Arc<Standings>,
     shards: Vec<Shard>,
     to_poll: Agenda,
     pool: Pool,
@@ -90,14 +94,13 @@ impl Pipeline {
     pub(crate) fn with_dialer(dialer: Arc<Dialer>, options: &Options) -> Result<Self, Error> {
         runtime::Handle::try_current().map_err(Error::config)?;
         let (now, cluster) = (Instant::now(), dialer.cluster());
-        let shards = (0..cluster.shard_count()).map(|id| Shard::new(now, id, &dialer, options));
-        let shards: Vec<_> = shards.collect();
-        let mut to_poll = Agenda::default();
-        (0..shards.len()).for_each(|shard| to_poll.mark_ready(shard));
-        Ok(Self {
-            shards,
-            to_poll,
-            pool: Pool::new(&dialer, options.write_gap),
+        let mut pipeline = Self {
+            first_map: cluster.shard_map(),
+            options: options.clone(),
+            standings: Arc::new(Standings::new()),
+            shards: Vec::new(),
+            to_poll: Agenda::default(),
+            pool: Pool::new(&dialer, &cluster, options.write_gap),
             dialer,
             cluster,
             hurries_funds: true,
@@ -105,7 +108,20 @@ impl Pipeline {
             arrivals: Vec::new(),
             next_search: now,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-        })
+        };
+        pipeline.make_shards(now);
+        Ok(pipeline)
+    }
+
+    /// Makes a router for each shard of its file. They take over from any that were for fewer shards.
+    fn make_shards(&mut self, now: Instant) {
+        let map = self.cluster.shard_map();
+        let make = |id| Shard::new(now, id, &self.dialer, &self.standings, &self.options);
+        let shards = (0..map.shard_count()).map(make).collect();
+        for old in mem::replace(&mut self.shards, shards) {
+            old.bequeath(map, &mut self.shards);
+        }
+        (0..self.shards.len()).for_each(|shard| self.to_poll.mark_ready(shard));
     }
 
     /// The same, but as if it were in another process: it does not know whom this one has just paid,
@@ -115,7 +131,33 @@ impl Pipeline {
     }
 
     /// Queues an order for one of the cluster's shards. Its tag may be any number but the largest.
+    ///
+    /// `shard` is one of [its map](Self::shard_map). After a doubling, the order goes
+    /// [where it then belongs](Order::shard_after_doubling).
+    #[inline]
     pub fn send(&mut self, now: Instant, shard: ShardId, tag: Tag, order: Order) {
+        self.send_by(now, (self.first_map, shard), tag, order);
+    }
+
+    /// The same for a shard of any map that the cluster is known to have had.
+    pub(crate) fn send_by(
+        &mut self,
+        now: Instant,
+        (map, mut shard): (ShardMap, ShardId),
+        tag: Tag,
+        order: Order,
+    ) {
+        if usize::from(map.shard_count().max(shard + 1)) > self.shards.len() {
+            self.follow_cluster(now);
+        }
+        let present = self.cluster.shard_map();
+        if map != present {
+            let Some(heir) = order.shard_after_doubling(shard, present) else {
+                self.to_poll.mark_ready(shard.into());
+                return self.shards[usize::from(shard)].as_mut().refuse_outdated(now, tag, order);
+            };
+            shard = heir;
+        }
         if let Request::Submit { transfer, .. } = &order.request
             && self.hurries_funds
             && self.shards.len() > 1
@@ -129,7 +171,7 @@ impl Pipeline {
     /// Reads what has arrived, and passes it on. It has `cx` woken when more arrives.
     pub fn receive(&mut self, cx: &mut Context<'_>, now: Instant, listener: &mut impl Listener) {
         // This comes before the read, since news of a removal does not wake the task.
-        self.leave_former_holders(now);
+        self.follow_cluster(now);
         let mut pass_on = |shards: &mut [Shard], arrivals: &mut Vec<(Node, Incoming)>| {
             listener.note_arrivals();
             for (Node { shard, seat }, incoming) in arrivals.drain(..) {
@@ -156,6 +198,9 @@ impl Pipeline {
     /// Writes what is queued, and passes on the failures of orders that could not be queued.
     pub fn flush(&mut self, cx: &mut Context<'_>, now: Instant, listener: &mut impl Listener) {
         self.poll_shards(now, listener);
+        if self.dialer.shard_map() != self.cluster.shard_map() {
+            cx.waker().wake_by_ref();
+        }
         without_budget(cx, |cx| {
             self.pool.write(cx, now);
             self.set_timer(cx);
@@ -164,8 +209,8 @@ impl Pipeline {
 
     /// Over how many connections it reaches the leaders that it has found.
     pub fn connections_to_leaders(&self) -> usize {
-        let leaders = (0..).zip(self.standings()).filter_map(|(shard, standing)| {
-            self.pool.connection_of(Node { shard, seat: standing.borrow().leader?.1 })
+        let leaders = (0..).zip(&self.shards).filter_map(|(shard, it)| {
+            self.pool.connection_of(Node { shard, seat: it.standing().leader?.1 })
         });
         BTreeSet::from_iter(leaders).len()
     }
@@ -174,8 +219,8 @@ impl Pipeline {
         self.dialer.clone()
     }
 
-    pub(crate) fn standings(&self) -> Vec<watch::Receiver<Standing>> {
-        self.shards.iter().map(Shard::standing).collect()
+    pub(crate) fn standings(&self) -> Arc<Standings> {
+        self.standings.clone()
     }
 
     fn poll_shards(&mut self, now: Instant, listener: &mut impl Listener) {
@@ -189,14 +234,14 @@ impl Pipeline {
         }
     }
 
-    /// Where the cluster's wallets live.
+    /// Where the cluster's wallets lived when it was made.
     pub fn shard_map(&self) -> ShardMap {
-        self.cluster.shard_map()
+        self.first_map
     }
 
     /// Keeps the wallets of a transfer from `shard` for [`Self::hurry_funds`].
     fn note_parties(&mut self, shard: ShardId, transfer: &Transfer) {
-        let map = self.shard_map();
+        let map = self.cluster.shard_map();
         let payees = transfer.payees().filter(|&payee| map.shard_of(payee) != shard);
         PAYEES.anticipate(transfer.id.wallet);
         self.parties.push((shard, Party::Payer(transfer.id.wallet)));
@@ -222,11 +267,16 @@ impl Pipeline {
         }
     }
 
-    /// A replica that has been replaced may not know it, and go on answering pings for its seat.
-    fn leave_former_holders(&mut self, now: Instant) {
+    /// Takes up a new cluster file. A replica that has been replaced may not know it, and go on answering pings
+    /// for its seat, so it is left.
+    fn follow_cluster(&mut self, now: Instant) {
         let before = mem::replace(&mut self.cluster, self.dialer.cluster());
         if Arc::ptr_eq(&before, &self.cluster) {
             return;
+        }
+        if !self.pool.is_for(&self.cluster) {
+            self.pool = Pool::new(&self.dialer, &self.cluster, self.options.write_gap);
+            return self.make_shards(now);
         }
         for node in before.nodes() {
             // A follower may have led us to a holder that `before` did not name.

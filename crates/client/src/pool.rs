@@ -42,6 +42,8 @@ type Key = usize;
 
 pub(crate) struct Pool {
     dialer: Arc<Dialer>,
+    /// The first file that it went by. It takes no other that has more shards.
+    founded_on: Arc<Cluster>,
     write_gap: Duration,
     seats: usize,
     /// By shard, and then by seat.
@@ -110,10 +112,10 @@ impl Wake for ConnectionWaker {
 }
 
 impl Pool {
-    pub fn new(dialer: &Arc<Dialer>, write_gap: Duration) -> Self {
-        let cluster = dialer.cluster();
+    pub fn new(dialer: &Arc<Dialer>, cluster: &Arc<Cluster>, write_gap: Duration) -> Self {
         Self {
             dialer: dialer.clone(),
+            founded_on: cluster.clone(),
             write_gap,
             seats: cluster.seat_count().into(),
             streams: cluster.nodes().map(|_| Stream::Closed).collect(),
@@ -124,6 +126,11 @@ impl Pool {
             to_dispatch: Agenda::default(),
             to_write: Agenda::default(),
         }
+    }
+
+    /// Whether it serves the shards of this file. After a doubling there is a new pool.
+    pub fn is_for(&self, cluster: &Cluster) -> bool {
+        cluster.shard_map() == self.founded_on.shard_map()
     }
 
     /// Whether `node` has a stream on a connection that has been welcomed.
@@ -166,7 +173,9 @@ impl Pool {
     pub fn send(&mut self, now: Instant, node: Node, call: Call) {
         match self.stream_mut(node) {
             Stream::Closed => {
-                self.open(now, Target { node, cluster: self.dialer.cluster() });
+                let cluster = Some(self.dialer.cluster()).filter(|it| self.is_for(it));
+                let cluster = cluster.unwrap_or_else(|| self.founded_on.clone());
+                self.open(now, Target { node, cluster });
                 self.send(now, node, call);
             }
             Stream::Waiting(waiting) => waiting.calls.push(call),

@@ -1,12 +1,12 @@
 //! What surrounds one shard's router: carrying out its actions, and keeping its addresses fresh.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use tokio::sync::watch;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, ShardMap};
 use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
 
 use crate::{
@@ -33,6 +33,20 @@ pub(crate) struct Standing {
     pub is_reachable: bool,
 }
 
+/// The standing of each shard that the cluster has, or may come to have.
+pub(crate) struct Standings(Box<[OnceLock<watch::Sender<Standing>>]>);
+
+impl Standings {
+    pub fn new() -> Self {
+        Self((0..Cluster::SHARDS_MAX).map(|_| OnceLock::new()).collect())
+    }
+
+    pub fn of(&self, shard: ShardId) -> Option<&watch::Sender<Standing>> {
+        let first = Standing { leader: None, leaders_lost: 0, is_reachable: true };
+        Some(self.0.get(usize::from(shard))?.get_or_init(|| watch::Sender::new(first)))
+    }
+}
+
 pub(crate) struct Shard {
     id: ShardId,
     seats: Seat,
@@ -52,20 +66,27 @@ pub(crate) struct Shard {
 }
 
 impl Shard {
-    pub fn new(now: Instant, id: ShardId, dialer: &Arc<Dialer>, options: &Options) -> Self {
+    pub fn new(
+        now: Instant,
+        id: ShardId,
+        dialer: &Arc<Dialer>,
+        standings: &Standings,
+        options: &Options,
+    ) -> Self {
         let seats = dialer.cluster().seat_count();
         let mut router =
             Router::new(id, seats, options.outstanding_max).following_until(options.follow_until);
         if options.circuit_breaker {
             router = router.with_circuit_breaker(now);
         }
-        let last_standing = Standing { leader: None, leaders_lost: 0, is_reachable: true };
+        let standing = standings.of(id).expect("the cluster file was checked").clone();
+        let last_standing = *standing.borrow();
         Self {
             id,
             seats,
             router,
             follows_moves: options.follows_moves,
-            standing: watch::Sender::new(last_standing),
+            standing,
             last_standing,
             hurries: Vec::new(),
             dialer: dialer.clone(),
@@ -75,8 +96,13 @@ impl Shard {
         }
     }
 
-    pub fn standing(&self) -> watch::Receiver<Standing> {
-        self.standing.subscribe()
+    pub fn standing(&self) -> Standing {
+        self.last_standing
+    }
+
+    /// See [`Router::bequeath`].
+    pub fn bequeath(self, map: ShardMap, successors: &mut [Self]) {
+        self.router.bequeath(map, successors);
     }
 
     pub fn handle_order(&mut self, now: Instant, tag: Tag, order: Order) {
@@ -112,10 +138,14 @@ impl Shard {
                 self.router.handle_response(now, seat, response);
             }
             Incoming::Response(response) => self.router.pass_on(now, seat, response, listener),
+            // The cluster file comes that way, and with it the shards that the server has.
+            Incoming::Foreign(response) if self.router.is_for_seat(seat, &response) => {
+                self.router.handle_response(now, seat, response);
+            }
             Incoming::Welcome(epoch) if epoch > self.dialer.cluster().epoch() => {
                 self.describe(now, seat);
             }
-            Incoming::Welcome(_) => {}
+            Incoming::Welcome(_) | Incoming::Foreign(_) => {}
         }
     }
 
@@ -186,7 +216,7 @@ impl Shard {
     /// The follower's address is used for one stream only, so it cannot outlast its truth. It is not
     /// used if it is that of a removed machine, since the follower may have missed the removal.
     fn redirect(&mut self, now: Instant, pool: &mut Pool, seat: Seat, theirs: Cluster) {
-        if !self.follows_moves || !self.dialer.learn(&theirs) {
+        if !self.follows_moves || !self.dialer.learn(&theirs) || !pool.is_for(&theirs) {
             return;
         }
         let (node, ours) = (self.node(seat), self.dialer.cluster());
@@ -229,5 +259,11 @@ impl Shard {
 
     fn node(&self, seat: Seat) -> Node {
         Node { shard: self.id, seat }
+    }
+}
+
+impl AsMut<Router> for Shard {
+    fn as_mut(&mut self) -> &mut Router {
+        &mut self.router
     }
 }

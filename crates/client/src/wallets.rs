@@ -1,6 +1,6 @@
 //! Requests about wallets and their events.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tollgate_ledger::{Asset, Event, ShardId, TokenNames, WalletId};
 use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Refusal, Reply, Request};
 
@@ -30,8 +30,8 @@ pub struct Opened {
     pub closed: Vec<WalletId>,
 }
 
-/// Part of a bulk request: a shard, and its wallets with their places in the whole.
-type Batch = (ShardId, Vec<usize>, Vec<WalletId>);
+/// Part of a bulk request: wallets of one shard, after their places in the whole.
+type Batch = (Vec<usize>, Vec<WalletId>);
 
 impl Client {
     /// Opens wallets with the default asset, any number on any shards. Gives those that had been closed, which stay so.
@@ -58,8 +58,8 @@ impl Client {
         wallets: impl IntoIterator<Item = WalletId>,
         asset: Asset,
     ) -> Result<Opened, Error> {
-        let batches = self.batches(wallets);
-        let several = batches.len() > 1;
+        let batches = self.batches(wallets.into_iter().enumerate());
+        let (several, map) = (batches.len() > 1, self.dialer().shard_map());
         let mut all = Opened::default();
         let opened = self.in_bulk(
             batches,
@@ -72,7 +72,7 @@ impl Client {
             },
         );
         // One batch's refusal says nothing of the others.
-        opened.await.map_err(|error| match several {
+        opened.await.map_err(|error| match several || map != self.dialer().shard_map() {
             true => Error { effect: Effect::Unknown, ..error },
             false => error,
         })?;
@@ -133,8 +133,8 @@ impl Client {
         &self,
         wallets: impl IntoIterator<Item = WalletId>,
     ) -> Result<Vec<Option<Balance>>, Error> {
-        let batches = self.batches(wallets);
-        let mut all = vec![None; batches.iter().map(|(_, places, _)| places.len()).sum()];
+        let batches = self.batches(wallets.into_iter().enumerate());
+        let mut all = vec![None; batches.iter().map(|(places, _)| places.len()).sum()];
         let read = self.in_bulk(batches, Request::Balances, |places, reply| {
             let Reply::Balances(balances) = reply else { return None };
             (balances.len() == places.len()).then(|| {
@@ -189,37 +189,53 @@ impl Client {
     }
 
     /// Splits wallets by shard and by size, in an order that keeps all shards busy.
-    fn batches(&self, wallets: impl IntoIterator<Item = WalletId>) -> Vec<Batch> {
-        let empty = |shard| (shard, Vec::new(), Vec::new());
-        let mut filling: Vec<Batch> = (0..self.shard_count()).map(empty).collect();
+    fn batches(&self, wallets: impl IntoIterator<Item = (usize, WalletId)>) -> Vec<Batch> {
+        let map = self.dialer().shard_map();
+        let mut filling = vec![Batch::default(); map.shard_count().into()];
         let mut batches = Vec::new();
-        for (place, wallet) in wallets.into_iter().enumerate() {
-            let shard = self.shard_of(wallet);
+        for (place, wallet) in wallets {
+            let shard = map.shard_of(wallet);
             let batch = &mut filling[usize::from(shard)];
-            batch.1.push(place);
-            batch.2.push(wallet);
-            if batch.2.len() == BATCH_MAX {
-                batches.push(std::mem::replace(batch, empty(shard)));
+            batch.0.push(place);
+            batch.1.push(wallet);
+            if batch.1.len() == BATCH_MAX {
+                batches.push(std::mem::take(batch));
             }
         }
-        batches.extend(filling.into_iter().filter(|(_, places, _)| !places.is_empty()));
+        batches.extend(filling.into_iter().filter(|(places, _)| !places.is_empty()));
         batches
     }
 
     /// Asks about each batch, and passes the replies to `take`, which gives none if one is wrong.
     async fn in_bulk(
         &self,
-        batches: Vec<Batch>,
+        mut batches: Vec<Batch>,
         request: impl Fn(Vec<WalletId>) -> Request + Copy,
         mut take: impl FnMut(Vec<usize>, Reply) -> Option<()>,
     ) -> Result<(), Error> {
-        let mut replies = stream::iter(batches)
-            .map(|(shard, places, wallets)| async move {
-                self.insist(shard, request(wallets)).await.map(|reply| (places, reply))
-            })
-            .buffer_unordered(BATCHES_PER_SHARD_MAX * usize::from(self.shard_count()));
-        while let Some((places, reply)) = replies.try_next().await? {
-            take(places, reply).ok_or_else(Error::wrong_reply)?;
+        while !batches.is_empty() {
+            let ask = |(places, wallets): Batch| async move {
+                let client = self.current();
+                let shard = client.shard_of(wallets[0]);
+                let reply = match wallets.iter().all(|&it| client.shard_of(it) == shard) {
+                    true => client.insist(shard, request(wallets.clone())).await,
+                    false => Err(Error::unknown(ErrorKind::Resharded)),
+                };
+                (places, wallets, reply)
+            };
+            let at_once = BATCHES_PER_SHARD_MAX * usize::from(self.shard_count());
+            let mut replies = stream::iter(batches).map(ask).buffer_unordered(at_once);
+            // The wallets of the batches that a doubling has divided.
+            let mut parted = Vec::new();
+            while let Some((places, wallets, reply)) = replies.next().await {
+                match reply {
+                    Err(Error { kind: ErrorKind::Resharded, .. }) => {
+                        parted.extend(places.into_iter().zip(wallets));
+                    }
+                    reply => take(places, reply?).ok_or_else(Error::wrong_reply)?,
+                }
+            }
+            batches = if parted.is_empty() { Vec::new() } else { self.batches(parted) };
         }
         Ok(())
     }

@@ -16,8 +16,8 @@ export function difference(before, now) {
   const seconds = (now.at_ms - before.at_ms) / 1000;
   const shards = now.shards.map(({ shard, replicas }) => {
     const grown = (read) => sum(replicas.map(({ seat, activity }) => {
-      const earlier = before.shards[shard].replicas[seat];
-      if (!activity || !earlier.up) return 0;
+      const earlier = before.shards[shard]?.replicas[seat];
+      if (!activity || !earlier?.up) return 0;
       return Math.max(0, read(activity) - (earlier.activity ? read(earlier.activity) : 0));
     }));
     const buckets = [...now.latency_bounds_us, Infinity];

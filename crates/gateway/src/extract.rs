@@ -45,10 +45,10 @@ impl Caller {
 
     fn of(parts: &Parts, state: &Gateway, client: &Client) -> Result<Self, Problem> {
         if state.is_open {
-            return Ok(Self(client.clone()));
+            return Ok(Self(client.current()));
         }
         let token = bearer(&parts.headers).map_err(|why| turned_away(&parts.method, why))?;
-        Ok(Self(client.with_token(Some(token))))
+        Ok(Self(client.with_token(Some(token)).into_current()))
     }
 }
 

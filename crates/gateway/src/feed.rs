@@ -3,20 +3,24 @@
 //! The next page is asked for only once the reader has taken the last, so a slow reader costs one
 //! page a shard and falls behind in the shard's archive instead of in the gateway's memory. Every
 //! page is asked for by event number, which is the same under any leader, so none is skipped.
+//!
+//! After a doubling both halves have a shard's old events. A reader gets them from the lower half, and its
+//! follower of the upper half waits until they have all been taken, so each wallet's events stay in order.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
     Stream, StreamExt,
     future::{join_all, try_join_all},
     stream,
 };
-use tollgate_client::{Client, Error, PendingTracker};
-use tollgate_ledger::{ShardId, Tier, TokenId, TokenNames, WalletId};
+use tokio::sync::watch;
+use tollgate_client::{Client, Error, ErrorKind, Forks, PendingTracker};
+use tollgate_ledger::{Event, ShardId, Tier, TokenId, TokenNames, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
-    api::{Code, Problem},
+    api::{Code, Place, Problem},
     budget::{Budget, Charge},
     unix_ms,
 };
@@ -34,8 +38,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
 pub enum FeedUpdate {
-    /// An event or a notice, and the names of the tokens on its page.
-    Item(FeedItem, Arc<TokenNames>),
+    /// An event or a notice, and what its page says of it.
+    Item(FeedItem, Arc<Legend>),
+    /// The shards have been doubled, and the reader must take these followers too.
+    Halved(Vec<Follower>),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
     /// The shard cannot be reached. Its events follow once it can.
@@ -43,6 +49,25 @@ pub enum FeedUpdate {
     /// The reader may not go on.
     Refused(Problem),
 }
+
+/// What it takes to say where the events of a page happened, and for whom.
+#[derive(Default)]
+pub struct Legend {
+    /// Of their tokens.
+    pub names: TokenNames,
+    /// Of their shard.
+    pub forks: Forks,
+}
+
+impl Legend {
+    /// That of the event with this number.
+    pub fn place(&self, number: u64, event: &Event) -> Place {
+        Place::new(self.forks.origin(number), number, event, &self.names)
+    }
+}
+
+/// For each shard that a reader follows, the last event that it has taken.
+pub(crate) type Taken = watch::Sender<BTreeMap<ShardId, u64>>;
 
 /// Where a reader begins on one shard.
 pub struct Start {
@@ -55,12 +80,12 @@ pub struct Start {
 /// start without a slow shard but not without all, and then they get as long as for any request.
 pub async fn ends(
     client: &Client,
-    shards: Range<ShardId>,
+    shards: &[ShardId],
     wallet: Option<WalletId>,
 ) -> Vec<Result<Cursor, Problem>> {
     let ask_all = async |client: &Client| {
         let ask = async |shard| Ok(client.feed(shard, None, wallet).await?.cursor);
-        join_all(shards.clone().map(ask)).await
+        join_all(shards.iter().copied().map(ask)).await
     };
     let ends: Vec<Result<_, Problem>> = ask_all(&client.with_deadline(LEADER_WAIT)).await;
     if ends.iter().all(|end| end.as_ref().is_err_and(|problem| problem.code == Code::Unavailable)) {
@@ -73,10 +98,11 @@ pub async fn ends(
 /// old events, and to ask a shard once it is back would skip what it commits as it returns.
 pub async fn present(
     client: &Client,
-    shards: Range<ShardId>,
+    shards: &[ShardId],
     wallet: Option<WalletId>,
 ) -> Result<Vec<Cursor>, Error> {
-    try_join_all(shards.map(async |shard| Ok(client.feed(shard, None, wallet).await?.cursor))).await
+    let ask = async |shard| Ok(client.feed(shard, None, wallet).await?.cursor);
+    try_join_all(shards.iter().copied().map(ask)).await
 }
 
 /// The date for a guess, given the shards that have answered. One that is too late would let the
@@ -142,7 +168,9 @@ impl Feeds {
         shard: ShardId,
         Start { cursor, guessed_at_ms }: Start,
         wallet: Option<WalletId>,
+        taken: &Taken,
     ) -> Follower {
+        taken.send_modify(|all| _ = all.insert(shard, cursor.event));
         let (feeds, pending) = (self.clone(), PendingTracker::default());
         Follower {
             feeds,
@@ -153,7 +181,9 @@ impl Feeds {
             wallet,
             pending,
             stalled: false,
-            names: Arc::default(),
+            taken: taken.clone(),
+            forks: None,
+            legend: Arc::default(),
         }
     }
 
@@ -173,17 +203,26 @@ pub struct Follower {
     wallet: Option<WalletId>,
     pending: PendingTracker,
     stalled: bool,
-    /// Of the tokens on its last page.
-    pub names: Arc<TokenNames>,
+    taken: Taken,
+    /// Those of its shard, once it has begun there.
+    forks: Option<Forks>,
+    /// Of its last page.
+    pub legend: Arc<Legend>,
 }
 
 impl Follower {
-    pub(crate) fn into_stream(self) -> impl Stream<Item = FeedUpdate> {
+    /// The shard that its last page and update were of. That of a wallet can change in a doubling.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// All its updates, each with its shard.
+    pub fn into_stream(self) -> impl Stream<Item = (ShardId, FeedUpdate)> {
         let pages = stream::unfold(self, |mut follower| async {
             let (items, last) = follower.next_page().await;
-            let names = follower.names.clone();
-            let items = items.into_iter().map(move |item| FeedUpdate::Item(item, names.clone()));
-            Some((stream::iter(items.chain([last])), follower))
+            let (shard, legend) = (follower.shard, follower.legend.clone());
+            let items = items.into_iter().map(move |item| FeedUpdate::Item(item, legend.clone()));
+            Some((stream::iter(items.chain([last]).map(move |it| (shard, it))), follower))
         });
         pages.flatten()
     }
@@ -211,44 +250,89 @@ impl Follower {
         }
     }
 
-    /// The next items, and how the feed stands after them.
+    /// The next items, and how the feed stands after them. The reader must have taken the last ones.
     pub async fn next_page(&mut self) -> (Vec<FeedItem>, FeedUpdate) {
+        self.taken.send_modify(|all| _ = all.insert(self.shard, self.cursor.event));
         loop {
-            let (after, limit) = (Some(self.cursor), self.feeds.page_items());
-            let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
-            if let Err(error) = &page
-                && let Some(&Refusal::Forgotten(event, term, nonce)) = error.refusal()
-            {
-                match self.may_skip_forgotten_events().await {
-                    Ok(true) => {
-                        self.cursor = Cursor { event, term, nonce, ..self.cursor };
-                        return (Vec::new(), FeedUpdate::Through(self.cursor));
-                    }
-                    Ok(false) => {}
-                    Err(error) => page = Err(error),
-                }
+            let error = match self.try_page().await {
+                Ok(page) => return page,
+                Err(error) => error,
+            };
+            if error.kind == ErrorKind::Resharded {
+                return (Vec::new(), FeedUpdate::Halved(self.halve()));
             }
-            let is_turned_away = page.as_ref().is_err_and(Error::is_of_version);
-            match page.map_err(Problem::from) {
-                Ok(page) => {
-                    (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
-                    self.names = page.names.into();
-                    let items = self.pending.complete(page.items, limit.into());
-                    return (items, FeedUpdate::Through(page.cursor));
-                }
-                Err(problem) if is_turned_away || !problem.is_transient() => {
+            let is_turned_away = error.is_of_version();
+            match Problem::from(error) {
+                problem if is_turned_away || !problem.is_transient() => {
                     return (Vec::new(), FeedUpdate::Refused(problem));
                 }
-                Err(_) if self.stalled => {
+                _ if self.stalled => {
                     tokio::time::sleep(RETRY_PAUSE).await;
                     self.client.until_reachable(self.shard).await;
                 }
-                Err(_) => {
+                _ => {
                     self.stalled = true;
                     return (Vec::new(), FeedUpdate::Stalled);
                 }
             }
         }
+    }
+
+    async fn try_page(&mut self) -> Result<(Vec<FeedItem>, FeedUpdate), Error> {
+        let forks = match &self.forks {
+            Some(forks) => forks.clone(),
+            None => {
+                let before = (self.shard, self.cursor);
+                let forks = self.begin().await?;
+                if (self.shard, self.cursor) != before {
+                    return Ok((Vec::new(), FeedUpdate::Through(self.cursor)));
+                }
+                forks
+            }
+        };
+        let (after, limit) = (Some(self.cursor), self.feeds.page_items());
+        let page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
+        if let Err(error) = &page
+            && let Some(&Refusal::Forgotten(event, term, nonce)) = error.refusal()
+            && self.may_skip_forgotten_events().await?
+        {
+            self.cursor = Cursor { event, term, nonce, ..self.cursor };
+            return Ok((Vec::new(), FeedUpdate::Through(self.cursor)));
+        }
+        let page = page?;
+        (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
+        self.legend = Arc::new(Legend { names: page.names, forks });
+        Ok((self.pending.complete(page.items, limit.into()), FeedUpdate::Through(page.cursor)))
+    }
+
+    /// Moves to where its wallet is now, or else past the events that its shard has only inherited.
+    async fn begin(&mut self) -> Result<Forks, Error> {
+        let shard = self.wallet.map_or(self.shard, |wallet| self.client.shard_of(wallet));
+        let (forks, notice) = (self.client.forks(shard).await?, self.cursor.notice);
+        if self.wallet.is_some() {
+            let last = forks.last_shared_with(self.shard).filter(|it| it.event < self.cursor.event);
+            (self.shard, self.cursor) = (shard, Cursor { notice, ..last.unwrap_or(self.cursor) });
+        } else if let Some((parent, birth)) =
+            forks.birth().filter(|it| it.1.event > self.cursor.event)
+        {
+            let is_taken =
+                |all: &BTreeMap<_, u64>| all.get(&parent).is_none_or(|&it| it >= birth.event);
+            _ = self.taken.subscribe().wait_for(is_taken).await;
+            self.cursor = Cursor { notice, ..birth };
+        }
+        Ok(self.forks.insert(forks).clone())
+    }
+
+    /// Takes up a doubling, and gives the followers of the shards that its own has become.
+    fn halve(&mut self) -> Vec<Self> {
+        let before = self.client.shard_count();
+        (self.client, self.forks) = (self.client.current(), None);
+        let halves = (self.shard + before..self.client.shard_count()).step_by(before.into());
+        let follow = |half| {
+            let start = Start { cursor: Cursor::default(), guessed_at_ms: self.guessed_at_ms };
+            self.feeds.follow(self.client.clone(), half, start, None, &self.taken)
+        };
+        halves.filter(|_| self.wallet.is_none()).map(follow).collect()
     }
 }
 
@@ -268,7 +352,7 @@ mod tests {
         "#;
         let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
         let (deadline, asked_at) = (2 * LEADER_WAIT, Instant::now());
-        assert!(ends(&client.with_deadline(deadline), 0..1, None).await[0].is_err());
+        assert!(ends(&client.with_deadline(deadline), &[0], None).await[0].is_err());
         assert!(asked_at.elapsed() >= deadline);
     }
 }

@@ -12,7 +12,7 @@ use crate::{
         TransferRequest,
     },
     batch::read_in_one_pass,
-    cursor::StreamCursor,
+    cursor::{StreamCursor, tests::cluster},
     extract::decode_object,
     idempotency::IdempotencyKey,
     routes::{transfers::split, wallets::named},
@@ -110,8 +110,8 @@ proptest! {
     }
 
     #[test]
-    fn cursors(text in mutated(vec![StreamCursor::new("id", 0, [7, 1 << 40].map(|event| tollgate_wire::Cursor { event, term: event, ..Default::default() })).text()])) {
-        let cursor = StreamCursor::parse(&String::from_utf8_lossy(&text), "id", 0..2);
+    fn cursors(text in mutated(vec![StreamCursor::new(&cluster("id"), 5, 0, [7, 1 << 40].map(|event| tollgate_wire::Cursor { event, term: event, ..Default::default() })).text()])) {
+        let cursor = StreamCursor::parse(&String::from_utf8_lossy(&text), &cluster("id")).and_then(|it| it.part(0..2));
         prop_assert!(cursor.is_none_or(|cursor| (cursor.place(0).event, cursor.place(1).event) == (7, 1 << 40)));
     }
 }

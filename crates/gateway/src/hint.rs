@@ -24,8 +24,8 @@ struct Given {
 }
 
 impl Hints {
-    pub fn new(shards: u16) -> Self {
-        Self((0..shards).map(|_| Mutex::default()).collect())
+    pub fn new() -> Self {
+        Self((0..Cluster::SHARDS_MAX).map(|_| Mutex::default()).collect())
     }
 
     /// Call it before a request about `wallet` is sent.
@@ -57,7 +57,8 @@ impl Asking<'_> {
     }
 
     fn hint(&self, client: &Client) -> Option<HeaderValue> {
-        let (cluster, shard) = (client.cluster(), self.shard);
+        let cluster = Some(client.cluster()).filter(|it| it.shard_map() == client.shard_map())?;
+        let shard = self.shard;
         let leader =
             client.leader(shard).filter(|_| client.leaders_lost(shard) == self.leaders_lost)?;
         let mut given = lock(self.given);

@@ -12,6 +12,7 @@ mod budget;
 mod certificates;
 mod connections;
 mod contract;
+mod crowding;
 mod cursor;
 mod extract;
 mod feed;
@@ -45,7 +46,7 @@ mod woken;
 pub mod events {
     pub use crate::{
         cursor::{START, StreamCursor},
-        feed::{FeedUpdate, Feeds, Follower, present},
+        feed::{FeedUpdate, Feeds, Follower, Legend},
         selection::{Selection, Types},
     };
 }
@@ -122,7 +123,7 @@ struct Gateway {
 
 impl Gateway {
     fn new(client: Client, shared: Arc<Shared>) -> Self {
-        Self { hints: Hints::new(client.shard_count()), own_client: OwnClient::new(client), shared }
+        Self { hints: Hints::new(), own_client: OwnClient::new(client), shared }
     }
 }
 

@@ -11,7 +11,7 @@ use tollgate_wire::Cursor;
 use crate::{
     api::{Code, Committed, Event, EventType, Problem},
     cursor::{NOWHERE, START, StreamCursor},
-    feed::{self, Feeds, Follower, Start},
+    feed::{self, Feeds, Follower, Start, Taken},
 };
 
 /// A filter for the events about transfers.
@@ -76,35 +76,65 @@ impl Types {
 
 /// The feeds that a reader asks for, checked but not yet opened.
 pub struct Selection {
-    /// The shards that it covers.
-    pub shards: Range<ShardId>,
     wallet: Option<WalletId>,
-    resumed: Option<StreamCursor>,
-    from_start: bool,
+    /// It says which shards are covered. Its places count only if the reader has given it.
+    cursor: StreamCursor,
+    begins: Begins,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Begins {
+    Now,
+    AtStart,
+    AtCursor,
 }
 
 impl Selection {
     /// Whether a reader of these `types` misses some of the cluster's events. A recovery must know that.
-    pub fn is_filtered(&self, client: &Client, types: &Types) -> bool {
-        types.0.is_some() || self.wallet.is_some() || self.shards != (0..client.shard_count())
+    pub fn is_filtered(&self, types: &Types) -> bool {
+        let shards = self.cursor.shard_count();
+        types.0.is_some()
+            || self.wallet.is_some()
+            || self.cursor.covered(shards).len() < shards.into()
     }
 
-    /// One wallet, one shard or everything, after a cursor, from [`START`], or else from now.
+    /// One wallet, one shard or everything, after a cursor, from [`START`], or else from now. With a cursor,
+    /// `shard` means what it did when that was first given.
     pub fn new(
         client: &Client,
         wallet: Option<WalletId>,
         shard: Option<ShardId>,
         cursor: Option<&str>,
     ) -> Result<Self, Problem> {
-        let shards = shards(wallet, shard, client.shard_map())?;
-        let parse = |text| {
+        let cluster = client.cluster();
+        let invalid = || {
             let detail =
                 "that cursor is not from this stream; pass an `id` as it was given, or `start`";
-            StreamCursor::parse(text, &client.cluster().id, shards.clone())
-                .ok_or_else(|| Problem::new(Code::InvalidCursor, detail))
+            Problem::new(Code::InvalidCursor, detail)
         };
-        let resumed = cursor.map(parse).transpose()?;
-        Ok(Self { shards, wallet, resumed, from_start: cursor == Some(START) })
+        let given =
+            cursor.filter(|&text| text != START).map(|it| StreamCursor::parse(it, &cluster));
+        if given.iter().flatten().any(|it| it.is_ahead_of(cluster.shard_count())) {
+            let detail = "that cursor is from after a doubling that has not been heard of here yet";
+            return Err(Problem::new(Code::Unavailable, detail));
+        }
+        let all = shards(wallet, shard, cluster.shard_map())?;
+        let Some(given) = given else {
+            let places = all.clone().map(|_| Cursor::default());
+            let begins = if cursor.is_some() { Begins::AtStart } else { Begins::Now };
+            let cursor = StreamCursor::new(&cluster, cluster.shard_count(), all.start, places);
+            return Ok(Self { wallet, cursor, begins });
+        };
+        let given = given.ok_or_else(invalid)?;
+        let then = shards(wallet, shard, ShardMap::first(given.shard_count()));
+        let cursor = then.ok().and_then(|then| given.part(then)).ok_or_else(invalid)?;
+        Ok(Self { wallet, cursor, begins: Begins::AtCursor })
+    }
+
+    /// The shards whose feeds it reads.
+    pub fn shards(&self, client: &Client) -> Vec<ShardId> {
+        let covered = || self.cursor.covered(client.shard_count());
+        self.wallet.map_or_else(covered, |wallet| vec![client.shard_of(wallet)])
     }
 
     /// The reader's first cursor, and a follower for each of its shards, in their order.
@@ -113,18 +143,83 @@ impl Selection {
         client: &Client,
         feeds: &Feeds,
     ) -> Result<(StreamCursor, Vec<Follower>), Problem> {
-        let shards = self.shards.clone();
-        let starts =
-            starts(client, shards.clone(), self.wallet, self.resumed.as_ref(), self.from_start)
-                .await?;
-        let places = starts.iter().map(|start| start.cursor);
-        let mut cursor = StreamCursor::new(&client.cluster().id, shards.start, places);
+        client.across_doublings(|client| self.open_on(client, feeds)).await
+    }
+
+    async fn open_on(
+        &self,
+        client: Client,
+        feeds: &Feeds,
+    ) -> Result<(StreamCursor, Vec<Follower>), Problem> {
+        let (shards, mut cursor, taken) =
+            (self.shards(&client), self.cursor.clone(), Taken::default());
+        let starts = self.starts(&client, &shards).await?;
         let follow = |(shard, start): (ShardId, Start)| {
+            let shard = self.source_of(shard);
+            if self.begins != Begins::AtCursor {
+                cursor.advance(shard, start.cursor);
+            }
             start.guessed_at_ms.inspect(|&at_ms| cursor.mark_guess(shard, at_ms));
-            feeds.follow(client.clone(), shard, start, self.wallet)
+            feeds.follow(client.clone(), shard, start, self.wallet, &taken)
         };
-        let followers = shards.zip(starts).map(follow).collect();
+        let followers = shards.into_iter().zip(starts).map(follow).collect();
         Ok((cursor, followers))
+    }
+
+    /// The shard whose place in the cursor says where to go on reading `shard`.
+    fn source_of(&self, shard: ShardId) -> ShardId {
+        let is_wallet_resumed = self.wallet.is_some() && self.begins == Begins::AtCursor;
+        if is_wallet_resumed { self.cursor.nearest_to(shard) } else { shard }
+    }
+
+    /// Where each shard's feed starts. Notices are for those who are there, so they always start now.
+    async fn starts(&self, client: &Client, shards: &[ShardId]) -> Result<Vec<Start>, Problem> {
+        let (wallet, from_start) = (self.wallet, self.begins == Begins::AtStart);
+        if self.begins == Begins::Now {
+            let ends = feed::present(client, shards, wallet).await?;
+            return Ok(ends
+                .into_iter()
+                .map(|cursor| Start { cursor, guessed_at_ms: None })
+                .collect());
+        }
+        let place_of = |shard| self.cursor.place(self.source_of(shard));
+        if let Some(shard) = shards.iter().find(|&&shard| place_of(shard) == NOWHERE) {
+            let detail = format_args!(
+                "shard {shard} had no confirmed leader in the status that gave this cursor; \
+             read the wallets again, and start a new stream"
+            );
+            return Err(Problem::new(Code::CursorExpired, detail));
+        }
+        let ends = feed::ends(client, shards, wallet).await;
+        let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
+        let none_answered = ends.iter().all(Result::is_err);
+        if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
+            return Err(problem.clone());
+        }
+        let answered = shards
+            .iter()
+            .copied()
+            .zip(&ends)
+            .filter(|(_, end)| end.is_ok())
+            .map(|(shard, _)| shard);
+        let answered: Vec<_> = answered.collect();
+        let must_guess = answered.len() < shards.len() && from_start;
+        let date_ms =
+            if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
+        let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
+            let (place, guessed_at_ms) = match end {
+                Ok(_) if from_start => (feed::beginning(client, shard, wallet).await?, None),
+                Err(_) if from_start => {
+                    (feed::before_beginning(client, shard, wallet).await, date_ms)
+                }
+                Ok(_) | Err(_) => {
+                    (place_of(shard), self.cursor.guessed_at_ms(self.source_of(shard)))
+                }
+            };
+            let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
+            Ok(Start { cursor, guessed_at_ms })
+        };
+        join_all(shards.iter().copied().zip(ends).map(start)).await.into_iter().collect()
     }
 }
 
@@ -144,46 +239,4 @@ fn shards(
         }
     };
     Ok(shard..shard + 1)
-}
-
-/// Where each shard's feed starts. Notices are for those who are there, so they always start now.
-async fn starts(
-    client: &Client,
-    shards: Range<ShardId>,
-    wallet: Option<WalletId>,
-    resumed: Option<&StreamCursor>,
-    from_start: bool,
-) -> Result<Vec<Start>, Problem> {
-    let Some(resumed) = resumed else {
-        let ends = feed::present(client, shards, wallet).await?;
-        return Ok(ends.into_iter().map(|cursor| Start { cursor, guessed_at_ms: None }).collect());
-    };
-    if let Some(shard) = shards.clone().find(|&shard| resumed.place(shard) == NOWHERE) {
-        let detail = format_args!(
-            "shard {shard} had no confirmed leader in the status that gave this cursor; \
-             read the wallets again, and start a new stream"
-        );
-        return Err(Problem::new(Code::CursorExpired, detail));
-    }
-    let ends = feed::ends(client, shards.clone(), wallet).await;
-    let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
-    let none_answered = ends.iter().all(Result::is_err);
-    if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
-        return Err(problem.clone());
-    }
-    let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
-    let answered: Vec<_> = answered.collect();
-    let must_guess = answered.len() < shards.len() && from_start;
-    let date_ms =
-        if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
-    let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
-        let (place, guessed_at_ms) = match end {
-            Ok(_) if from_start => (feed::beginning(client, shard, wallet).await?, None),
-            Err(_) if from_start => (feed::before_beginning(client, shard, wallet).await, date_ms),
-            Ok(_) | Err(_) => (resumed.place(shard), resumed.guessed_at_ms(shard)),
-        };
-        let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
-        Ok(Start { cursor, guessed_at_ms })
-    };
-    join_all(shards.zip(ends).map(start)).await.into_iter().collect()
 }

@@ -239,13 +239,14 @@ impl Surveyor {
 
 /// The equation at a checkpoint, if every shard has cut it and can be reached.
 async fn sum(caller: &Client, number: u64) -> Result<Checkpoint, tollgate_client::Error> {
+    let caller = &caller.current();
     let ask = async |shard| {
         let first = caller.ask(shard, Request::Checkpoint(number)).await?;
         caller.whole_cut(shard, number, first).await
     };
     // One shard comes first, so that a token which is refused troubles no other.
     let mut cuts = vec![ask(0).await?];
-    cuts.extend(try_join_all((1..caller.cluster().shard_count()).map(ask)).await?);
+    cuts.extend(try_join_all((1..caller.shard_count()).map(ask)).await?);
     Ok(tollgate_client::Checkpoint::new(number, cuts).into())
 }
 
@@ -261,6 +262,7 @@ pub fn idle_follower() -> ReplicaStatus {
         applied_index: 1,
         last_event: 0,
         last_event_leader: (0, 0),
+        forks: Vec::new(),
         wallets: 0,
         holds: 0,
         checkpoint: 0,

@@ -152,7 +152,7 @@ impl LocalCluster {
         let mut news_at = NEWS_INTERVAL;
         // It looks at many shards at once, and at all of them twice. It waits for one at a time, so as
         // not to slow what it waits for.
-        let shards = Vec::from_iter(0..self.cluster().shard_count());
+        let shards = Vec::from_iter(0..self.client().shard_count());
         for group in (0..2).flat_map(|_| shards.chunks(SHARDS_ASKED_AT_ONCE)) {
             let lacks = join_all(group.iter().map(|&shard| self.saboteur.lack(shard))).await;
             for (&shard, _) in group.iter().zip(lacks).filter(|(_, lack)| lack.is_some()) {
@@ -200,13 +200,13 @@ impl LocalCluster {
     pub async fn stop(self) {
         join_all(self.supervisor.gateway().map(|gateway| gateway.terminate_within(STOP_GRACE)))
             .await;
-        let shards = (0..self.cluster().shard_count()).map(|shard| self.saboteur.quiet(shard));
+        let shards = (0..self.client().shard_count()).map(|shard| self.saboteur.quiet(shard));
         let _ = tokio::time::timeout(STOP_GRACE, join_all(shards)).await;
         let servers = self.supervisor.servers().values();
         join_all(servers.map(|server| server.terminate_within(STOP_GRACE))).await;
     }
 
-    /// The cluster file.
+    /// The cluster file, as it was at this start.
     pub fn cluster(&self) -> &Cluster {
         self.supervisor.cluster()
     }
@@ -234,7 +234,7 @@ impl LocalCluster {
 
     /// A client with every right.
     pub fn client(&self) -> Client {
-        self.client.clone()
+        self.client.current()
     }
 
     /// On a secure cluster, the token that has every scope.
@@ -269,7 +269,7 @@ impl LocalCluster {
 
     /// The server that runs a replica.
     pub fn server_of(&self, node: Node) -> ServerId {
-        self.supervisor.layout().server_of(self.cluster(), node)
+        self.supervisor.layout().server_of(&self.client.cluster(), node)
     }
 
     /// That server's process. The signals below all go to it, and so to every replica that it runs.

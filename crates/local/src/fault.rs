@@ -124,6 +124,7 @@ impl FaultRequest {
 /// Makes faults, and finds out whom to make them on.
 pub(crate) struct Saboteur {
     client: Client,
+    /// Those that there were at the start. The halves of a shard stay with its servers.
     replicas: BTreeMap<Node, Server>,
     /// One fault at a time on each shard, and whether its elections may be on hold.
     holds: Vec<Mutex<bool>>,
@@ -158,8 +159,11 @@ impl Saboteur {
     /// Makes a fault, and once it is in force says what was done.
     pub async fn strike(&self, request: FaultRequest) -> Result<String> {
         let FaultRequest { shard, hold_ms, seat, .. } = request;
+        if usize::from(shard) >= self.holds.len() {
+            crate::doubling::refresh(&self.client).await;
+        }
         self.check(request)?;
-        let mut held = self.holds[usize::from(shard)].lock().await;
+        let mut held = self.holds[usize::from(shard) % self.holds.len()].lock().await;
         match request.action {
             Action::KillLeader => self.kill_leader(shard, std::mem::take(&mut held)).await,
             Action::PauseLeader => {
@@ -197,7 +201,7 @@ impl Saboteur {
     }
 
     fn check(&self, FaultRequest { action, shard, hold_ms, seat }: FaultRequest) -> Result<()> {
-        let (shards, seats) = (self.holds.len(), self.nodes(shard).count());
+        let (shards, seats) = (self.client.current().shard_count(), self.nodes(shard).count());
         ensure!(seats > 0, "there is no shard {shard}; they are 0 to {}", shards - 1);
         ensure!(usize::from(seat.unwrap_or(0)) < seats, "the seats are 0 to {}", seats - 1);
         ensure!(hold_ms.unwrap_or(0) <= TIME_MAX_MS, "a hold may last an hour at most");
@@ -251,8 +255,8 @@ impl Saboteur {
         };
         let follower = follower.context("there is no such follower")?;
         let _one_at_a_time = self.wiping.lock().await;
-        if self.replicas[&follower].id.is_shared() {
-            self.check_can_spare(&self.replicas[&follower].id).await?;
+        if self.server(follower).id.is_shared() {
+            self.check_can_spare(&self.server(follower).id).await?;
         }
         self.wipe(follower).await?;
         let also = self.also(&[follower]);
@@ -264,9 +268,9 @@ impl Saboteur {
     /// Fails unless every shard on `server` has a majority that serves from other disks. The server
     /// may lead some of them, and others may have lost a disk already.
     async fn check_can_spare(&self, server: &ServerId) -> Result<()> {
-        let is_on = |node: &Node| self.replicas[node].id == *server;
+        let is_on = |node: &Node| self.server(*node).id == *server;
         let shards: BTreeSet<_> =
-            self.replicas.keys().filter(|it| is_on(it)).map(|it| it.shard).collect();
+            self.client.cluster().nodes().filter(is_on).map(|it| it.shard).collect();
         let check = async |shard| {
             let (statuses, seats) = (self.statuses(shard).await, self.nodes(shard).count());
             let serves = |it: &&ReplicaStatus| it.role != Role::Rejoining && !is_on(&it.node);
@@ -282,7 +286,7 @@ impl Saboteur {
     }
 
     pub async fn wipe(&self, node: Node) -> Result<()> {
-        let Server { process, dir, .. } = &self.replicas[&node];
+        let Server { process, dir, .. } = self.server(node);
         process.kill().await;
         match fs::remove_dir_all(dir) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -294,7 +298,7 @@ impl Saboteur {
 
     /// Names the shared servers that a fault has struck along with `nodes`, if there are any.
     fn also(&self, nodes: &[Node]) -> String {
-        let machine = |node| match &self.replicas[node].id {
+        let machine = |node: &Node| match &self.server(*node).id {
             ServerId::Machine(name) => Some(name.as_str()),
             ServerId::Replica(_) => None,
         };
@@ -370,12 +374,17 @@ impl Saboteur {
     }
 
     fn process(&self, node: Node) -> &Process {
-        &self.replicas[&node].process
+        &self.server(node).process
+    }
+
+    fn server(&self, node: Node) -> &Server {
+        &self.replicas[&Node { shard: node.shard % self.holds.len() as ShardId, ..node }]
     }
 
     fn nodes(&self, shard: ShardId) -> impl Iterator<Item = Node> {
-        let seats = Node { shard, seat: 0 }..=Node { shard, seat: Seat::MAX };
-        self.replicas.range(seats).map(|(&node, _)| node)
+        let cluster = self.client.cluster();
+        let seats = if shard < cluster.shard_count() { cluster.seat_count() } else { 0 };
+        (0..seats).map(move |seat| Node { shard, seat })
     }
 
     fn running(&self, shard: ShardId) -> Vec<Node> {

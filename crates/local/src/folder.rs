@@ -156,10 +156,21 @@ impl Folder {
         Ok(())
     }
 
-    /// The cluster that has run here, if any has.
+    /// The cluster that has run here, if any has, with any doubling that only its servers have saved.
     pub fn saved_cluster(&self) -> Result<Option<Cluster>> {
         let file = self.cluster_file();
-        file.exists().then(|| read_cluster(&file)).transpose()
+        let with_doublings = |saved: Cluster, copy: Cluster| {
+            let is_later = saved.is_same_cluster(&copy) && copy.doublings > saved.doublings;
+            if is_later { saved.merged(&copy) } else { saved }
+        };
+        let saved = file.exists().then(|| read_cluster(&file)).transpose()?;
+        Ok(saved.map(|saved| self.servers_copies().into_iter().fold(saved, with_doublings)))
+    }
+
+    /// The cluster files that its servers have saved.
+    pub(crate) fn servers_copies(&self) -> Vec<Cluster> {
+        let read = |dir: PathBuf| Cluster::read_sealed(&Self::new(dir).cluster_file()).ok()?;
+        self.server_folders().into_iter().flatten().filter_map(read).collect()
     }
 
     /// Writes the cluster file, as a supervisor would.

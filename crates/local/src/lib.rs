@@ -9,6 +9,7 @@
 pub mod birth;
 mod control;
 mod dev;
+pub mod doubling;
 mod fault;
 mod folder;
 mod layout;

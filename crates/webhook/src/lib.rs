@@ -11,7 +11,6 @@ mod receiver;
 mod signature;
 
 use std::{
-    convert::Infallible,
     num::NonZeroU16,
     path::PathBuf,
     pin::pin,
@@ -71,6 +70,10 @@ pub async fn run(
     Options { dir, wallet, shard, types, from_start, batch }: Options,
     stop: impl Future<Output = ()>,
 ) -> Result<()> {
+    // The cursor may know of shards that an old cluster file lacks.
+    if let Ok(cluster) = client.with_deadline(MOVES_INTERVAL).fetch_cluster().await {
+        client.learn_cluster(&cluster);
+    }
     let fresh = Selection::new(client, wallet, shard, from_start.then_some(START));
     let mut selection = fresh.map_err(explain)?;
     let mut progress = Progress::open(&dir, wallet, shard)
@@ -84,20 +87,24 @@ pub async fn run(
     tracing::info!("delivering events, and keeping the cursor in {}", dir.display());
 
     let is_restored = client.cluster().restored_from.is_some();
-    let (cluster_id, is_filtered) =
-        (client.cluster().id.clone(), selection.is_filtered(client, &types));
+    let (cluster_id, is_filtered) = (client.cluster().id.clone(), selection.is_filtered(&types));
     let composer = Composer { cluster_id, is_restored, is_filtered, wallet, types, batch };
     let webhook = Arc::new(Webhook { receiver, composer, delivered: Mutex::new(cursor) });
-    let shards = selection.shards.zip(followers);
     let mut shards: JoinSet<_> =
-        shards.map(|(shard, follower)| webhook.clone().follow(shard, follower)).collect();
+        followers.into_iter().map(|it| webhook.clone().follow(it)).collect();
     shards.spawn(follow_moves(client.clone()));
     let mut stop = pin!(stop);
     loop {
         let end = tokio::select! {
             () = tokio::time::sleep(SAVE_INTERVAL) => None,
             () = &mut stop => Some(Ok(())),
-            Some(ended) = shards.join_next() => Some(ended?.map(|never| match never {})),
+            Some(ended) = shards.join_next() => match ended? {
+                Ok(followers) => {
+                    followers.into_iter().for_each(|it| _ = shards.spawn(webhook.clone().follow(it)));
+                    None
+                }
+                Err(error) => Some(Err(error)),
+            },
         };
         let cursor = webhook.delivered().text();
         progress.save(cursor)?;
@@ -108,7 +115,7 @@ pub async fn run(
 }
 
 /// A client learns of moves only as it asks, and no page is asked for while the receiver is down.
-async fn follow_moves(client: Client) -> Result<Infallible> {
+async fn follow_moves(client: Client) -> Result<Vec<Follower>> {
     loop {
         tokio::time::sleep(MOVES_INTERVAL).await;
         if let Ok(cluster) = client.fetch_cluster().await {
@@ -128,16 +135,21 @@ impl Webhook {
         self.delivered.lock().expect("nothing panics while it holds the cursor")
     }
 
-    async fn follow(self: Arc<Self>, shard: ShardId, mut follower: Follower) -> Result<Infallible> {
+    /// Delivers until the shards are doubled, and then gives the followers that go on.
+    async fn follow(self: Arc<Self>, mut follower: Follower) -> Result<Vec<Follower>> {
         loop {
             let (page, update) = follower.next_page().await;
+            let shard = follower.shard();
             let after = self.delivered().place(shard);
-            for message in self.composer.compose(shard, after, page, &follower.names) {
+            for message in self.composer.compose(after, page, &follower.legend) {
                 self.receiver.deliver(&message).await?;
                 self.delivered().advance(shard, message.through);
             }
             match update {
                 FeedUpdate::Through(cursor) => self.delivered().advance(shard, cursor),
+                FeedUpdate::Halved(halves) => {
+                    return Ok(halves.into_iter().chain([follower]).collect());
+                }
                 FeedUpdate::Stalled => tracing::warn!("waiting for shard {shard}"),
                 FeedUpdate::Refused(problem) => {
                     return Err(explain(problem).context(format!("cannot read shard {shard}")));

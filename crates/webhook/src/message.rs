@@ -9,9 +9,9 @@ use bytes::Bytes;
 use serde::Serialize;
 use tollgate_gateway::{
     api::{Committed, EventType, Place},
-    events::Types,
+    events::{Legend, Types},
 };
-use tollgate_ledger::{Fact, Nonce, ShardId, TokenNames, WalletId};
+use tollgate_ledger::{Fact, Nonce, ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,6 +44,8 @@ struct BatchItem<'a> {
 }
 
 struct Selected {
+    /// Where it happened.
+    shard: ShardId,
     data: Committed,
     at_ms: u64,
     /// What tells it from another event with its number, after its shard has lost commits.
@@ -62,13 +64,12 @@ pub struct Composer {
 }
 
 impl Composer {
-    /// The messages for the items that follow `cursor` on `shard`.
+    /// The messages for the items that follow `cursor` on one shard.
     pub fn compose(
         &self,
-        shard: ShardId,
         mut cursor: Cursor,
         page: Vec<FeedItem>,
-        names: &TokenNames,
+        legend: &Legend,
     ) -> Vec<Message> {
         let select = |item| {
             let FeedItem::Event(number, event) = item else { return None };
@@ -79,12 +80,13 @@ impl Composer {
             } else {
                 (cursor.term, cursor.nonce)
             };
-            let data = self.select(Place::new(shard, number, &event, names), event.fact)?;
-            Some(Selected { data, at_ms: event.at_ms, mark, through: cursor })
+            let place = legend.place(number, &event);
+            let (shard, data) = (place.shard, self.select(place, event.fact)?);
+            Some(Selected { shard, data, at_ms: event.at_ms, mark, through: cursor })
         };
         let events: Vec<_> = page.into_iter().filter_map(select).collect();
         let size = self.batch.map_or(1, |size| size.get().into());
-        events.chunks(size).map(|events| self.message(shard, events)).collect()
+        events.chunks(size).map(|events| self.message(events)).collect()
     }
 
     fn select(&self, place: Place, fact: Fact) -> Option<Committed> {
@@ -95,7 +97,7 @@ impl Composer {
         })
     }
 
-    fn message(&self, shard: ShardId, events: &[Selected]) -> Message {
+    fn message(&self, events: &[Selected]) -> Message {
         let last = events.last().expect("no chunk is empty");
         let time = UNIX_EPOCH + Duration::from_millis(last.at_ms.min(TIME_MAX_MS));
         let timestamp = humantime::format_rfc3339_millis(time).to_string();
@@ -104,21 +106,21 @@ impl Composer {
             let data = Vec::from_iter(
                 events
                     .chunks(1)
-                    .map(|one| BatchItem { event_id: self.id(shard, one), data: &one[0].data }),
+                    .map(|one| BatchItem { event_id: self.id(one), data: &one[0].data }),
             );
             serde_json::to_vec(&Payload { r#type: "batch", timestamp, filtered, data })
         } else {
             let r#type = last.data.name();
             serde_json::to_vec(&Payload { r#type, timestamp, filtered, data: &last.data })
         };
-        let id = self.id(shard, events);
+        let id = self.id(events);
         Message { id, body: body.expect("the API's types are JSON").into(), through: last.through }
     }
 
     /// Receivers drop a message whose ID they have seen, so a number alone will not do. Other
     /// clusters have the same numbers, a shard that has lost commits gives them again, a batch may be
     /// cut differently after a restart, and payer and payee see one event under two names.
-    fn id(&self, shard: ShardId, events: &[Selected]) -> String {
+    fn id(&self, events: &[Selected]) -> String {
         let mut bytes = self.cluster_id.clone().into_bytes();
         bytes.extend(self.wallet.map_or(0, WalletId::get).to_le_bytes());
         for Selected { through, mark, .. } in events {
@@ -126,8 +128,8 @@ impl Composer {
             bytes.extend(mark.0.to_le_bytes());
             bytes.extend(mark.1.to_le_bytes());
         }
-        let last = events.last().expect("no chunk is empty").through.event;
-        format!("msg_{shard}_{last}_{:016x}", xxh3_64(&bytes))
+        let Selected { shard, through, .. } = events.last().expect("no chunk is empty");
+        format!("msg_{shard}_{}_{:016x}", through.event, xxh3_64(&bytes))
     }
 }
 
@@ -168,7 +170,7 @@ mod tests {
                 (1..).zip(facts.clone()).map(|(number, it)| FeedItem::Event(number, event(it)));
             let cursor = Cursor { event: after, ..Cursor::default() };
             let page = all.skip(after as usize).collect();
-            composer.compose(0, cursor, page, &TokenNames::default()).pop().unwrap()
+            composer.compose(cursor, page, &Legend::default()).pop().unwrap()
         };
         let id = last_message(0, None).id;
         assert_eq!(last_message(1, None).id, id);
@@ -194,7 +196,7 @@ mod tests {
                 1,
                 tollgate_ledger::Event { at_ms: 1, by: Default::default(), fact },
             )];
-            let messages = composer.compose(0, Cursor::default(), page, &TokenNames::default());
+            let messages = composer.compose(Cursor::default(), page, &Legend::default());
             let body: serde_json::Value = serde_json::from_slice(&messages[0].body).unwrap();
             assert_eq!(body["filtered"] == true, is_filtered);
         }

@@ -1,6 +1,9 @@
 //! The order to double the shards, and how far a replica has got with it.
 
 use serde::{Deserialize, Serialize};
+use tollgate_ledger::Fork;
+
+use crate::Cursor;
 
 /// An order to shard 0. It is carried out at most once, however often it is sent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,4 +24,11 @@ pub enum Resharding {
     Paused,
     /// The shards have been doubled, and its books are still those from before.
     Halving,
+}
+
+/// The place after the last event that both halves have.
+impl From<&Fork> for Cursor {
+    fn from(&Fork { event, leader: (term, nonce), .. }: &Fork) -> Self {
+        Self { event, term, nonce, ..Self::default() }
+    }
 }

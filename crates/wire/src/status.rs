@@ -41,6 +41,9 @@ pub struct ReplicaStatus {
     pub last_event: u64,
     /// The term that this event belongs to and its leader's nonce, or zeros if they are not known.
     pub last_event_leader: (tollgate_ledger::Term, tollgate_ledger::Nonce),
+    /// For each doubling of its books: how many shards there were, and the last event that both halves have.
+    #[serde(default)]
+    pub forks: Vec<(u16, crate::Cursor)>,
     /// How many wallets were ever opened on its shard.
     pub wallets: u64,
     /// How many holds are active there.

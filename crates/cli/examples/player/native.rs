@@ -119,9 +119,12 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
             let (wallet, period) = (wallet()?, Period { from_ms: call.from_ms, to_ms: None });
             let order = if op == "history" { Order::Newest } else { Order::Oldest };
             let pages = client.statement_pages(StatementQuery::new(wallet, period, order));
-            let (pages, shard): (Vec<_>, _) = (pages.try_collect().await?, client.shard_of(wallet));
+            let (pages, forks): (Vec<_>, _) =
+                (pages.try_collect().await?, client.forks_of(wallet).await?);
             each(
-                pages.into_iter().flat_map(move |it| api::Event::of_statement(shard, wallet, it)),
+                pages
+                    .into_iter()
+                    .flat_map(move |it| api::Event::of_statement(forks.clone(), wallet, it)),
                 |it| it,
             )
         }

@@ -89,7 +89,9 @@ fn configure(args: &Args) -> Result<Config> {
     let saved = Folder::new(&args.dir).saved_cluster()?;
     let saved = saved.as_ref();
     let new = Config::new(std::env::current_exe()?, &args.dir);
-    let shards = args.shards.or(saved.map(Cluster::shard_count)).unwrap_or(new.shards);
+    // The line that founded a cluster also resumes it once it has been resharded.
+    let given = args.shards.filter(|&it| Some(it) != saved.map(Cluster::founding_shards));
+    let shards = given.or(saved.map(Cluster::shard_count)).unwrap_or(new.shards);
     let replicas = args.replicas.or(saved.map(Cluster::seat_count)).unwrap_or(new.replicas);
     let machines = args.machines.or(saved.and_then(Config::machines_of));
     let mut settings = match saved {

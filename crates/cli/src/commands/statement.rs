@@ -11,8 +11,9 @@ use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use serde_json::json;
 use tollgate_backup::Quoted;
+use tollgate_client::Forks;
 use tollgate_gateway::api::{Event, Positive, Sum};
-use tollgate_ledger::{Amount, Period, ShardId, WalletId};
+use tollgate_ledger::{Amount, Period, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Order, Statement, StatementQuery};
 
@@ -48,14 +49,15 @@ pub async fn run(Args { wallet, period, csv, format, remote }: Args) -> Result<E
     let end = client.statement(StatementQuery { order: Order::Newest, limit: 0, ..query });
     let end = end.await.with_context(whose)?;
     let (last_event, closing, is_complete) = (end.next, end.closing, end.is_complete);
-    let (shard, (queue, queued)) = (client.shard_of(wallet), mpsc::sync_channel(PAGES_AHEAD));
+    let (forks, (queue, queued)) =
+        (client.forks_of(wallet).await?, mpsc::sync_channel(PAGES_AHEAD));
     // The next pages are fetched while one is printed.
     let printing = thread::spawn(move || {
         let out: Box<dyn Write> =
             if csv || format.json { Box::new(io::stdout()) } else { Box::new(anstream::stdout()) };
         let (out, time) = (BufWriter::with_capacity(1 << 16, out), Default::default());
         let is_terminal = io::stdout().is_terminal();
-        Printer { out, is_terminal, wallet, end, csv, format, time }.print(shard, period, queued)
+        Printer { out, is_terminal, wallet, end, csv, format, time }.print(&forks, period, queued)
     });
     let fetching = async {
         let mut pages = pin!(client.statement_pages(query));
@@ -96,7 +98,7 @@ impl<W: Write> Printer<W> {
     /// The closing line follows only a page that has no `next`.
     fn print(
         mut self,
-        shard: ShardId,
+        forks: &Forks,
         period: Period,
         pages: Receiver<Statement>,
     ) -> io::Result<()> {
@@ -108,7 +110,7 @@ impl<W: Write> Printer<W> {
             let (wallet, is_last) = (self.wallet, page.next.is_none());
             page.lines
                 .retain(|it| Some(it.number) <= self.end.next && it.event.change_of(wallet) != 0);
-            Event::of_statement(shard, wallet, page).try_for_each(|it| self.event(&it))?;
+            Event::of_statement(forks.clone(), wallet, page).try_for_each(|it| self.event(&it))?;
             if is_last {
                 self.balance("closing", period.to_ms, self.end.closing)?;
             }

@@ -211,7 +211,7 @@ async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format)
 }
 
 async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format) -> Result<Exit> {
-    let (shard, mut from, mut left) = (client.shard_of(wallet), None, limit);
+    let (mut from, mut left) = (None, limit);
     while left > 0 {
         let (period, limit) = (Period::default(), left.min(HISTORY_PAGE) as u16);
         let page = client
@@ -220,7 +220,8 @@ async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format
         let page = page.with_context(|| format!("wallet {wallet}"))?;
         left = if page.next.is_some() { left.saturating_sub(page.lines.len()) } else { 0 };
         from = page.next;
-        print_lines(api::Event::of_statement(shard, wallet, page).map(|it| format.event(&it)))?;
+        let forks = client.forks_of(wallet).await?;
+        print_lines(api::Event::of_statement(forks, wallet, page).map(|it| format.event(&it)))?;
     }
     Ok(Exit::Done)
 }

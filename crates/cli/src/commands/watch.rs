@@ -1,21 +1,21 @@
 //! `tollgate watch`: events as they happen, through failovers.
 
 use anyhow::{Result, anyhow};
-use futures::future::try_join_all;
-use tokio::time::sleep;
-use tollgate_client::{Client, PendingTracker};
+use futures::{StreamExt, stream};
 use tollgate_gateway::{
-    api::{self, Committed, Place, Positive},
-    events::{Selection, Types, present},
+    api::{self, Code, Committed, Positive},
+    events::{FeedUpdate, Feeds, Follower, Legend, START, Selection, Types},
 };
-use tollgate_ledger::{ShardId, TokenNames, WalletId};
+use tollgate_ledger::{ShardId, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::{Cursor, FeedItem, Refusal};
+use tollgate_wire::FeedItem;
 
 use crate::{
     exit::Exit,
     output::{Format, print_lines, time, warn},
 };
+
+const LINES_AT_ONCE: usize = 2_048;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,64 +38,48 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
-    let explain = |problem: api::Problem| anyhow!(problem.detail);
+    let explain = |api::Problem { code, detail, .. }| match code {
+        Code::Unauthenticated => anyhow!("{detail}; set TOLLGATE_TOKEN"),
+        _ => anyhow!(detail),
+    };
     let types = Types::parse(args.types.as_deref()).map_err(explain)?;
     let client = args.remote.connect().await?;
-    let selection = Selection::new(&client, args.wallet, args.shard, None).map_err(explain)?;
-    let is_marked = args.format.json && selection.is_filtered(&client, &types);
-    let shards = selection.shards;
-    let starts = if args.from_start {
-        vec![Cursor::default(); shards.len()]
-    } else {
-        match present(&client, shards.clone(), args.wallet).await {
-            Err(error) if error.retry_after().is_some() => {
-                warn(format_args!("the watch has not begun: {error}"));
-                return Ok(Exit::NotNow);
-            }
-            starts => starts?,
+    let selection =
+        Selection::new(&client, args.wallet, args.shard, args.from_start.then_some(START))
+            .map_err(explain)?;
+    let is_marked = args.format.json && selection.is_filtered(&types);
+    let (cursor, followers) = match selection.open(&client, &Feeds::default()).await {
+        Err(problem) if problem.is_transient() => {
+            warn(format_args!("the watch has not begun: {}", problem.detail));
+            return Ok(Exit::NotNow);
         }
+        opened => opened.map_err(explain)?,
     };
-    let feeds = shards
-        .zip(starts)
-        .map(|(shard, start)| follow(&client, shard, start, (&types, is_marked), &args));
-    try_join_all(feeds).await?;
-    Ok(Exit::Done)
-}
-
-async fn follow(
-    client: &Client,
-    shard: ShardId,
-    mut cursor: Cursor,
-    (types, is_marked): (&Types, bool),
-    args: &Args,
-) -> Result<()> {
-    let mut pending = PendingTracker::default();
-    loop {
-        match client.feed(shard, Some(cursor), args.wallet).await {
-            Ok(feed) => {
-                let items = pending.complete(feed.items, usize::MAX);
-                let to_line = |item| line(shard, item, &feed.names, types, args);
-                let lines = items.into_iter().filter_map(to_line);
-                print_lines(lines.map(|it| if is_marked { marked(it) } else { it }))?;
-                cursor = feed.cursor;
-            }
-            Err(error) => {
-                // No leader has given this cursor, so the watch has not begun on this shard.
-                if let (Some(&Refusal::Forgotten(through, term, nonce)), (0, _)) =
-                    (error.refusal(), cursor.notice)
-                {
-                    warn(format_args!(
-                        "shard {shard} has forgotten its events through number {through}"
-                    ));
-                    cursor = Cursor { event: through, term, nonce, ..cursor };
-                    continue;
-                }
-                let Some(wait) = error.retry_after() else { return Err(error.into()) };
-                warn(format_args!("waiting for shard {shard}: {error}"));
-                sleep(wait).await;
-            }
+    for shard in followers.iter().map(Follower::shard).filter(|_| args.from_start) {
+        if let through @ 1.. = cursor.place(shard).event {
+            warn(format_args!("shard {shard} has forgotten its events through number {through}"));
         }
     }
+    let updates = |follower: Follower| follower.into_stream().boxed();
+    let mut feeds = stream::select_all(followers.into_iter().map(updates));
+    // Whatever is ready is printed in one write.
+    while let Some(ready) = feeds.by_ref().ready_chunks(LINES_AT_ONCE).next().await {
+        let (mut lines, mut refusal) = (Vec::new(), None);
+        for (shard, update) in ready {
+            match update {
+                FeedUpdate::Item(item, legend) => {
+                    lines.extend(line(shard, item, &legend, &types, &args))
+                }
+                FeedUpdate::Halved(halves) => feeds.extend(halves.into_iter().map(updates)),
+                FeedUpdate::Through(_) => {}
+                FeedUpdate::Stalled => warn(format_args!("waiting for shard {shard}")),
+                FeedUpdate::Refused(problem) => refusal = Some(problem),
+            }
+        }
+        print_lines(lines.into_iter().map(|it| if is_marked { marked(it) } else { it }))?;
+        refusal.map_or(Ok(()), |problem| Err(explain(problem)))?;
+    }
+    Ok(Exit::Done)
 }
 
 /// Adds to a JSON object that its stream is filtered, for `recover`. A line of its own would upset other readers.
@@ -107,7 +91,7 @@ fn marked(mut object: String) -> String {
 fn line(
     shard: ShardId,
     item: FeedItem,
-    names: &TokenNames,
+    legend: &Legend,
     types: &Types,
     &Args { wallet, format, .. }: &Args,
 ) -> Option<String> {
@@ -120,7 +104,8 @@ fn line(
         FeedItem::NoticesLost => return None,
     };
     let time = time(Some(event.at_ms));
-    let told = Committed::of(Place::new(shard, number, &event, names), event.fact, wallet)?;
+    let place = legend.place(number, &event);
+    let (shard, told) = (place.shard, Committed::of(place, event.fact, wallet)?);
     let about = |wallets: &[Positive]| {
         let wallets = Vec::from_iter(wallets.iter().map(|it| it.0.to_string()));
         format!("{time}  {:9}  wallet {}", told.name(), wallets.join(", "))

@@ -21,6 +21,7 @@
 //! - Neither a deadline nor the circuit breaker ends a transfer that has been acknowledged.
 
 mod breaker;
+mod doubling;
 mod job;
 mod jobs;
 mod scout;
@@ -203,6 +204,12 @@ impl Router {
     #[inline]
     pub(crate) fn tag_of(&self, seat: Seat, response: &Response) -> Option<Tag> {
         Some(self.jobs[self.jobs.answered(seat, response.request)?].tag)
+    }
+
+    /// Whether this response is to an order that was meant for that very seat.
+    pub(crate) fn is_for_seat(&self, seat: Seat, response: &Response) -> bool {
+        let slot = self.jobs.answered(seat, response.request);
+        slot.is_some_and(|slot| !self.jobs[slot].is_for_leader())
     }
 
     /// Takes a response, and reports on its order to `listener`, which spares an [`Action`].

@@ -509,6 +509,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             applied_index: 0,
             last_event: 0,
             last_event_leader: (0, 0),
+            forks: Vec::new(),
             wallets: 0,
             holds: 0,
             checkpoint: 0,
@@ -935,4 +936,35 @@ fn hanging_up_for_a_change_loses_no_other_order() {
     stage.answer(&again[2], tentative(3));
     again[..3].iter().for_each(|sent| stage.answer(sent, Status::Completed));
     assert_eq!(stage.told(), ["tentative", "debited", "completed", "completed", "completed"]);
+}
+
+/// Wallet 1 goes to the upper half of the only shard.
+#[test]
+fn a_doubling_passes_on_tickets_and_doubts_and_fails_what_would_get_half_an_answer() {
+    let mut old = Stage::new(100);
+    old.pay(1, Tier::Instant);
+    old.answer(&old.sent[0].clone(), tentative(1));
+    old.pay(2, Tier::Instant);
+    let wallets = |numbers: &[&str]| Vec::from_iter(numbers.iter().map(|it| it.parse().unwrap()));
+    let reads = [&["2", "4"][..], &["1", "2"]].map(|it| Request::Balances(wallets(it)));
+    for request in reads.iter().cloned().chain([Request::Lots]) {
+        old.give(order(request, Route::Leader));
+    }
+
+    let mut routers = [0, 1].map(|shard| Router::new(shard, 5, 100));
+    old.router.bequeath(tollgate_ledger::ShardMap::first(2), &mut routers);
+    let [lower, mut upper] = routers.map(|router| {
+        let mut stage = Stage { router, ..Stage::new(100) };
+        stage.run();
+        stage
+    });
+    assert_eq!(Vec::from_iter(lower.sent.iter().map(|it| &it.request)), [&reads[0]]);
+    let outdated = Err(Error { kind: ErrorKind::Resharded, effect: Effect::Unknown });
+    assert_eq!(lower.replies, [outdated.clone(), outdated]);
+    let [by_ticket, resent] = upper.sent.clone().try_into().unwrap();
+    assert!(matches!(by_ticket.request, Request::Lookup { ticket: Some(_), .. }));
+    upper.answer(&resent, tentative(2));
+    assert!(upper.progress.is_empty(), "the first sending may still have an effect");
+    upper.answer(&resent, Status::Completed);
+    assert_eq!(upper.progress.len(), 1);
 }

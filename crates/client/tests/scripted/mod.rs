@@ -92,6 +92,7 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         applied_index: 0,
         last_event: 0,
         last_event_leader: (0, 0),
+        forks: Vec::new(),
         wallets: 0,
         holds: 0,
         checkpoint: 6,

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
+use tollgate_client::Forks;
 use tollgate_ledger::{
     Asset, Fact, Kind, ShardId, Step, TokenNames, Transfer, TransferId, WalletId,
 };
@@ -231,12 +232,13 @@ impl Event {
 
     /// The steps on a page of a wallet's statement, which leaves out its freezes.
     pub fn of_statement(
-        shard: ShardId,
+        forks: Forks,
         wallet: WalletId,
         page: Statement,
     ) -> impl Iterator<Item = Self> {
         page.lines.into_iter().filter_map(move |line| {
-            let place = Place::new(shard, line.number, &line.event, &page.names);
+            let place =
+                Place::new(forks.origin(line.number), line.number, &line.event, &page.names);
             let Fact::Transfer { transfer, step, .. } = line.event.fact else { return None };
             let balance_after = Some(line.balance_after.into());
             Some(Self { balance_after, ..Self::committed(place, transfer, step, Some(wallet)) })

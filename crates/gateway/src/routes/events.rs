@@ -25,7 +25,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Place, Positive, Problem, RunEvent},
+    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Positive, Problem, RunEvent},
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
@@ -45,7 +45,8 @@ const GATHERING_MIN: Duration = Duration::from_millis(10);
 pub struct Subscription {
     /// Only what concerns this wallet.
     wallet: Option<Positive>,
-    /// Only this shard, so that several readers can share the work.
+    /// Only this shard, so that several readers can share the work. After a doubling, a stream and its
+    /// cursors stand for both halves.
     #[param(value_type = Option<u16>)]
     shard: Option<ShardId>,
     /// Only these types of transfer event, separated by commas. `any_credit` stands for every event
@@ -123,13 +124,11 @@ pub async fn events(
     let selection = Selection::new(&client, wallet, query.shard, resumed)?;
 
     tokens::authorize(&client, Scope::Read).await?;
-    let room = gateway.feeds.reserve(client.token_id(), selection.shards.len())?;
+    let room =
+        gateway.feeds.reserve(client.token_id(), selection.shards(&client.current()).len())?;
     let (cursor, followers) = selection.open(&client, &gateway.feeds).await?;
-    let is_filtered = selection.is_filtered(&client, &types);
-    let feeds = selection
-        .shards
-        .zip(followers)
-        .map(|(shard, follower)| follower.into_stream().map(move |news| (shard, news)).boxed());
+    let is_filtered = selection.is_filtered(&types);
+    let feeds = followers.into_iter().map(|follower| follower.into_stream().boxed());
     let reader = Reader {
         feeds: stream::select_all(feeds),
         cursor,
@@ -198,12 +197,12 @@ impl Reader {
             FeedUpdate::Item(FeedItem::Notice(notice, transfer), _) => {
                 Event::notice(shard, notice, transfer)
             }
-            FeedUpdate::Item(FeedItem::Event(number, event), names) => {
+            FeedUpdate::Item(FeedItem::Event(number, event), legend) => {
                 // No feed leaves out the event that begins a term.
                 let mut next = self.cursor.place(shard);
                 next.pass(number, &event);
                 self.cursor.advance(shard, next);
-                let place = Place::new(shard, number, &event, &names);
+                let place = legend.place(number, &event);
                 let told = Committed::of(place, event.fact, self.wallet);
                 return told
                     .filter(|it| self.types.admits(it))
@@ -213,6 +212,10 @@ impl Reader {
             FeedUpdate::Item(FeedItem::NoticesLost, _) => return None,
             FeedUpdate::Through(place) => {
                 self.cursor.advance(shard, place);
+                return None;
+            }
+            FeedUpdate::Halved(halves) => {
+                self.feeds.extend(halves.into_iter().map(|half| half.into_stream().boxed()));
                 return None;
             }
             FeedUpdate::Stalled => {

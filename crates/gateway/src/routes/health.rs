@@ -50,6 +50,10 @@ pub async fn reverts(
     Caller(client): Caller,
 ) -> Result<Json<Reverts>, Problem> {
     tokens::authorize(&client, Scope::Read).await?;
+    client.across_doublings(|client| latest_reverts(&gateway, client)).await.map(Json)
+}
+
+async fn latest_reverts(gateway: &Gateway, client: Client) -> Result<Reverts, Problem> {
     let survey = gateway.everywhere.survey(&client).await?;
     let mut truncated = false;
     let reads = (0..client.shard_count()).map(|shard| {
@@ -73,7 +77,7 @@ pub async fn reverts(
     events.sort_by_key(|it| Reverse((it.at_ms, it.number)));
     truncated |= events.len() > REVERTS_MAX;
     events.truncate(REVERTS_MAX);
-    Ok(Json(Reverts { events, truncated, unreachable }))
+    Ok(Reverts { events, truncated, unreachable })
 }
 
 /// Whether some replica has applied the shard's whole history. One that is behind has yet to.
@@ -93,11 +97,16 @@ async fn read(
     runs: Vec<RangeInclusive<u64>>,
 ) -> Result<Found, Error> {
     let (mut found, mut is_whole) = (Vec::new(), true);
+    // The lower half tells of the reverts that both halves have.
+    let inherited = if runs.is_empty() { 0 } else { client.forks(shard).await?.inherited() };
     for run in runs {
         // Past every notice, since those could fill a page.
         let notice = (u64::MAX, 0);
-        let mut cursor =
-            Cursor { event: run.start().saturating_sub(1), notice, ..Cursor::default() };
+        let mut cursor = Cursor {
+            event: run.start().saturating_sub(1).max(inherited),
+            notice,
+            ..Cursor::default()
+        };
         while cursor.event < *run.end() {
             let limit = u16::try_from(run.end() - cursor.event).unwrap_or(u16::MAX);
             let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {

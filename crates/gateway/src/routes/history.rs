@@ -119,6 +119,7 @@ pub async fn history(
     let origin = origin(&client.cluster());
     let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet, order, origin)).transpose()?;
     let page = client.statement(StatementQuery { wallet, period, order, from, limit }).await?;
+    let forks = client.forks_of(wallet).await?;
     Ok(Json(History {
         next: page
             .next
@@ -126,6 +127,6 @@ pub async fn history(
         opening_balance: page.opening.into(),
         closing_balance: page.closing.into(),
         complete: page.is_complete,
-        events: Event::of_statement(client.shard_of(wallet), wallet, page).collect(),
+        events: Event::of_statement(forks, wallet, page).collect(),
     }))
 }

@@ -16,7 +16,7 @@ use crate::{
 #[utoipa::path(get, path = "/readyz", tag = "cluster", security(()),
     responses((status = 200, description = "It can", body = Readiness)))]
 pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readiness>, Problem> {
-    let client = &gateway.client;
+    let client = gateway.client.current();
     let shards = client.shard_count();
     let is_reached = |&shard: &_| client.is_reachable(shard) && client.leader(shard).is_some();
     let unreachable = Vec::from_iter((0..shards).filter(|shard| !is_reached(shard)));

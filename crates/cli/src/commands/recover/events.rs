@@ -13,6 +13,8 @@ use super::{old_export, stream};
 
 pub struct Events {
     map: ShardMap,
+    /// By shard, the last event from before a doubling that the backup has been through.
+    doubled_after: Vec<u64>,
     /// Each event's time and fact, by its shard and number. A `counted` whose tally is unknown is left out.
     pub all: BTreeMap<(ShardId, u64), (u64, Fact)>,
     /// The openings and closings that an export's balances show. Before version 19 no event tells of them.
@@ -26,9 +28,10 @@ pub struct Events {
 }
 
 impl Events {
-    pub fn read(paths: &[PathBuf], map: ShardMap) -> Result<Self> {
+    pub fn read(paths: &[PathBuf], map: ShardMap, doubled_after: Vec<u64>) -> Result<Self> {
         let mut events = Self {
             map,
+            doubled_after,
             all: BTreeMap::new(),
             wallets: Vec::new(),
             are_numbered: true,
@@ -57,9 +60,18 @@ impl Events {
     ) -> Result<()> {
         let homes = Vec::from_iter(wallets(&fact).iter().map(|&it| self.map.shard_of(it)));
         let shard = shard.or(homes.first().copied()).context("it names no wallet")?;
+        // The backup has all that happened before a doubling, which no payment outlasts.
+        if self
+            .doubled_after
+            .get(usize::from(shard))
+            .is_some_and(|last| (1..=*last).contains(&number))
+        {
+            return Ok(());
+        }
         ensure!(
             shard < self.map.shard_count() && homes.iter().all(|&it| it == shard),
-            "it is from a cluster that has another number of shards"
+            "it is from a cluster that has another number of shards; after a doubling, restore a backup that \
+             was taken since"
         );
         match self.all.entry((shard, number)) {
             Entry::Vacant(place) => {

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use serde_json::json;
-use tollgate_client::Client;
+use tollgate_client::{Client, Forks};
 use tollgate_ledger::{Books, VERSION_19};
 use tollgate_local::Remote;
 use tollgate_wire::{Reply, Request};
@@ -53,7 +53,9 @@ pub struct Args {
 
 pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
-    let events = Events::read(&events, client.shard_map())?;
+    let forks = try_join_all((0..client.shard_count()).map(|shard| client.forks(shard))).await?;
+    let doubled_after = forks.iter().map(Forks::last_before_doubling).collect();
+    let events = Events::read(&events, client.shard_map(), doubled_after)?;
     if let Some(path) = events.filtered.as_ref().filter(|_| !past_gaps) {
         bail!(Declined(format!(
             "nothing was recovered, because {} has only some wallets, shards or types of event, and a \
