@@ -24,7 +24,7 @@ use tollgate_ledger::{Amount, Fact, Kind, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, FaultRequest, birth, read_cluster};
 use tollgate_wire::{
     Cluster, Feed, FeedItem, Node, Refusal, Reply,
-    frame::{self, ServerFrame, Welcome},
+    frame::{self, ClientWelcome, ServerFrame},
 };
 
 use crate::harness::{
@@ -239,7 +239,7 @@ async fn relay_events(port: u16, delay: Duration, change: fn(&mut Feed)) -> u16 
                         Some(frame)
                     })
                 } else {
-                    frame::decode::<Welcome>(&mut rest, 1 << 24).unwrap().map(|_| None)
+                    frame::decode::<ClientWelcome>(&mut rest, 1 << 24).unwrap().map(|_| None)
                 };
                 let Some(page) = page else { break };
                 is_greeted = true;
