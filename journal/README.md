@@ -36,7 +36,8 @@ in the repository.
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |
-| [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
+| [consensus-library](consensus-library.md) | TiKV's `raft` first elected, matched and committed. Timers, sending and reads were always our own |
+| [without-the-raft-crate](without-the-raft-crate.md) | Our own 200 lines replace that crate, and do the same on the same seeds |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [recovery-argument](recovery-argument.md) | The rules of recovery and reconciliation in full, and the argument that they are enough |
 | [lost-machines](lost-machines.md) | The seats of a machine that does not return are vacated, and count as empty disks |

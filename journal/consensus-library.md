@@ -3,6 +3,8 @@
 **Problem.** Each shard needs a replicated log that a simulator can drive from a seed, and that is
 cheap at 320 replicas on 160 cores, where packets, syncs and wake-ups cost more than any arithmetic.
 
+The crate [has since been removed](without-the-raft-crate.md).
+
 ## The choice
 
 Measured beforehand, as CPU for one entry on five replicas:

@@ -237,7 +237,7 @@ A replica that needs more borrows from the other half. Give a server 100 bytes f
 
 - A hint names a host as the cluster file does, so a caller that knows the gateways by other names must map them. Batches have no hints.
 
-- **Much of the consensus is our own, and has no formal proof.** The `raft` crate only elects, matches and commits, and has had no release since 2023.
+- **The consensus code is our own, and has no formal proof.**
   Timers, sending, the read index and recovery rest on written arguments and on seeded tests. Four of their rules could be removed without a random seed failing, and have only scripted tests.
 
 - **The simulator does not run the gateway, the sockets or the history on disk.** Its oracle stops at a commit that a wrong `trust-disk` has lost, and its black-box checker does not judge a run with a retention.

@@ -6,8 +6,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use raft::ProgressState;
-
 use crate::message::{Ack, Append, Holding, Outcome};
 use crate::node::Node;
 use crate::{Config, Entry, Limits, Position, Seat};
@@ -134,7 +132,7 @@ impl Follower {
 
     /// Whether it has been sent entries that it has not answered for, on a connection that is whole.
     pub fn is_syncing(&self, node: &Node) -> bool {
-        node.progress(self.seat).state == ProgressState::Replicate && !self.flights.is_empty()
+        node.progress(self.seat).is_streaming() && !self.flights.is_empty()
     }
 
     /// When the follower will be late, unless it answers first.
@@ -153,9 +151,7 @@ impl Follower {
 
     /// Whether its log is in step with ours, but for what is in flight or held back for a batch.
     pub fn is_streaming(&self, node: &Node) -> bool {
-        node.progress(self.seat).state == ProgressState::Replicate
-            && !self.backlogged
-            && !self.is_full
+        node.progress(self.seat).is_streaming() && !self.backlogged && !self.is_full
     }
 
     pub fn is_prompt(&self, now: Instant, node: &Node) -> bool {
@@ -181,8 +177,8 @@ impl Follower {
     /// Whether there are entries that it has not been sent, and room to send them.
     pub fn can_send(&self, node: &Node, limits: &Limits) -> bool {
         let progress = node.progress(self.seat);
-        progress.next_idx <= node.log().last().index
-            && !progress.paused
+        progress.next <= node.log().last().index
+            && !progress.awaits_answer()
             && !self.is_full
             && node.log().missing_after(self.sent_through(node)).is_none()
             && self.flights.len() < MAX_FLIGHTS.min(self.arrived + self.window)
@@ -197,12 +193,12 @@ impl Follower {
     }
 
     fn sent_through(&self, node: &Node) -> u64 {
-        (node.progress(self.seat).next_idx - 1).max(node.log().base().index)
+        (node.progress(self.seat).next - 1).max(node.log().base().index)
     }
 
     /// Whether the entry at `index` has yet to be sent to it.
     pub fn awaits(&self, node: &Node, index: u64) -> bool {
-        node.progress(self.seat).next_idx <= index
+        node.progress(self.seat).next <= index
     }
 
     /// How many bytes to send in one step. One that is in step gets all there is, and one that is
@@ -237,11 +233,7 @@ impl Follower {
         self.flight_bytes += bytes;
         self.backlogged = index < last;
         *ration = ration.saturating_sub(bytes);
-        let progress = node.progress_mut(self.seat);
-        match progress.state {
-            ProgressState::Replicate => progress.optimistic_update(index),
-            _ => progress.pause(),
-        }
+        node.progress_mut(self.seat).note_sent(index);
         append
     }
 
@@ -254,12 +246,12 @@ impl Follower {
     fn empty_append(&mut self, now: Instant, round: u64, node: &mut Node) -> Append {
         (self.sent_at, self.sent_round, self.sent_mark) = (now, round, node.log().bytes_put());
         let base = node.log().base();
-        if node.progress(self.seat).next_idx <= base.index {
+        if node.progress(self.seat).next <= base.index {
             // What it needs is gone. Offer the oldest we have, until it skips or has a snapshot.
             self.restart(node);
-            node.progress_mut(self.seat).next_idx = base.index + 1;
+            node.progress_mut(self.seat).next = base.index + 1;
         }
-        let previous = node.log().position(node.progress(self.seat).next_idx - 1);
+        let previous = node.log().position(node.progress(self.seat).next - 1);
         let previous = previous.expect("the next index is within the log or just after it");
         Append {
             term: node.term(),
@@ -281,10 +273,7 @@ impl Follower {
 
     /// Takes all that is in flight as lost, and goes on one append at a time until one is taken.
     pub fn restart(&mut self, node: &mut Node) {
-        let progress = node.progress_mut(self.seat);
-        if progress.state == ProgressState::Replicate {
-            progress.become_probe();
-        }
+        node.progress_mut(self.seat).end_stream();
         self.drop_flights();
     }
 
@@ -308,7 +297,7 @@ impl Follower {
         let answered = self.heartbeat.take_if(|(round, _)| *round <= ack.round);
         self.followed_at = self.followed_at.max(answered.map(|(_, sent_at)| sent_at));
         let place =
-            |node: &Node| (node.progress(self.seat).state, node.progress(self.seat).next_idx);
+            |node: &Node| (node.progress(self.seat).is_streaming(), node.progress(self.seat).next);
         let before = place(node);
         node.handle_outcome(self.seat, ack.outcome);
         match ack.outcome {
@@ -323,21 +312,21 @@ impl Follower {
                     self.complete_through = self.complete_through.max(index);
                 }
                 self.land_flights(now, config, ack.round, index);
-                if before.0 == ProgressState::Probe {
+                if !before.0 {
                     self.end_probe(node, before.1, index);
                 }
             }
         }
         // A late answer may show that it has the entries that were left to resend.
-        self.backlogged &= node.progress(self.seat).next_idx <= node.log().last().index;
+        self.backlogged &= node.progress(self.seat).next <= node.log().last().index;
         self.update_late_at();
     }
 
-    /// `raft` ends a probe only when `matched` moves, which an answered heartbeat need not do.
+    /// An answered heartbeat ends a probe too, although it need not move `matched`.
     fn end_probe(&mut self, node: &mut Node, probed: u64, synced: u64) {
         let progress = node.progress_mut(self.seat);
-        if synced + 1 >= probed || progress.state == ProgressState::Replicate {
-            progress.become_replicate();
+        if synced + 1 >= probed || progress.is_streaming() {
+            progress.stream();
             self.drop_flights();
         }
     }

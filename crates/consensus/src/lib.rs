@@ -4,8 +4,8 @@
 //! through `handle_*`, and [`Consensus::poll`] returns the work to do. It has no I/O and no clock,
 //! and its only randomness comes from its incarnation, so a simulator replays it exactly.
 //!
-//! TiKV's `raft` crate decides who is elected, which entries match and what is committed (`node`).
-//! Around it, this crate decides *when* things happen and *who may take part*:
+//! The rules of Raft, on votes, matching entries and commits, are in `node` and `progress`.
+//! The other modules decide *when* things happen and *who may take part*:
 //!
 //! | module | its one idea |
 //! |---|---|
@@ -40,6 +40,7 @@ mod loss;
 mod message;
 mod node;
 mod outbox;
+mod progress;
 mod record;
 mod recovered;
 mod roster;

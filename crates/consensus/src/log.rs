@@ -9,9 +9,6 @@
 use std::collections::VecDeque;
 use std::ops::RangeBounds;
 
-use raft::eraftpb::{self, ConfState, HardState};
-use raft::{GetEntriesContext, RaftState, StorageError};
-
 use crate::evicted::Evicted;
 use crate::{Entry, Limits, Position};
 
@@ -23,7 +20,6 @@ const TRIM_STEP_ENTRIES: usize = 128;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Log {
-    pub seats: u8,
     /// The position just before the first entry.
     base: Position,
     /// The entries between `base` and `entries`.
@@ -85,6 +81,16 @@ impl Log {
     pub fn last_match(&self, theirs: Position) -> Option<Position> {
         let could_match = |ours: &Position| ours.index <= theirs.index && ours.may_precede(theirs);
         self.position(self.last_index_where(could_match)).filter(could_match)
+    }
+
+    /// The last position whose index and term are at most those of `bound`, without its nonce. It has
+    /// term 0 if it is before the base.
+    pub fn last_up_to(&self, bound: Position) -> Position {
+        let is_within = |it: &Position| it.index <= bound.index && it.term <= bound.term;
+        match self.position(self.last_index_where(is_within)).filter(is_within) {
+            Some(position) => Position { nonce: 0, ..position },
+            None => Position { index: bound.index.min(self.base.index - 1), ..Position::default() },
+        }
     }
 
     /// The position of the first entry whose term is above `term`.
@@ -217,51 +223,7 @@ impl Log {
     }
 }
 
-/// Index 0 gets term 0. `raft` searches backwards for a lower term, and would run off the start of the log.
+/// Index 0 gets term 0, so that all logs match there.
 fn as_base(position: Position) -> Position {
     if position.index == 0 { Position::default() } else { position }
-}
-
-pub(crate) fn to_raft(entry: Entry) -> eraftpb::Entry {
-    let Position { term, index, .. } = entry.position;
-    eraftpb::Entry { term, index, data: entry.data, ..Default::default() }
-}
-
-/// `raft` sends entries and snapshots whenever it sees a chance. Told that they are unavailable
-/// for now, it leaves the sending to [`crate::follower`], and no follower enters its snapshot state.
-impl raft::Storage for Log {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        let voters = (1..=u64::from(self.seats)).collect();
-        Ok(RaftState::new(HardState::default(), ConfState { voters, ..Default::default() }))
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        context: GetEntriesContext,
-    ) -> raft::Result<Vec<eraftpb::Entry>> {
-        if context.can_async() {
-            return Err(StorageError::LogTemporarilyUnavailable.into());
-        }
-        let bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
-        Ok(self.read(low - 1, high - 1, bytes).cloned().map(to_raft).collect())
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        Ok(self.position(index).ok_or(StorageError::Compacted)?.term)
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.last().index)
-    }
-
-    fn snapshot(&self, _index: u64, _to: u64) -> raft::Result<eraftpb::Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
-    }
 }

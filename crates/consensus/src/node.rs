@@ -1,27 +1,37 @@
-//! The `raft` crate behind our own types: it grants votes, matches logs and commits.
+//! The rules of Raft: who gets a vote, which entries match, and what is committed.
 //!
-//! It is never ticked, because its timers count calls and draw on a global generator. New entries
-//! move out of its unstable buffer at once, into the [`Log`] and the [`Writer`], so the log in
-//! memory is always whole and `raft` learns of durability only through [`Node::handle_synced`].
+//! It has no timers and sends nothing. New entries go at once into the [`Log`] and the [`Writer`], so
+//! the log in memory is always whole, and counts as durable only through [`Node::handle_synced`].
 //!
-//! `raft` knows an entry by its term and index alone. So before it is shown a peer's entries, any of
+//! Raft knows an entry by its term and index alone. So before a peer's entries are matched, any of
 //! ours that differ from them only in the nonce are dropped.
 
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use raft::eraftpb::{self, MessageType};
-use raft::{Progress, ProgressState, Raft, StateRole};
 
+use crate::entry::BySeat;
 use crate::evicted::Evicted;
 use crate::lineage::Lineage;
-use crate::log::{Log, to_raft};
+use crate::log::Log;
 use crate::message::{Append, LogChunk, Outcome, Vote, VoteRequest};
+use crate::progress::Progress;
 use crate::writer::Writer;
 use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 
 pub(crate) struct Node {
-    raft: Raft<Log>,
+    seat: Seat,
+    seats: u8,
+    state: State,
+    term: u64,
+    vote: Option<Seat>,
+    leader: Option<Seat>,
+    log: Log,
+    commit: u64,
+    /// The last entry that is on our own disk, but for an [`UnsyncedSkip`].
+    synced: u64,
+    /// Each follower's, while we lead.
+    progress: BySeat<Progress>,
     pub writer: Writer,
     pub lineage: Lineage,
     /// For the entries that we propose. One process never leads twice in a term.
@@ -33,25 +43,20 @@ pub(crate) struct Node {
     pub dropped: Vec<Entry>,
 }
 
-/// `raft` takes the log's base to be durable, which after a skip it is not yet.
+/// Our part in the present term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum State {
+    Follower,
+    Candidate,
+    Leader,
+}
+
+/// The log's base is durable, except just after a skip.
 #[derive(Clone, Copy)]
 struct UnsyncedSkip {
     write: u64,
     /// All that the disk is sure to hold until that write is synced.
     reached: Position,
-}
-
-/// `raft` keeps 0 for "nobody".
-fn id(seat: Seat) -> u64 {
-    u64::from(seat) + 1
-}
-
-fn seat(id: u64) -> Option<Seat> {
-    id.checked_sub(1).map(|seat| seat as Seat)
-}
-
-fn message(kind: MessageType, from: Seat, term: u64) -> eraftpb::Message {
-    eraftpb::Message { msg_type: kind, from: id(from), term, ..Default::default() }
 }
 
 fn positions(previous: Position, entries: &[Entry]) -> impl Iterator<Item = Position> {
@@ -65,22 +70,22 @@ impl Node {
         let lineage = recovered.standing.as_ref().map(|it| it.lineage.clone()).unwrap_or_default();
         let mut writer = Writer::new(recovered.standing.as_ref());
         let mut prefix = recovered.take_prefix();
-        let (mut log, commit) = recovered.into_log().unwrap_or_else(|| {
+        let (log, commit) = recovered.into_log().unwrap_or_else(|| {
             writer.reset(base);
             prefix = None;
             (Log::new(base), 0)
         });
-        // `batch_append` must stay off: under loss it commits different entries at one index.
-        let settings =
-            raft::Config { skip_bcast_commit: true, ..raft::Config::new(id(config.seat)) };
-        log.seats = config.seats;
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = Raft::new(&settings, log, &logger).expect("the settings are constant");
-        raft.term = term;
-        raft.vote = vote.map_or(raft::INVALID_ID, id);
-        raft.raft_log.commit_to(commit);
         let mut node = Self {
-            raft,
+            seat: config.seat,
+            seats: config.seats,
+            state: State::Follower,
+            term,
+            vote,
+            leader: None,
+            commit: log.base().index,
+            synced: log.last().index,
+            log,
+            progress: BySeat::default(),
             writer,
             lineage,
             nonce,
@@ -88,6 +93,7 @@ impl Node {
             unsynced_skip: None,
             dropped: Vec::new(),
         };
+        node.commit_to(commit);
         node.extend_lineage();
         node.observe(base.term.max(node.log().last().term));
         prefix.into_iter().for_each(|prefix| node.prepend(prefix));
@@ -95,15 +101,15 @@ impl Node {
     }
 
     pub fn log(&self) -> &Log {
-        self.raft.store()
+        &self.log
     }
 
-    pub fn state(&self) -> StateRole {
-        self.raft.state
+    pub fn state(&self) -> State {
+        self.state
     }
 
     pub fn term(&self) -> u64 {
-        self.raft.term
+        self.term
     }
 
     pub fn nonce(&self) -> u64 {
@@ -111,15 +117,15 @@ impl Node {
     }
 
     pub fn vote(&self) -> Option<Seat> {
-        seat(self.raft.vote)
+        self.vote
     }
 
     pub fn leader(&self) -> Option<Seat> {
-        seat(self.raft.leader_id)
+        self.leader
     }
 
     pub fn commit(&self) -> u64 {
-        self.raft.raft_log.committed
+        self.commit
     }
 
     /// The last position that is on our own disk.
@@ -127,7 +133,7 @@ impl Node {
         if let Some(skip) = self.unsynced_skip {
             return skip.reached;
         }
-        self.log().position(self.raft.raft_log.persisted).expect("only synced entries are dropped")
+        self.log.position(self.synced).expect("only synced entries are dropped")
     }
 
     /// The last position that is both committed and on our own disk.
@@ -135,57 +141,65 @@ impl Node {
         if let Some(skip) = self.unsynced_skip {
             return skip.reached;
         }
-        let index = self.commit().min(self.raft.raft_log.persisted);
-        self.log().position(index).expect("only synced, committed entries are dropped")
+        let index = self.commit().min(self.synced);
+        self.log.position(index).expect("only synced, committed entries are dropped")
     }
 
     pub fn progress(&self, seat: Seat) -> &Progress {
-        self.raft.prs().get(id(seat)).expect("every seat is a voter")
+        &self.progress[usize::from(seat)]
     }
 
     pub fn progress_mut(&mut self, seat: Seat) -> &mut Progress {
-        self.raft.mut_prs().get_mut(id(seat)).expect("every seat is a voter")
+        &mut self.progress[usize::from(seat)]
     }
 
     /// Counts nothing that `seat` has acknowledged so far, and looks for its log's end afresh.
     pub fn reset_progress(&mut self, seat: Seat) {
-        *self.progress_mut(seat) = Progress::new(self.log().last().index.max(1), 1);
+        *self.progress_mut(seat) = Progress::new(self.log.last().index.max(1));
     }
 
     /// Moves on to `term`, if it is newer.
     pub fn observe(&mut self, term: u64) {
         if term > self.term() {
-            self.raft.become_follower(term, raft::INVALID_ID);
+            self.enter(term, State::Follower, None);
         }
     }
 
     /// Moves on to `term` as one who may already have voted in it, for nobody knows whom.
     pub fn spend_vote(&mut self, term: u64) {
         self.observe(term);
-        self.raft.vote = self.raft.id;
+        self.vote = Some(self.seat);
     }
 
     /// Stops leading or standing.
     pub fn step_down(&mut self) {
-        if self.state() != StateRole::Follower {
-            self.raft.become_follower(self.term(), raft::INVALID_ID);
+        if self.state() != State::Follower {
+            self.enter(self.term, State::Follower, None);
         }
     }
 
     pub fn follow(&mut self, term: u64, leader: Seat) {
         if (self.term(), self.leader()) != (term, Some(leader)) {
-            self.raft.become_follower(term, id(leader));
+            self.enter(term, State::Follower, Some(leader));
         }
     }
 
     pub fn forget_leader(&mut self) {
-        self.raft.leader_id = raft::INVALID_ID;
+        self.leader = None;
     }
 
     /// Moves on to the next term, and votes for ourselves.
     pub fn become_candidate(&mut self) {
-        self.raft.become_candidate();
+        assert_ne!(self.state, State::Leader, "a leader steps down before it stands");
+        self.enter(self.term + 1, State::Candidate, None);
+        self.vote = Some(self.seat);
         self.write_vote();
+    }
+
+    fn enter(&mut self, term: u64, state: State, leader: Option<Seat>) {
+        self.vote.take_if(|_| term != self.term);
+        (self.term, self.state, self.leader) = (term, state, leader);
+        self.progress.fill(Progress::new(self.log.last().index + 1));
     }
 
     fn write_vote(&mut self) {
@@ -198,37 +212,39 @@ impl Node {
     }
 
     pub fn is_log_synced(&self) -> bool {
-        self.synced() == self.log().last()
+        self.synced() == self.log.last()
     }
 
-    /// A majority has voted for us. The log must be synced: `raft` panics otherwise.
+    /// A majority has voted for us. Earlier terms' entries commit with the empty one that this adds.
     pub fn win(&mut self) {
-        self.raft.become_leader();
-        self.take_entries(&[]);
+        assert_eq!(self.state, State::Candidate, "only a candidate can win");
+        assert_eq!(self.synced, self.log.last().index, "a winner's log is synced");
+        self.enter(self.term, State::Leader, Some(self.seat));
+        self.propose(Bytes::new());
     }
 
     /// Gives no answer to a request from an earlier term.
     pub fn handle_vote_request(&mut self, from: Seat, request: VoteRequest) -> Option<Vote> {
-        let before = (self.term(), self.vote());
-        self.step(eraftpb::Message {
-            log_term: request.last.term,
-            index: request.last.index,
-            ..message(MessageType::MsgRequestVote, from, request.term)
-        });
-        let answer = self.raft.msgs.pop()?;
-        if !answer.reject && before != (self.term(), self.vote()) {
+        if request.term < self.term {
+            return None;
+        }
+        self.observe(request.term);
+        let is_free = self.vote.map_or(self.leader.is_none(), |vote| vote == from);
+        let rank = |last: Position| (last.term, last.index);
+        let granted = is_free && rank(request.last) >= rank(self.log.last());
+        if granted && self.vote.replace(from).is_none() {
             self.write_vote();
         }
-        Some(Vote { term: answer.term, granted: !answer.reject })
+        Some(Vote { term: self.term, granted })
     }
 
     /// Whether the log holds `position`, or a snapshot has covered it for all that the lineage shows.
     pub fn holds(&self, position: Position) -> bool {
-        let base = self.log().base();
+        let base = self.log.base();
         (position.index < base.index
             && position.may_precede(base)
             && !self.lineage.excludes(position))
-            || self.log().position(position.index) == Some(position)
+            || self.log.position(position.index) == Some(position)
     }
 
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
@@ -250,63 +266,79 @@ impl Node {
 
     /// Takes entries from the leader that we follow. `Synced` is true only after the next write.
     pub fn handle_append(&mut self, from: Seat, append: Append) -> Outcome {
-        let (previous, last) = (append.previous, self.log().last());
+        debug_assert_eq!((self.term, self.leader), (append.term, Some(from)));
+        let (previous, last) = (append.previous, self.log.last());
         if previous.index > 0 && previous.term == 0 && !self.holds(previous) {
-            // `raft` takes term 0 to match any entry that it lacks, or that we are about to drop.
+            // No leader has such an entry, so none of ours may be dropped for what follows it.
             return Outcome::Refused { index: previous.index, hint: last };
         }
-        if append.entries.is_empty() && previous == last {
-            // The usual heartbeat, from which there is only the commit index to learn.
-            self.raft.raft_log.commit_to(append.commit.min(last.index));
-            return Outcome::Synced(last.index);
-        }
-        // `raft` may answer with our commit index, on trust that the leader has all that. If it has
-        // not, that would count us towards a majority for entries that we have never seen.
-        let vouched = append.commit.max(previous.index + append.entries.len() as u64);
+        let end = previous.index + append.entries.len() as u64;
         self.drop_namesakes(previous, &append.entries);
-        self.step(eraftpb::Message {
-            log_term: previous.term,
-            index: previous.index,
-            entries: append.entries.iter().cloned().map(to_raft).collect(),
-            commit: append.commit,
-            ..message(MessageType::MsgAppend, from, append.term)
-        });
-        self.take_entries(&append.entries);
-        let answer = self.raft.msgs.pop().expect("a follower answers every append");
-        let hint = Position { term: answer.log_term, index: answer.reject_hint, nonce: 0 };
-        match answer.reject {
-            true => Outcome::Refused { index: answer.index, hint },
-            false => Outcome::Synced(answer.index.min(vouched)),
+        if previous.index < self.commit {
+            // To answer with our commit index would count us towards a majority for entries that the
+            // leader may lack, if it is of another history.
+            return Outcome::Synced(self.commit.min(append.commit.max(end)));
         }
+        if !self.take_entries(previous, append.entries) {
+            let hint = self.log.last_up_to(previous);
+            return Outcome::Refused { index: previous.index, hint };
+        }
+        self.commit_to(append.commit.min(end));
+        Outcome::Synced(end)
+    }
+
+    /// Puts `entries` after `previous`, in place of any that conflict. Returns false if we lack that.
+    fn take_entries(&mut self, previous: Position, entries: Vec<Entry>) -> bool {
+        let has =
+            |it: Position| self.log.position(it.index).is_some_and(|ours| ours.term == it.term);
+        if !has(previous) {
+            return false;
+        }
+        let Some(first) = entries.iter().position(|entry| !has(entry.position)) else {
+            return true;
+        };
+        let kept = entries[first].position.index - 1;
+        assert!(kept >= self.commit, "entry {} conflicts with a committed one", kept + 1);
+        self.note_dropped(kept, self.log.last().index);
+        self.synced = self.synced.min(kept);
+        entries.into_iter().skip(first).for_each(|entry| self.put(entry));
+        true
+    }
+
+    fn put(&mut self, entry: Entry) {
+        self.log.put(entry.clone());
+        self.writer.put(entry);
+    }
+
+    fn commit_to(&mut self, index: u64) {
+        assert!(index <= self.log.last().index, "commit {index} is beyond the log");
+        self.commit = self.commit.max(index);
     }
 
     /// If we hold entries of another leader with the same term as one of these, drops them and all
     /// that follows, as Raft does with any uncommitted entries that conflict.
     fn drop_namesakes(&mut self, previous: Position, entries: &[Entry]) {
         let is_namesake = |theirs: &Position| {
-            let ours = self.log().position(theirs.index);
+            let ours = self.log.position(theirs.index);
             ours.is_some_and(|ours| ours.term == theirs.term && ours != *theirs)
         };
         let Some(namesake) = positions(previous, entries).find(is_namesake) else { return };
-        let kept = self.log().last_match(namesake).map_or(0, |it| it.index).max(self.commit());
+        let kept = self.log.last_match(namesake).map_or(0, |it| it.index).max(self.commit());
         self.writer.limit_unsynced(kept);
-        self.note_dropped(kept, self.log().last().index);
-        let log = &mut self.raft.raft_log;
-        log.store.truncate(kept);
-        log.unstable.offset = kept + 1;
-        log.persisted = log.persisted.min(kept);
+        self.note_dropped(kept, self.log.last().index);
+        self.log.truncate(kept);
+        self.synced = self.synced.min(kept);
     }
 
     /// The entries after `after` and up to `through` are about to leave the log.
     fn note_dropped(&mut self, after: u64, through: u64) {
-        let log = self.raft.store();
-        let entries = log.read(after.max(log.memory_base().index), through, usize::MAX);
+        let entries = self.log.read(after.max(self.log.memory_base().index), through, usize::MAX);
         self.dropped.extend(entries.cloned());
     }
 
     /// Whether putting `entries` in the log would replace any that it holds.
     pub fn would_replace(&self, entries: &[Entry]) -> bool {
-        let differs = |new: Position| self.log().position(new.index).is_some_and(|old| old != new);
+        let differs = |new: Position| self.log.position(new.index).is_some_and(|old| old != new);
         entries.iter().any(|entry| differs(entry.position))
     }
 
@@ -314,88 +346,99 @@ impl Node {
     pub fn copy_entries(&mut self, chunk: LogChunk) {
         self.observe(chunk.last.term);
         self.drop_namesakes(chunk.previous, &chunk.entries);
-        let entries = Vec::from_iter(chunk.entries.iter().cloned().map(to_raft));
-        self.raft.raft_log.maybe_append(chunk.previous.index, chunk.previous.term, 0, &entries);
-        self.take_entries(&chunk.entries);
+        self.take_entries(chunk.previous, chunk.entries);
     }
 
     /// Takes a follower's answer in the term that we lead.
     pub fn handle_outcome(&mut self, from: Seat, outcome: Outcome) {
-        let progress = self.progress(from);
-        let is_old_news = matches!(outcome, Outcome::Synced(index) if index <= progress.matched);
-        if is_old_news && progress.state == ProgressState::Replicate {
-            return;
-        }
-        let mut answer = message(MessageType::MsgAppendResponse, from, self.term());
         match outcome {
-            Outcome::Synced(index) => answer.index = index,
+            Outcome::Synced(index) => {
+                if self.progress_mut(from).note_synced(index) {
+                    self.count_copies();
+                }
+            }
             Outcome::Refused { index, hint } => {
-                (answer.reject, answer.index) = (true, index);
-                (answer.log_term, answer.reject_hint) = (hint.term, hint.index.min(index));
+                // Term 0 says that the follower has let go of the entry there.
+                let bound = Position { index: hint.index.min(index), ..hint };
+                let hint = if hint.term > 0 { self.log.last_up_to(bound) } else { bound };
+                self.progress_mut(from).note_refused(index, hint.index);
             }
         }
-        self.step(answer);
-        self.raft.msgs.clear();
     }
 
     pub fn handle_synced(&mut self, number: u64) {
         let index = self.writer.handle_synced(number);
         self.unsynced_skip.take_if(|skip| skip.write <= number);
-        if let Some(position) = index.and_then(|index| self.log().position(index)) {
-            self.raft.on_persist_entries(position.index, position.term);
-            self.raft.msgs.clear();
+        let unsynced = self.synced + 1..=self.log.last().index;
+        let Some(index) = index.filter(|index| unsynced.contains(index)) else { return };
+        self.synced = index;
+        if self.state == State::Leader {
+            self.count_copies();
+        }
+    }
+
+    /// Commits what a majority has synced, if it ends in our own term. An earlier term's entry can
+    /// still be replaced although a majority holds it.
+    fn count_copies(&mut self) {
+        let mut synced = self.progress.map(|it| it.matched);
+        synced[usize::from(self.seat)] = self.synced;
+        let synced = &mut synced[..usize::from(self.seats)];
+        synced.sort_unstable();
+        let index = synced[(synced.len() - 1) / 2];
+        if index > self.commit && self.log.position(index).is_some_and(|it| it.term == self.term) {
+            self.commit = index;
         }
     }
 
     pub fn propose(&mut self, data: Bytes) -> Position {
-        let accepted = self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
-        assert!(accepted, "no limit is set on uncommitted entries");
-        self.take_entries(&[]);
-        self.log().last()
+        let index = self.log.last().index + 1;
+        let position = Position { term: self.term, index, nonce: self.nonce };
+        self.put(Entry { position, data });
+        position
     }
 
     pub fn extend_lineage(&mut self) {
-        self.lineage.extend(self.raft.store(), self.raft.raft_log.committed);
+        self.lineage.extend(&self.log, self.commit);
     }
 
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
         self.extend_lineage();
         let applied = applied.min(self.reached().index);
-        self.raft.mut_store().trim(applied, snapshot, limits);
+        self.log.trim(applied, snapshot, limits);
     }
 
     /// Takes the oldest entry out of memory, if it is synced and its index is in `range`.
     pub fn evict(&mut self, range: RangeInclusive<u64>) -> Option<Entry> {
         let last = self.synced().index.min(*range.end());
-        self.raft.mut_store().evict(*range.start()..=last)
+        self.log.evict(*range.start()..=last)
     }
 
     pub fn evicted(&mut self) -> &mut Evicted {
-        &mut self.raft.mut_store().evicted
+        &mut self.log.evicted
     }
 
     /// Whether the entry after `after` has to be read from the disk. If so, that is done for `seat`.
     pub fn must_read(&mut self, seat: Seat, after: u64) -> bool {
-        let missing = self.log().missing_after(after);
+        let missing = self.log.missing_after(after);
         missing.map(|first| self.evicted().want(seat, first)).is_some()
     }
 
     /// Takes back entries that our durable snapshot covers, and that therefore need no write.
     pub fn prepend(&mut self, prefix: Log) {
-        self.raft.mut_store().prepend(prefix);
+        self.log.prepend(prefix);
     }
 
     /// Lets go of such entries again, up to `index`.
     pub fn drop_prefix(&mut self, index: u64) {
-        if let Some(last) = self.log().position(index).filter(|it| *it != self.log().base()) {
-            self.raft.mut_store().cut(last);
+        if let Some(last) = self.log.position(index).filter(|it| *it != self.log.base()) {
+            self.log.cut(last);
         }
     }
 
     /// Takes a peer's word that `position` is committed, if it is in our log.
     pub fn learn_commit(&mut self, position: Position) {
-        if self.log().position(position.index) == Some(position) {
-            self.raft.raft_log.commit_to(position.index);
+        if self.log.position(position.index) == Some(position) {
+            self.commit_to(position.index);
         }
     }
 
@@ -407,9 +450,8 @@ impl Node {
         self.install(to);
         self.extend_lineage();
         self.note_dropped(0, to.index);
-        let log = &mut self.raft.raft_log;
-        log.store.cut(to);
-        log.persisted = log.persisted.max(to.index);
+        self.log.cut(to);
+        self.synced = self.synced.max(to.index);
     }
 
     /// Goes on from a committed snapshot that is already durable.
@@ -419,35 +461,11 @@ impl Node {
         if !self.holds(snapshot) {
             self.step_down();
             self.writer.reset(snapshot);
-            self.note_dropped(0, self.log().last().index);
-            let log = &mut self.raft.raft_log;
-            log.store.reset(snapshot);
-            log.unstable.offset = snapshot.index + 1;
-            (log.persisted, log.committed) = (snapshot.index, snapshot.index);
+            self.note_dropped(0, self.log.last().index);
+            self.log.reset(snapshot);
+            (self.synced, self.commit) = (snapshot.index, snapshot.index);
         }
-        self.raft.raft_log.commit_to(snapshot.index);
-    }
-
-    fn step(&mut self, message: eraftpb::Message) {
-        self.raft.step(message).expect("only proposals are ever refused");
-    }
-
-    /// Takes the entries that `raft` has added, which are either among those `received` or our own.
-    fn take_entries(&mut self, received: &[Entry]) {
-        let added = &self.raft.raft_log.unstable.entries;
-        let Some((first, last)) = added.first().zip(added.last()) else { return };
-        let (index, term) = (last.index, last.term);
-        self.note_dropped(first.index - 1, self.log().last().index);
-        let log = &mut self.raft.raft_log;
-        for entry in &log.unstable.entries {
-            let place = received.first().map(|first| (entry.index - first.position.index) as usize);
-            let nonce = place.map_or(self.nonce, |place| received[place].position.nonce);
-            let position = Position { term: entry.term, index: entry.index, nonce };
-            let entry = Entry { position, data: entry.data.clone() };
-            log.store.put(entry.clone());
-            self.writer.put(entry);
-        }
-        log.stable_entries(index, term);
+        self.commit_to(snapshot.index);
     }
 }
 

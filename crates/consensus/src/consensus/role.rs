@@ -1,11 +1,11 @@
 //! A replica's role, and what it holds only in that role.
 
-use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
 use super::Consensus;
 use crate::election::Tally;
 use crate::leadership::Leadership;
+use crate::node::State;
 
 /// What a replica is to its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +99,8 @@ impl Consensus {
         match self.role {
             _ if self.recovering().is_some() => Role::Recovering,
             _ if self.role.pre_votes().is_some() && self.leader().is_none() => Role::Candidate,
-            // `raft` may have seen a later term, which the next poll will act on.
-            _ if self.node.state() == StateRole::Follower => Role::Follower,
+            // The node may have seen a later term, which the next poll will act on.
+            _ if self.node.state() == State::Follower => Role::Follower,
             RoleState::Leader(_) => Role::Leader,
             RoleState::Follower | RoleState::PreCandidate(_) | RoleState::Candidate { .. } => {
                 Role::Candidate
