@@ -186,6 +186,20 @@ def test_a_payment_that_names_its_funding_is_tried_again_and_never_rejected(dev)
     assert ledger.transfer(**rent).status == "completed"
 
 
+def test_an_overdraft_that_waits_for_no_funds_is_rejected_while_a_shard_is_away(dev):
+    ledger, bob, carol = dev.client(), dev.wallet(1, 1), dev.wallet(1)
+    dev.fault("lose-majority", 0)
+    debit = dict(payer=bob, amount=50, wait_for_funds=False)
+    answers = [
+        ledger.transfer(key="card", payee=carol, **debit),
+        ledger.redeem(key="cash", **debit),
+        ledger.authorize(key="hold", **debit),
+        *ledger.batch([Payment(key="row", payee=carol, **debit)]),
+    ]
+    assert [it.reason for it in answers] == ["insufficient_funds"] * 4
+    dev.fault("heal", 0)
+
+
 def test_an_overdraft_ends_at_the_deadline_while_a_shard_is_away_and_says_that_nothing_moved(dev):
     ledger, bob, carol = dev.client(), dev.wallet(1, 1), dev.wallet(1)
     dev.fault("lose-majority", 0)

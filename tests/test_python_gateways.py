@@ -279,3 +279,18 @@ def test_a_refusal_is_not_sure_while_another_gateway_has_the_request(connect):
     ):
         connect([first.url, second.url], deadline_s=4).transfer(**ORDER)
     assert error.value.may_have_happened
+
+
+@both_clients
+def test_a_row_waits_for_the_funds_that_an_earlier_request_brought(connect):
+    def paying(request):
+        return reply({"results": [outcome(it) for it in request.json["transfers"]]})
+
+    rows = [
+        Payment(key=f"k{n}", payer=1, payee=2, amount=1, wait_for_funds=False) for n in range(1000)
+    ]
+    rows.append(Payment(key="k", payer=2, payee=4, amount=1000, wait_for_funds=False))
+    with stub_gateway(paying) as gateway:
+        connect(gateway.url).batch(rows)
+    sent = [row for request in gateway.requests for row in request.json["transfers"]]
+    assert [row.get("wait_for_funds") for row in sent] == [False] * 1000 + [None]

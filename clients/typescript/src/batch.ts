@@ -176,7 +176,9 @@ function bodiesOf(rows: readonly Row[]): PaymentBody[] {
   const sent = new Set(rows);
   const payers = [...new Set(rows.map((row) => row.incoming))];
   const missing = new Map(payers.map((each) => [each, each.firstMissing(sent)]));
-  return rows.map(({ body, incoming, earlierIncoming }) => {
+  return rows.map(({ body: given, incoming, earlierIncoming }) => {
+    // It must wait for the money of earlier rows, which may have gone in another request.
+    const body = earlierIncoming > 0 ? { ...given, wait_for_funds: undefined } : given;
     const named = body.after ?? [];
     if ((missing.get(incoming) ?? 0) >= earlierIncoming || named.length > AFTER_MAX) return body;
     return { ...body, after: [...named.slice(0, AFTER_MAX - 1), idOf(body)] };

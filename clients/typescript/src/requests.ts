@@ -30,6 +30,8 @@ export interface Redemption {
   reference?: string | undefined;
   /** Up to 8 IDs of transfers whose money it may need. */
   after?: readonly string[] | undefined;
+  /** With false it awaits no other money, so an overdraft is rejected at once. */
+  wait_for_funds?: boolean | undefined;
 }
 
 export interface Authorization extends Omit<Redemption, "asset"> {
@@ -103,6 +105,7 @@ const debit = z.strictObject({
   amount: whole,
   reference,
   after: z.array(transferId).optional(),
+  wait_for_funds: z.boolean().optional(),
 });
 export const redemption = debit.extend({ asset });
 export const authorization = debit.extend({ expires_in_ms: z.int().positive().optional() });

@@ -220,6 +220,32 @@ test("a dead shard's row holds up only the row that it funds, and that payer's l
   assert.deepEqual(words(await client.batch(rows)).slice(-2), ["completed", "rejected"]);
 });
 
+test("an overdraft that waits for no funds is rejected while a shard is away", async () => {
+  const [from, to] = [await wallet(ledger, 1, 1), await wallet(ledger, 1)];
+  const debit = { from, amount: 50, wait_for_funds: false };
+  await dev.fault("lose-majority", 0);
+  const answers = [
+    await ledger.transfer({ ...debit, key: "card", to }),
+    await ledger.redeem({ ...debit, key: "cash" }),
+    await ledger.authorize({ ...debit, key: "hold" }),
+  ];
+  await dev.fault("heal", 0);
+  assert.deepEqual(new Set(answers.map((it) => it.reason)), new Set(["insufficient_funds"]));
+});
+
+test("a row waits for the funds that an earlier request brought", async () => {
+  const { from, to } = await order(1000);
+  const row = { from, to, amount: 1, wait_for_funds: false };
+  const rows = Array.from({ length: 1000 }, (_, at) => ({ ...row, key: `k${at}` }));
+  const requests: string[] = [];
+  const client = connect({
+    url: await dev.proxy((answer, request) => (requests.push(request), answer)),
+  });
+  await client.batch([...rows, { ...row, key: "back", from: to, to: from }]);
+  const options = [requests[0], requests.at(-1)].map((it) => it?.includes("wait_for_funds"));
+  assert.deepEqual(options, [true, false]);
+});
+
 test("a split is followed to its end at every tier, and both sides see its reference", async () => {
   const { from, to } = await order();
   const [nobody, reference] = [2n ** 63n + 1n, 'Order "17" \u20ac\n'];

@@ -17,6 +17,8 @@ pub fn authorization(id: TransferId, amount: Amount, expires_in: Duration) -> Tr
 
 impl Client {
     /// Submits an [`authorization`]. Unless it is rejected, the outcome has the [`hold`](Outcome::hold).
+    ///
+    /// To have it decided without waiting for funds, [`submit`](Self::submit) it with that [`Handling`](tollgate_wire::Handling).
     pub async fn authorize(&self, authorization: Transfer) -> Result<Outcome, Error> {
         if !authorization.is_hold() {
             return Err(Error::config("that transfer is no authorisation: use submit"));

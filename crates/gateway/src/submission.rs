@@ -40,7 +40,7 @@ impl Submission {
         header: IdempotencyKey,
     ) -> Result<Self, Problem> {
         let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
-        let handling = request.downgrade.unwrap_or(true).into();
+        let handling = handling(request.downgrade.unwrap_or(true), request.wait_for_funds);
         let after = request.after.take();
         Self::new(request.into_transfer(header)?, tier, handling, after)
     }
@@ -77,6 +77,11 @@ impl Submission {
         };
         Collected { id, wait, debit }
     }
+}
+
+/// The options of a request, which waits for funds unless it says otherwise.
+pub fn handling(downgrade: bool, wait_for_funds: Option<bool>) -> Handling {
+    Handling { downgrade, wait_for_funds: wait_for_funds.unwrap_or(true) }
 }
 
 /// A transfer whose outcome goes to [`Answers`].

@@ -340,6 +340,9 @@ impl Transfers {
                 );
             }
             Decision::Unfunded => {
+                if !submission.handling.wait_for_funds {
+                    commons.proposer.mark_payer_waiting();
+                }
                 let Submission { transfer, sender, .. } = submission;
                 let reason = Reason::InsufficientFunds;
                 commons.reject(cx.now, sender.caller, &transfer, reason, sender.downgraded);

@@ -38,6 +38,7 @@ pub enum Path {
     FundsReserved,
     FundsPending,
     RejectedDespiteAfter,
+    RejectedWithoutWaiting,
     PassedWaitingPayment,
     WalletClosed,
     WalletLimit,

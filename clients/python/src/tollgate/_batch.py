@@ -68,6 +68,7 @@ class Batch:
         for row, payment in enumerate(payments):
             for payee in self._incoming.keys() & _payees(payment):
                 self._incoming[payee].append(row)
+        self._first_incoming = {payer: rows[0] for payer, rows in self._incoming.items() if rows}
 
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""
@@ -137,6 +138,9 @@ class Batch:
         bodies = [self._payments[row].to_json() for row in rows]
         for row, body in zip(rows, bodies, strict=True):
             payment = self._payments[row]
+            # It must wait for the money of earlier rows, which may have gone in another request.
+            if self._first_incoming.get(str(payment.payer), row) < row:
+                body.pop("wait_for_funds", None)
             named = body.get("after") or []
             if missing[str(payment.payer)] < row and len(named) <= _AFTER_MAX:
                 body["after"] = [*named[: _AFTER_MAX - 1], f"{payment.payer}:{payment.key}"]

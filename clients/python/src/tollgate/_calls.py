@@ -29,6 +29,7 @@ from ._types import (
     Wallet,
     listed,
     payment_json,
+    with_funding,
     with_reference,
     with_terms,
 )
@@ -54,10 +55,10 @@ def _cancelling(
     async def cancel(self: Calls, /, *args: P.args, **payment: P.kwargs) -> Outcome:
         """Ends the doubt about a payment whose error said that it `may_have_happened`.
 
-        It takes the arguments of `transfer`, except `tier`, `downgrade` and `after`. If the payment
-        was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
-        `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
-        and is then refused by a cap.
+        It takes the arguments of `transfer`, except `tier`, `downgrade`, `after` and
+        `wait_for_funds`. If the payment was accepted, this gives its status and undoes nothing.
+        Otherwise it is rejected as `cancelled`, which uses up its key. `transfer` does this by
+        itself if it has lost an answer and is then refused by a cap.
         """
         body = to_json(*args, **payment)
         with _about_an_earlier_call():
@@ -152,13 +153,14 @@ class Calls:
         asset: str | None = None,
         reference: str | None = None,
         after: Sequence[str] = (),
+        wait_for_funds: bool = True,
     ) -> Outcome:
         """Takes final money out of the ledger. It must name the wallet's `asset`.
 
-        `after` is as for a transfer.
+        `after` and `wait_for_funds` are as for a transfer.
         """
-        body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
-        body = _with_asset(body, asset)
+        body = {"key": key, "from": payer, "amount": amount}
+        body = with_funding(_with_asset(body, asset), after, wait_for_funds)
         return await self._submit("redemptions", payer, with_reference(body, reference))
 
     async def transfer(
@@ -177,6 +179,7 @@ class Calls:
         tier: Tier = "safe",
         downgrade: bool = True,
         after: Sequence[str] = (),
+        wait_for_funds: bool = True,
     ) -> Outcome:
         """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal.
 
@@ -192,10 +195,11 @@ class Calls:
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
         The same holds for every overdraft while any shard is away. The error then has the code
         `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
-        lost.
+        lost. With `wait_for_funds=False` it awaits no money but that of `after`, so an overdraft is
+        rejected at once.
         """
         body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
-        body = with_terms(body, tier, downgrade, after)
+        body = with_funding(with_terms(body, tier, downgrade), after, wait_for_funds)
         deadline = Deadline(self._sender.deadline_s)
         try:
             return await self._submit("transfers", payer, body, deadline)
@@ -278,10 +282,11 @@ class Calls:
         expires_in_ms: int | None = None,
         reference: str | None = None,
         after: Sequence[str] = (),
+        wait_for_funds: bool = True,
     ) -> Hold:
         """Holds money for transfers that name its `id` as their `hold`, by default for 7 days."""
         body = {"key": key, "from": payer, "amount": amount, "expires_in_ms": expires_in_ms}
-        body = with_reference(body | {"after": list(after)}, reference)
+        body = with_reference(with_funding(body, after, wait_for_funds), reference)
         request = Request("POST", "holds", matching.is_for_authorization, body, payer)
         return Hold.from_json(await self._sender.call(request))
 

@@ -80,6 +80,8 @@ class Payment:
     downgrade: bool = True
     after: Sequence[str] = ()
     """Up to 8 IDs of transfers whose money it may need."""
+    wait_for_funds: bool = True
+    """With False it awaits no other money, unless an earlier row pays its payer."""
 
     def __post_init__(self) -> None:
         # An iterator would be empty by the time of a resend.
@@ -102,7 +104,8 @@ class Payment:
             self.refund_of,
             self.leg,
         )
-        return with_terms(body, self.tier, self.downgrade, self.after)
+        body = with_terms(body, self.tier, self.downgrade)
+        return with_funding(body, self.after, self.wait_for_funds)
 
 
 def payment_json(
@@ -132,11 +135,18 @@ def _legs_json(legs: Legs) -> list[Json]:
     return [{"to": to, "amount": part} for to, part in (listed(leg, "a leg") for leg in legs)]
 
 
-def with_terms(body: Json, tier: Tier, downgrade: bool, after: Sequence[str]) -> Json:
+def with_terms(body: Json, tier: Tier, downgrade: bool) -> Json:
     """Adds what a resend may change."""
     body["tier"] = tier
     if downgrade is not True:
         body["downgrade"] = downgrade
+    return body
+
+
+def with_funding(body: Json, after: Sequence[str], wait_for_funds: bool) -> Json:
+    """Adds which money it awaits. A resend may change that too."""
+    if wait_for_funds is not True:
+        body["wait_for_funds"] = wait_for_funds
     if after := list(after):
         body["after"] = after
     return body

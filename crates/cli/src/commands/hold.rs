@@ -60,7 +60,7 @@ pub async fn run(command: Command) -> Result<Exit> {
     match command {
         Command::Authorize { from, amount, expires_in, funding, common } => {
             let hold = common.transfer(from, |id| authorization(id, amount, expires_in));
-            common.send(hold, Tier::Safe, false, funding.after, false).await
+            common.send(hold, Tier::Safe, false, funding, false).await
         }
         Command::Capture { hold, payment } => pay(hold.wallet, Some(hold), payment).await,
         Command::Show(Named { id, format, remote }) => {

@@ -15,7 +15,7 @@ use tollgate_ledger::{
     WalletId,
 };
 use tollgate_local::Remote;
-use tollgate_wire::Refusal;
+use tollgate_wire::{Handling, Refusal};
 
 use super::payroll;
 use crate::{
@@ -43,7 +43,7 @@ pub struct Args {
     terms: payroll::Terms,
 }
 
-pub const NOT_WITH_CSV: [&str; 11] = [
+pub const NOT_WITH_CSV: [&str; 12] = [
     "to",
     "amount",
     "legs",
@@ -54,6 +54,7 @@ pub const NOT_WITH_CSV: [&str; 11] = [
     "follow",
     "cancel",
     "after",
+    "no_wait_for_funds",
     "reference",
 ];
 
@@ -135,12 +136,16 @@ pub struct RedeemArgs {
     common: Common,
 }
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct Funding {
     /// Up to 8 transfers whose money this one may need. While one of them may still arrive, a lack
     /// of funds is not recorded as a rejection: the command tries again for 10 s, and then exits with 5
     #[arg(long, value_name = "ID", value_delimiter = ',', value_parser = funding)]
-    pub after: Vec<TransferId>,
+    after: Vec<TransferId>,
+    /// Reject at once if the payer lacks the money, even while another shard is down. Only the
+    /// transfers in --after are awaited
+    #[arg(long)]
+    no_wait_for_funds: bool,
 }
 
 #[derive(clap::Args)]
@@ -200,13 +205,13 @@ pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Res
     if args.cancel {
         return args.common.cancel(transfer).await;
     }
-    args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
+    args.common.send(transfer, args.tier, !args.no_downgrade, args.funding, args.follow).await
 }
 
 pub async fn issue(IssueArgs { to, amount, asset, common }: IssueArgs) -> Result<Exit> {
     let transfer = common.transfer(to, |id| Transfer::new(id, Kind::Issue, amount));
     let transfer = transfer.with_asset(asset.unwrap_or_default());
-    common.send(transfer, Tier::Safe, false, Vec::new(), false).await
+    common.send(transfer, Tier::Safe, false, Funding::default(), false).await
 }
 
 pub async fn redeem(
@@ -214,7 +219,7 @@ pub async fn redeem(
 ) -> Result<Exit> {
     let transfer = common.transfer(from, |id| Transfer::new(id, Kind::Redemption, amount));
     let transfer = transfer.with_asset(asset.unwrap_or_default());
-    common.send(transfer, Tier::Safe, false, funding.after, false).await
+    common.send(transfer, Tier::Safe, false, funding, false).await
 }
 
 pub fn print_new_key() -> Result<Exit> {
@@ -249,7 +254,7 @@ impl Common {
         transfer: Transfer,
         tier: Tier,
         downgrade: bool,
-        after: Vec<TransferId>,
+        Funding { after, no_wait_for_funds }: Funding,
         follow: bool,
     ) -> Result<Exit> {
         let id = transfer.id.clone();
@@ -271,7 +276,8 @@ impl Common {
             anyhow::Error::new(error).context(verdict)
         };
         let client = self.remote.connect().await?;
-        let submit = || client.submit_after(transfer.clone(), tier, downgrade, after.clone());
+        let handling = Handling { downgrade, wait_for_funds: !no_wait_for_funds };
+        let submit = || client.submit_after(transfer.clone(), tier, handling, after.clone());
         let (handle, acknowledgment) =
             match retry_while_funds_pending(client.deadline(), submit).await {
                 Err(error) if is_conflict(&error) => {

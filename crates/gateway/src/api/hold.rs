@@ -35,6 +35,9 @@ pub struct HoldRequest {
     /// Up to 8 IDs of transfers whose money it may need, as for a payment.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
     pub after: Option<Vec<Text<PartId>>>,
+    /// With false, a payer who lacks the money is rejected at once, even while another shard is down.
+    /// Only the transfers in `after` are awaited, and no other money that is on its way.
+    pub wait_for_funds: Option<bool>,
 }
 
 impl HoldRequest {

@@ -64,6 +64,9 @@ pub struct TransferRequest {
     /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
     pub after: Option<Vec<Text<PartId>>>,
+    /// With false, a payer who lacks the money is rejected at once, even while another shard is down.
+    /// Only the transfers in `after` are awaited, and no other money that is on its way.
+    pub wait_for_funds: Option<bool>,
 }
 
 /// One payee of a payment that has several.
@@ -128,6 +131,9 @@ pub struct RedemptionRequest {
     /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
     pub after: Option<Vec<Text<PartId>>>,
+    /// With false, a payer who lacks the money is rejected at once, even while another shard is down.
+    /// Only the transfers in `after` are awaited, and no other money that is on its way.
+    pub wait_for_funds: Option<bool>,
 }
 
 impl TransferRequest {

@@ -72,7 +72,9 @@ impl Payer {
         self.undecided.insert(index);
     }
 
-    pub fn hold(&mut self, row: Row) {
+    pub fn hold(&mut self, mut row: Row) {
+        // A funding is answered before its money has arrived, and there may be more than `after` can name.
+        row.submission.handling.wait_for_funds = true;
         self.rows.insert(row.index, row);
     }
 

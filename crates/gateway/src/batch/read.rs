@@ -85,6 +85,7 @@ impl<'a> Unread<'a> {
             leg: None,
             downgrade: None,
             after: None,
+            wait_for_funds: None,
         })
     }
 

@@ -15,7 +15,7 @@ use crate::{
     extract::{Body, Caller, Path},
     idempotency::IdempotencyKey,
     json::Json,
-    submission::Submission,
+    submission::{Submission, handling},
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -41,9 +41,9 @@ pub async fn authorize(
     header: IdempotencyKey,
     Body(mut request): Body<HoldRequest>,
 ) -> Result<Response, Problem> {
-    let after = request.after.take();
+    let (after, handling) = (request.after.take(), handling(false, request.wait_for_funds));
     let Submission { transfer, after, tier, handling } =
-        Submission::new(request.into_transfer(header)?, Tier::Safe, false.into(), after)?;
+        Submission::new(request.into_transfer(header)?, Tier::Safe, handling, after)?;
     let id = transfer.id.clone();
     let asking = gateway.hints.begin(&client, id.wallet);
     match client.submit_after(transfer, tier, handling, after).acknowledged().await {

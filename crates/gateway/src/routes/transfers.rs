@@ -9,7 +9,7 @@ use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::Client;
-use tollgate_ledger::{PartId, Tier, Transfer, TransferId};
+use tollgate_ledger::{PartId, Tier, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
 use utoipa::IntoParams;
 
@@ -25,7 +25,7 @@ use crate::{
     idempotency::IdempotencyKey,
     json::{self, Json},
     long_poll::LongPoll,
-    submission::Submission,
+    submission::{Submission, handling},
 };
 
 pub const PAYMENT_PATH: &str = "/v1/transfers";
@@ -168,7 +168,8 @@ pub async fn issue(
     header: IdempotencyKey,
     Body(request): Body<IssueRequest>,
 ) -> Result<Response, Problem> {
-    submit_safely(&gateway, &client, request.into_transfer(header)?, None).await
+    let issue = Submission::new(request.into_transfer(header)?, Tier::Safe, true.into(), None)?;
+    submit_safely(&gateway, &client, issue).await
 }
 
 /// Take money out of the ledger
@@ -184,21 +185,18 @@ pub async fn redeem(
     header: IdempotencyKey,
     Body(mut request): Body<RedemptionRequest>,
 ) -> Result<Response, Problem> {
-    let after = request.after.take();
-    submit_safely(&gateway, &client, request.into_transfer(header)?, after).await
+    let (after, handling) = (request.after.take(), handling(true, request.wait_for_funds));
+    let redemption = Submission::new(request.into_transfer(header)?, Tier::Safe, handling, after)?;
+    submit_safely(&gateway, &client, redemption).await
 }
 
 async fn submit_safely(
     gateway: &Gateway,
     client: &Client,
-    transfer: Transfer,
-    after: Option<Vec<Text<PartId>>>,
+    submission: Submission,
 ) -> Result<Response, Problem> {
-    let asking = gateway.hints.begin(client, transfer.id.wallet);
-    let outcome = Submission::new(transfer, Tier::Safe, true.into(), after)?
-        .send(client)
-        .answer(client)
-        .await?;
+    let asking = gateway.hints.begin(client, submission.transfer.id.wallet);
+    let outcome = submission.send(client).answer(client).await?;
     Ok(asking.respond(client, Json(outcome)))
 }
 

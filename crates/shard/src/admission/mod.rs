@@ -55,7 +55,7 @@ pub(crate) enum Decision {
     Posted,
     /// Speculation has proposed its rejection.
     Rejected,
-    /// It lacks the funds, and every other shard has said that no more are coming.
+    /// It lacks the funds, and every shard whose money it awaits has said that no more are coming.
     Unfunded,
     /// Nothing is recorded, and its ID stays free.
     Refused(Refusal),
@@ -121,7 +121,7 @@ impl Admission {
     ) -> Result<Decision, Delay> {
         let Submission { transfer, handling, after, sender } = submission;
         let mut mode = self.mode(speculation, transfer);
-        mode.by = sender.caller.token;
+        (mode.by, mode.is_impatient) = (sender.caller.token, !handling.wait_for_funds);
         let dependents = speculation.dependent_count();
         let verdict = loop {
             mode.instant = sender.wait == Tier::Instant;
@@ -154,6 +154,9 @@ impl Admission {
             Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
             Verdict::Blocked(Obstacle::Shortfall) if Trial::of(&transfer.id, after).is_some() => {
                 Ok(Decision::Refused(Refusal::FundsPending(None)))
+            }
+            Verdict::Blocked(Obstacle::Shortfall) if mode.is_impatient && after.is_empty() => {
+                Ok(Decision::Unfunded)
             }
             Verdict::Blocked(obstacle) => {
                 // A shard that is out of reach frees no room within the wait.

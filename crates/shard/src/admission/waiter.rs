@@ -7,6 +7,8 @@
 //! - Every other shard has said, in a roll call, that it has acknowledged no more.
 //! - Each funding that it names is known to be bringing nothing more.
 //!
+//! One that does not `wait_for_funds` needs only the last, and a lack of the money that it may spend now.
+//!
 //! Any other wait for money ends in `FundsPending`. So does that for a funding which is itself waiting or
 //! whose ID is unused, and therefore that of transfers which name each other.
 
@@ -185,10 +187,11 @@ impl Waiter {
         peers: &Peers,
     ) -> Course {
         let since = self.submission.sender.since;
-        if short || now >= since + wait {
+        let awaits_all = self.submission.handling.wait_for_funds;
+        if awaits_all && (short || now >= since + wait) {
             self.roll_call.get_or_insert(roll.next_call);
         }
-        let is_over = self.roll_call.is_some_and(|call| roll.is_over(call));
+        let is_over = !awaits_all || self.roll_call.is_some_and(|call| roll.is_over(call));
         let is_overdue = self.is_overdue(now, wait, peers);
         let missing = || self.roll_call.and_then(|call| peers.missing(call));
         let pending = |away: Option<ShardId>| Course::Refuse(Refusal::FundsPending(away));

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use tollgate_client::{Checkpoint, Effect, Error, Outcome, Progress, router::Tag};
-use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, VERSION_19, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
-use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request, Ticket};
+use tollgate_wire::{
+    Cursor, Feed, FeedItem, Handling, PendingCut, Refusal, Reply, Request, Ticket,
+};
 
 use super::{Chore, ProbeState, Stream, Workload};
 use crate::{
@@ -17,6 +19,8 @@ use crate::{
 const PATIENCE: Micros = 60 * SECOND;
 /// The share of sendings that are cancelled, in a run that has cancels.
 const CANCELLING: f64 = 0.15;
+/// One sending in so many does not wait for funds.
+const IMPATIENT_ONE_IN: Tag = 8;
 
 pub struct Call {
     /// None between a client's restart and its asking again.
@@ -166,12 +170,16 @@ impl Workload {
             }
         }
         let (call, downgrade) = (self.tags + 1, self.dice.chance(self.mix.downgrade));
+        let no_wait_for_funds =
+            call % IMPATIENT_ONE_IN == 0 && world.shape.release.newest >= VERSION_19;
+        let handling = Handling { downgrade, wait_for_funds: !no_wait_for_funds };
         let sent = Sent {
             at_us: world.now,
             call,
             transfer: transfer.clone(),
             tier,
             downgrade,
+            no_wait_for_funds,
             after: after.clone(),
         };
         self.history.push(Record::Sent(sent));
@@ -180,7 +188,7 @@ impl Workload {
         if !after.is_empty() {
             self.agenda.add(world.now + 3 * SECOND, Chore::ResendFundings(call, after.clone()));
         }
-        let request = Request::Submit { transfer, tier, handling: downgrade.into(), after };
+        let request = Request::Submit { transfer, tier, handling, after };
         self.ask(world, shard, request, Purpose::Submit);
     }
 
@@ -201,6 +209,7 @@ impl Workload {
             transfer: transfer.clone(),
             tier: Tier::Fast,
             downgrade: false,
+            no_wait_for_funds: false,
             after: Vec::new(),
         }));
         let shard = world.shard_of(transfer.id.wallet);

@@ -150,6 +150,9 @@ pub(super) struct Drawn {
     /// The share that empty wallets send, to be declined [default: 0.05, or 0.07 in the national mix]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub declines: Option<f64>,
+    /// Send every transfer with "wait_for_funds": false, and have onward spends name their funding
+    #[arg(long)]
+    pub no_wait_for_funds: bool,
     /// The share that one employer sends as safe salaries [default: 0.1]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub salaries: Option<f64>,
@@ -234,6 +237,7 @@ impl Drawn {
             onward_hops: self.onward_hops,
             onward_tier: self.onward_tier.or(base.onward_tier),
             declines: self.declines.unwrap_or(base.declines),
+            no_wait_for_funds: self.no_wait_for_funds,
             salaries: self.salaries.unwrap_or(base.salaries),
             reads: self.reads.unwrap_or(base.reads),
             keys: self.keys.unwrap_or(base.keys),

@@ -82,6 +82,7 @@ mod tests {
                 transfer,
                 tier,
                 downgrade: true,
+                no_wait_for_funds: false,
                 after: vec![],
             }),
             Record::Told(Told {

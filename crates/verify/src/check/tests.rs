@@ -51,7 +51,15 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
             let (transfer, downgrade) = (transfer(id, to, amount), option("downgrade").is_none());
             let transfer = transfer.with_refund_of(option("of").map(|id| id.parse().unwrap()));
             let after = option("after").into_iter().map(|id| id.parse().unwrap()).collect();
-            Record::Sent(Sent { at_us, call: *calls, transfer, tier: word(tier), downgrade, after })
+            Record::Sent(Sent {
+                at_us,
+                call: *calls,
+                transfer,
+                tier: word(tier),
+                downgrade,
+                no_wait_for_funds: false,
+                after,
+            })
         }
         ["told", call, status] => Record::Told(Told {
             at_us,

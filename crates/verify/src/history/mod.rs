@@ -103,6 +103,9 @@ pub struct Sent {
     pub tier: Tier,
     /// Whether a slower tier would do.
     pub downgrade: bool,
+    /// Whether it awaited no money but that of `after`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_wait_for_funds: bool,
     /// The transfers that it named as its funding.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "spelling::ids")]
     pub after: Vec<TransferId>,

@@ -121,9 +121,13 @@ async fn post(
 }
 
 /// The path and the body.
-fn request(Sent { transfer, tier, downgrade, after, .. }: &Sent) -> (&'static str, String) {
+fn request(sent: &Sent) -> (&'static str, String) {
+    let Sent { transfer, tier, downgrade, after, .. } = sent;
     let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
     let mut body = format!(r#"{{"key":"{key}","from":{wallet}"#);
+    if sent.no_wait_for_funds {
+        body.push_str(r#","wait_for_funds":false"#);
+    }
     if let Kind::Hold { expires_in_ms } = transfer.kind {
         return (
             "/v1/holds",

@@ -340,6 +340,7 @@ impl Lane {
             transfer: transfer.clone(),
             tier,
             downgrade,
+            no_wait_for_funds: flight.order.no_wait_for_funds,
             after: after.as_deref().into_iter().cloned().collect(),
         };
         self.context.recorder.record(|| Record::Sent(sent.clone()));

@@ -65,6 +65,7 @@ pub struct Order {
     pub transfer: Transfer,
     pub tier: Tier,
     pub downgrade: bool,
+    pub no_wait_for_funds: bool,
     pub chain: Option<Chain>,
     /// The transfer that it names as its funding.
     pub after: Option<Box<TransferId>>,
@@ -87,6 +88,7 @@ impl Order {
             transfer,
             tier,
             downgrade: true,
+            no_wait_for_funds: false,
             chain: None,
             after: None,
             is_overdraft: false,

@@ -71,9 +71,10 @@ impl Native {
     }
 
     pub fn send(&mut self, slot: usize, sent: Sent, from_other_client: bool) {
-        let Sent { transfer, tier, downgrade, after, .. } = sent;
+        let Sent { transfer, tier, downgrade, no_wait_for_funds, after, .. } = sent;
+        let handling = tollgate_wire::Handling { downgrade, wait_for_funds: !no_wait_for_funds };
         let shard = self.map.shard_of(transfer.id.wallet);
-        let request = Request::Submit { transfer, tier, handling: downgrade.into(), after };
+        let request = Request::Submit { transfer, tier, handling, after };
         self.ask(from_other_client.into(), shard, slot as Tag, request);
     }
 

@@ -242,8 +242,15 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
     }
     let (id, kind) = ("1:a".parse().unwrap(), Kind::Payment("2".parse().unwrap()));
     let (transfer, call) = (Transfer::new(id, kind, Amount(5)), context.recorder.next_call());
-    let sent =
-        Sent { at_us: 0, call, transfer, tier: Tier::Instant, downgrade: true, after: vec![] };
+    let sent = Sent {
+        at_us: 0,
+        call,
+        transfer,
+        tier: Tier::Instant,
+        downgrade: true,
+        no_wait_for_funds: false,
+        after: vec![],
+    };
     context.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
     context.recorder.record(|| Record::Sent(sent.clone()));
     let (via, mut news) = http::Http::new(&context).unwrap();

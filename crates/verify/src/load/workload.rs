@@ -77,6 +77,8 @@ pub struct Mix {
     pub splits: f64,
     pub captures: f64,
     pub downgrade: bool,
+    /// Whether every transfer says so. An onward spend then names its funding.
+    pub no_wait_for_funds: bool,
     pub keys: Keys,
 }
 
@@ -102,6 +104,7 @@ impl Mix {
             splits: 0.0,
             captures: 0.0,
             downgrade: true,
+            no_wait_for_funds: false,
             keys: Keys::Uuid7,
         }
     }
@@ -306,7 +309,8 @@ impl Workload {
     fn order(&mut self, due_us: u64, ends: [WalletId; 2], amount: Amount, tier: Tier) -> Order {
         let id = TransferId { wallet: ends[0], key: self.key() };
         let transfer = Transfer::new(id, Kind::Payment(ends[1]), amount);
-        Order { downgrade: self.mix.downgrade, ..Order::new(due_us, transfer, tier) }
+        let Mix { downgrade, no_wait_for_funds, .. } = self.mix;
+        Order { downgrade, no_wait_for_funds, ..Order::new(due_us, transfer, tier) }
     }
 
     fn arrival(&mut self, due_us: u64) -> Order {
@@ -372,7 +376,8 @@ impl Workload {
         let hold = Transfer::new(id, Kind::Hold { expires_in_ms: HOLD_MS }, amount);
         let (due_us, transfer) = (order.due_us, order.transfer.with_capture(Some(capture)));
         let capture = Some(Box::new(Order { transfer, ..order }));
-        Order { capture, ..Order::new(due_us, hold, Tier::Fast) }
+        let no_wait_for_funds = self.mix.no_wait_for_funds;
+        Order { capture, no_wait_for_funds, ..Order::new(due_us, hold, Tier::Fast) }
     }
 
     fn salary(&mut self, due_us: u64) -> Order {
@@ -424,7 +429,8 @@ impl Traffic for Workload {
         let from_other_client =
             order.from_other_client ^ self.entropy.random_bool(self.mix.other_client);
         let onward = self.order(at_us, [payer, payee], order.transfer.amount, tier);
-        Some(Order { chain: Some(chain), from_other_client, ..onward })
+        let after = onward.no_wait_for_funds.then(|| Box::new(order.transfer.id.clone()));
+        Some(Order { chain: Some(chain), after, from_other_client, ..onward })
     }
 }
 

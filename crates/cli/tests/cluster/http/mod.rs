@@ -12,6 +12,7 @@ mod http2;
 mod keys;
 mod legs;
 mod new_streams;
+mod no_wait;
 mod operations;
 mod outage;
 mod outcomes;
