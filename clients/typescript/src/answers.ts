@@ -14,6 +14,13 @@ const legStatus = z.enum(["tentative", "debited", "completed", "refunded", "reve
 const status = z.enum([...legStatus.options, "partly_refunded"]);
 export type Status = z.infer<typeof status>;
 
+const membership = {
+  /** For a member of a group: the ID of its first member, its own index, and how many there are. */
+  group: text.optional(),
+  member: count.optional(),
+  member_count: count.optional(),
+};
+
 const movement = {
   id: text,
   key: text,
@@ -33,6 +40,7 @@ const movement = {
   leg: count.optional(),
   leg_count: count.optional(),
   part_of: text.optional(),
+  ...membership,
 };
 
 const legOutcome = z.object({
@@ -114,6 +122,8 @@ export type Problem = z.infer<typeof problem>;
 
 export const batchResults = z.object({ results: z.array(z.union([outcome, problem])) });
 
+export const groupResults = z.object({ results: z.array(outcome) });
+
 export const wallet = z.object({
   id: exact,
   final: exact,
@@ -151,6 +161,9 @@ export const hold = z.object({
   reference: text.optional(),
   status: holdStatus,
   reason: text.nullable(),
+  /** The member of its group that was at fault, if that is why it was rejected. */
+  caused_by: text.optional(),
+  ...membership,
   remaining: exact,
   captured: exact,
   released: exact,

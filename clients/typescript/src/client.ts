@@ -28,6 +28,7 @@ import {
   type Body,
   encode,
   type Issue,
+  type Member,
   type Payment,
   type Redemption,
   type Refund,
@@ -257,6 +258,26 @@ export class Client {
     const bodies = encode(requests.payments, payments, "payments");
     const limits = snapshot(options, requests.callOptions);
     return sendBatch(this.#router, bodies, () => this.#deadline(limits));
+  }
+
+  /**
+   * Makes up to 16 payments and holds whose payers are of one family: all of them, in order, or none.
+   * If one is rejected, so are the others, and their `caused_by` names it. A payee of another family
+   * may still return its member. After an error, send the same group again: that never pays twice.
+   */
+  async group(members: readonly Member[], options?: CallOptions): Promise<Outcome[]> {
+    const transfers = requests.encodeGroup(members);
+    const isOfMember = (outcome: Outcome, at: number): boolean =>
+      transfers[at] !== undefined && requests.isOutcomeOf(transfers[at], outcome);
+    const call: Call<{ results: Outcome[] }> = {
+      method: "POST",
+      path: "/v1/transfers/batch",
+      body: JSON.stringify({ atomic: true, transfers }),
+      ...(transfers[0] && { wallet: requests.ownerOf(transfers[0]) }),
+      answer: answers.groupResults,
+      matches: ({ results }) => results.length === transfers.length && results.every(isOfMember),
+    };
+    return (await this.#call(call, options)).results;
   }
 
   /** A transfer's status once it satisfies `wait`, or as it was last seen before the deadline. */

@@ -34,6 +34,7 @@ export type {
   Authorization,
   Issue,
   Leg,
+  Member,
   Payment,
   Redemption,
   Refund,

@@ -73,6 +73,9 @@ export interface Refund extends Omit<Payment, "to" | "hold" | "keep"> {
   to?: Whole | undefined;
 }
 
+/** One member of a group. */
+export type Member = Payment | Split | Refund | (Authorization & { kind: "hold" });
+
 function isWhole(value: unknown): value is Whole {
   if (typeof value === "bigint") return value > 0n && value < 2n ** 64n;
   return typeof value === "number" && Number.isSafeInteger(value) && value > 0;
@@ -128,6 +131,15 @@ export const payment = debit
   );
 export type PaymentBody = z.infer<typeof payment>;
 export const payments = z.array(payment);
+const heldMember = authorization.extend({ kind: z.literal("hold") });
+
+/** The bodies of a group's members. Each is checked as what it says it is, for a clear error. */
+export function encodeGroup(members: readonly Member[]): Body[] {
+  encode(z.array(z.looseObject({})).min(1).max(16), members, "members");
+  return members.map((it, at) =>
+    encode<Body>("kind" in it ? heldMember : payment, it, `members.${String(at)}`),
+  );
+}
 
 /** Its limit is that of a timer. */
 export const deadlineMs = z
@@ -189,7 +201,7 @@ export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
   return (
     outcome.id === idOf(body) &&
     outcome.from?.toString() === body.from &&
-    (outcome.kind === "payment" || outcome.asset === body.asset) &&
+    (outcome.kind === "payment" || outcome.kind === "hold" || outcome.asset === body.asset) &&
     (outcome.reference ?? "") === (body.reference ?? "") &&
     paid(outcome.legs ?? [outcome]) === paid(body.legs ?? [body])
   );

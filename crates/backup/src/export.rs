@@ -99,7 +99,7 @@ pub(crate) struct History {
 impl History {
     pub fn create(dir: &Path) -> Result<Self> {
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference,group,member,member_count"
         );
         Ok(Self {
             rows: Table::create(dir, "history", columns)?,
@@ -169,7 +169,7 @@ fn write_bare(
 ) -> Result<()> {
     let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
     table.row(format_args!(
-        "{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},{},",
+        "{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},{},,,,",
         Blank(asset)
     ))
 }
@@ -243,18 +243,20 @@ fn write_event(
             return Ok(());
         }
     };
-    let (name, (_, cause)) = (name(step), step.failure());
+    let (name, cause) = (name(step), step.failure().1.or(transfer.culprit()));
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
     let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
+    let group = transfer.membership().map(|it| format!("{},{},{}", it.group, it.index, it.count));
+    let group = group.as_deref().unwrap_or(",,");
     for wallet in step.histories(transfer).into_iter().flatten() {
         if map.shard_of(wallet) != shard {
             continue;
         }
         let change = event.change_of(wallet);
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference},{group}"
         ))?;
     }
     Ok(())

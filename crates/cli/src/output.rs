@@ -141,6 +141,7 @@ fn describe(outcome: &Outcome) -> String {
     lines.extend(
         outcome.downgraded.map(|cap| format!("  moved to {tier} by the {} cap", cap.name())),
     );
+    lines.extend(transfer.culprit().map(|id| format!("  because of {id}")));
     lines.extend(outcome.depends_on.iter().map(|id| format!("  depends on {id}")));
     lines.extend(outcome.ticket.iter().map(|ticket| format!("  ticket {ticket}")));
     lines.join("\n")
@@ -205,6 +206,10 @@ pub fn movement(movement: &api::Movement) -> String {
             "{money}, refunding {}",
             PartId { transfer: payment.0.clone(), leg: movement.leg }
         ),
+        None => money,
+    };
+    let money = match &movement.membership.group {
+        Some(group) => format!("{money}, in the group {}", group.0),
         None => money,
     };
     match &movement.reference {

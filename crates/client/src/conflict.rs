@@ -52,6 +52,10 @@ impl fmt::Display for Conflict {
             Some(payment) => format!("{what} that refunds {payment}"),
             None => what,
         };
+        let what = match transfer.membership() {
+            Some(it) => format!("{what} in the group {} of {}", it.group, it.count),
+            None => what,
+        };
         let what = match transfer.reference() {
             Some(reference) => format!("{what} with the reference {:?}", reference.as_str()),
             None => what,

@@ -35,7 +35,10 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    pub(crate) fn new(transfer: Transfer, tier: Tier, answer: Answer) -> Self {
+    pub(crate) fn new(transfer: Transfer, tier: Tier, mut answer: Answer) -> Self {
+        // A member's record says more than was sent.
+        let transfer =
+            answer.transfer.take_if(|it| it.membership().is_some()).map_or(transfer, |it| *it);
         let Answer { status, downgraded, seal, depends_on, legs: leg_statuses, hold, .. } = answer;
         let seal = seal.filter(|_| status == Status::Tentative);
         let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
@@ -51,6 +54,11 @@ impl Outcome {
             hold,
             leg_statuses,
         }
+    }
+
+    /// The transfer whose failure undid this one: one whose pending value it spent, or a member of its group.
+    pub fn cause(&self) -> Option<&TransferId> {
+        self.status.cause().or(self.transfer.culprit())
     }
 
     /// Each leg of a split, with its ID and its status.

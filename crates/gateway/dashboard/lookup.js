@@ -92,6 +92,10 @@ async function wallet(id) {
   ];
 }
 
+function group(found) {
+  return found.group && ["Group", h("span", link(found.group), `, member ${found.member + 1} of ${found.member_count}`)];
+}
+
 async function transfer(id) {
   const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
   const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
@@ -120,6 +124,7 @@ async function transfer(id) {
       found.hold && ["Captures", link(found.hold)],
       found.refund_of && ["Refunds", link(found.leg === undefined ? found.refund_of : `${found.refund_of}~${found.leg}`)],
       found.part_of && ["Part of", link(found.part_of)],
+      group(found),
       found.reason && ["Reason", words(found.reason)],
       found.caused_by && ["Caused by", link(found.caused_by)],
     ].filter(Boolean)),
@@ -152,7 +157,9 @@ async function hold(id) {
       ["Amount", h("b", whole(found.amount))],
       found.asset && ["Asset", found.asset],
       found.reference && ["Reference", reference(found)],
+      group(found),
       found.reason && ["Reason", words(found.reason)],
+      found.caused_by && ["Caused by", link(found.caused_by)],
       ["Remaining", whole(found.remaining)],
       ["Captured", whole(found.captured)],
       ["Released", whole(found.released)],

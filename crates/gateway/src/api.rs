@@ -31,8 +31,8 @@ pub use status::{
     VersionRange,
 };
 pub use transfer::{
-    Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Movement, Outcome,
-    RedemptionRequest, Status, TransferKind, TransferRequest,
+    Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Membership, Movement,
+    Outcome, RedemptionRequest, Status, TransferKind, TransferRequest,
 };
 pub use wallet::{
     Closed, OpenRequest, Opened, PastBalance, Range, Wallet, WalletChange, WalletRead, Wallets,

@@ -19,6 +19,7 @@ mod feed;
 mod forward;
 #[cfg(test)]
 mod fuzz;
+mod group;
 mod hint;
 mod hpack;
 mod http2;

@@ -4,7 +4,7 @@ use futures::future::select_all;
 use smallvec::SmallVec;
 use tollgate_client::{self as client, Acknowledgment, Client, ErrorKind};
 use tollgate_ledger::{PartId, ShardId, Tier, Transfer, TransferId};
-use tollgate_wire::{Handling, Trial, after_flaw};
+use tollgate_wire::{Handling, Member, Trial, after_flaw};
 
 use crate::{
     answers::Answers,
@@ -43,6 +43,11 @@ impl Submission {
         let handling = handling(request.downgrade.unwrap_or(true), request.wait_for_funds);
         let after = request.after.take();
         Self::new(request.into_transfer(header)?, tier, handling, after)
+    }
+
+    pub fn into_member(self) -> Member {
+        let Self { transfer, after, tier, handling } = self;
+        Member { transfer, tier, handling, after }
     }
 
     /// In a batch, this says that a funding outside the batch is undecided.

@@ -20,10 +20,12 @@ pub enum Cap {
     Allowance,
     /// The leader is about to hand over, and has stopped speculating.
     Handover,
+    /// It is a member of a group, which is never instant.
+    Group,
 }
 
 impl Cap {
-    /// Every cap.
+    /// Every cap that depends on a leader's state. A replica's status counts these.
     pub const ALL: [Self; 7] = [
         Self::Amount,
         Self::Total,
@@ -44,6 +46,7 @@ impl Cap {
             Self::Depth => "depth",
             Self::Allowance => "allowance",
             Self::Handover => "handover",
+            Self::Group => "group",
         }
     }
 }

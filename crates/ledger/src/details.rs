@@ -21,13 +21,15 @@ pub(crate) struct Fields {
     pub capture: Option<Capture>,
     pub asset: Asset,
     pub refund_of: Option<Box<PartId>>,
+    pub membership: Option<Box<crate::Membership>>,
 }
 
 impl Fields {
     /// The first version that knows all that are set.
     fn version(&self) -> Version {
-        let Self { reference: _, legs: _, leg: _, capture: _, asset: _, refund_of: _ } = self;
-        0
+        let Self { reference: _, legs: _, leg: _, capture: _, asset: _, refund_of: _, membership } =
+            self;
+        if membership.is_some() { crate::VERSION_19 } else { 0 }
     }
 }
 
@@ -43,7 +45,8 @@ impl Details {
     pub fn heap_bytes(&self) -> usize {
         self.fields().map_or(0, |fields| {
             let text = fields.reference.as_ref().map_or(0, |reference| reference.0.len());
-            size_of::<Fields>() + text + size_of_val(&fields.legs[..])
+            let membership = fields.membership.as_deref().map_or(0, size_of_val);
+            size_of::<Fields>() + text + size_of_val(&fields.legs[..]) + membership
         })
     }
 

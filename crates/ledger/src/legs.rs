@@ -87,7 +87,7 @@ impl Transfer {
     }
 
     fn leg_payment(&self, fields: &Fields, index: usize) -> Self {
-        let Fields { reference, legs, leg: _, capture, asset, refund_of: _ } = fields;
+        let Fields { reference, legs, leg: _, capture, asset, refund_of: _, membership } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
             reference: reference.clone(),
@@ -96,6 +96,7 @@ impl Transfer {
             capture: capture.clone(),
             asset: *asset,
             refund_of: None,
+            membership: membership.clone(),
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -34,6 +34,11 @@ impl Amount {
         Self(self.0.saturating_add(other.0))
     }
 
+    /// The amount that is nearest to this number.
+    pub fn clamped(number: i128) -> Self {
+        Self(number.clamp(0, u64::MAX.into()) as u64)
+    }
+
     /// The difference, unless `other` is larger.
     pub fn checked_sub(self, other: Self) -> Option<Self> {
         self.0.checked_sub(other.0).map(Self)

@@ -10,6 +10,11 @@ use crate::{
     Receipt, ShardId, Status, Step, Tally, Transfer, TransferId, WalletId, books::SHORT,
 };
 
+/// The parts of one transfer with their last steps, and its tally if it is a refund.
+pub type Decision = (Vec<(Transfer, Step)>, Option<Tally>);
+
+type Parts = [(Transfer, Step)];
+
 /// One outcome, for the shard that it belongs to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recovered {
@@ -25,6 +30,8 @@ pub enum Recovered {
     /// The receipt [in doubt](Receipt::is_in_doubt) with this source and sequence number was credited, or
     /// went back for this reason.
     Arrived(ShardId, u64, Option<Reason>),
+    /// Every member of a group that was accepted, in order, each as [`Decided`](Self::Decided) would have it.
+    Group(Vec<Decision>),
 }
 
 /// How an outcome fits the books.
@@ -43,20 +50,41 @@ pub enum Fit {
 }
 
 impl Recovered {
+    /// The parts and the tally of each transfer that it decides.
+    pub fn decisions(&self) -> impl Iterator<Item = (&Parts, Option<Tally>)> {
+        let one = if let Self::Decided(parts, it) = self { Some((&parts[..], *it)) } else { None };
+        let all = if let Self::Group(members) = self { &members[..] } else { &[] };
+        one.into_iter().chain(all.iter().map(|(parts, tally)| (&parts[..], *tally)))
+    }
+
+    /// What [`decisions`](Self::decisions) gives, with tallies that can be changed.
+    pub fn decisions_mut(&mut self) -> Vec<(&Parts, &mut Option<Tally>)> {
+        match self {
+            Self::Decided(parts, tally) => vec![(parts, tally)],
+            Self::Group(members) => {
+                members.iter_mut().map(|(parts, it)| (&parts[..], it)).collect()
+            }
+            Self::Opened(..)
+            | Self::Closed(_)
+            | Self::Frozen(..)
+            | Self::Released(..)
+            | Self::Arrived(..) => Vec::new(),
+        }
+    }
+
     /// The holds that it grants, draws on or ends. What concerns one hold must keep its order.
     pub fn holds(&self) -> Vec<TransferId> {
-        match self {
-            Self::Decided(parts, _) => parts.first().map_or(Vec::new(), |(it, _)| {
-                it.is_hold().then(|| it.id.clone()).into_iter().chain(it.drawn_hold()).collect()
-            }),
-            Self::Released(id, _) => vec![id.clone()],
-            Self::Opened(..) | Self::Closed(_) | Self::Frozen(..) | Self::Arrived(..) => Vec::new(),
+        if let Self::Released(id, _) = self {
+            return vec![id.clone()];
         }
+        let holds = |it: &Transfer| [it.is_hold().then(|| it.id.clone()), it.drawn_hold()];
+        let transfers = self.decisions().filter_map(|(parts, _)| parts.first());
+        transfers.flat_map(|(it, _)| holds(it)).flatten().collect()
     }
 
     /// Roughly what it costs to apply, in transfers' worth.
     pub fn work(&self) -> usize {
-        if let Self::Decided(parts, _) = self { parts.len() } else { 1 }
+        self.decisions().map(|(parts, _)| parts.len()).sum::<usize>().max(1)
     }
 }
 
@@ -82,9 +110,7 @@ impl Books {
         outcomes: Vec<(Recovered, bool)>,
         archive: &dyn Archive,
     ) -> Result<(Op, Vec<Fit>), Breach> {
-        let (mut books, mut added) = (self.clone(), MemoryArchive::default());
-        added.skip_to(self.last_event() + 1);
-        let archive = &mut Draft { archive, added };
+        let (mut books, ref mut archive) = self.scratch_copy(archive);
         for op in ahead {
             books.apply(op, self.clock_ms(), archive)?;
         }
@@ -112,11 +138,17 @@ impl Books {
         Ok((Op::Recover(applied), fits))
     }
 
+    /// The books and their archive, to be changed and then dropped.
+    pub(crate) fn scratch_copy<'a>(&self, archive: &'a dyn Archive) -> (Self, Draft<'a>) {
+        let mut added = MemoryArchive::default();
+        added.skip_to(self.last_event() + 1);
+        (self.clone(), Draft { archive, added })
+    }
+
     /// Makes a refund's tally follow the last one here. It never leaves more than it states.
     fn count_on(&self, outcome: &mut Recovered, archive: &dyn Archive) {
-        if let Recovered::Decided(parts, Some(tally)) = outcome
-            && let Some((refund, _)) = parts.first()
-        {
+        for (parts, tally) in outcome.decisions_mut() {
+            let Some(((refund, _), tally)) = parts.first().zip(tally.as_mut()) else { continue };
             let last = refund.refund_of().and_then(|it| self.tally(it, archive));
             tally.number = last.map_or(0, |it| it.number) + 1;
             let left = last.map_or(tally.refundable, |it| it.refundable.beyond(refund.amount));
@@ -146,6 +178,16 @@ impl Books {
                     self.compare_parts(parts, archive)
                 };
                 known.or_else(|| forgotten(&first.id))
+            }
+            Recovered::Group(ref members) => {
+                let alone = |(parts, _): &Decision| Recovered::Decided(parts.clone(), None);
+                let fits = members.iter().map(|it| self.compare(&alone(it), is_new, archive));
+                fits.reduce(|one, other| match (one, other) {
+                    (None, None) => None,
+                    (None, _) | (_, None) => Some(refused("only some of its IDs are used here")),
+                    (Some(Fit::Present), other) | (_, other @ Some(Fit::Refused(_))) => other,
+                    (one, _) => one,
+                })?
             }
             Recovered::Released(ref id, end) => match self.hold_state(id, archive) {
                 Some(state) => state.end.map(|it| match it == end {
@@ -196,7 +238,7 @@ fn refused(why: &str) -> Fit {
 }
 
 /// An archive, and the events that a rehearsal has added to it.
-struct Draft<'a> {
+pub(crate) struct Draft<'a> {
     archive: &'a dyn Archive,
     added: MemoryArchive,
 }

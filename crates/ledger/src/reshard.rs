@@ -56,6 +56,7 @@ impl Op {
     pub(crate) fn is_allowed_in_pause(&self) -> bool {
         match self {
             Self::Post(..)
+            | Self::Group(_)
             | Self::Reject(..)
             | Self::Revert(..)
             | Self::Supersede(..)

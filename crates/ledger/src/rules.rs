@@ -3,10 +3,13 @@
 //! A leader asks it about the books as they will be, to decide a transfer. Every replica asks it again
 //! about the books as they are, and applies the [`Plan`]. Each supplies only facts, in a [`View`].
 //!
-//! Planning changes nothing. So several transfers can be tried together, on a view that adds the
+//! Planning changes nothing. So several transfers can be tried together, on a [`Draft`] that adds the
 //! earlier plans to another view, and then be dropped.
 
-use crate::{Amount, Asset, Kind, Reason, Transfer, TransferId, WalletId};
+mod draft;
+
+pub use self::draft::Draft;
+use crate::{Amount, Asset, Families, Kind, Reason, Transfer, TransferId, WalletId};
 
 /// Whether a wallet exists, and what it can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,19 +121,37 @@ pub fn plan(view: &impl View, transfer: &Transfer) -> Result<Plan, Reason> {
     Ok(Plan { asset, from_free, unheld, hold })
 }
 
+/// Plans a member of a group for its leader, who alone knows the families. A payee of the payer's family must
+/// be able to take its money. Any other returns it, even while it happens to be on this shard.
+pub fn plan_member(
+    view: &impl View,
+    member: &Transfer,
+    families: Families,
+) -> Result<Plan, Reason> {
+    let payer = member.id.wallet;
+    let mut related = member.payees().filter(|&payee| families.are_related(payer, payee));
+    match related.find_map(|payee| returned_leg(view, member, payee)) {
+        Some(reason) if !planted::bug("group-skips-payees") => Err(reason),
+        Some(_) | None => plan(view, member),
+    }
+}
+
 /// Why the payee of a transfer of this asset cannot take it, as far as this shard can tell. A split is
-/// never refused for a payee, since its [legs come back](returned_leg) one by one.
+/// never refused for a payee, since its [legs come back](returned_leg) one by one. Nor is a member of a group.
 #[inline(always)]
 pub fn unpayable(view: &impl View, transfer: &Transfer, asset: Asset) -> Option<Reason> {
     let payee = transfer.payee().filter(|&payee| view.is_local(payee))?;
+    if transfer.membership().is_some() {
+        return None;
+    }
     view.standing(payee).unpayable(asset)
 }
 
 /// Why the leg of an allowed transfer that pays this wallet of the same shard comes straight back.
-/// Only a split's can: any other transfer to such a wallet is rejected.
+/// Only that of a split or a member can: any other transfer to such a wallet is rejected.
 #[inline(always)]
 pub fn returned_leg(view: &impl View, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
-    if transfer.kind != Kind::Split {
+    if transfer.kind != Kind::Split && transfer.membership().is_none() {
         return None;
     }
     // The books ask this in the middle of a capture, when the payer has less than it holds.

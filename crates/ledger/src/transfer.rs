@@ -82,7 +82,7 @@ impl Transfer {
             | Status::Completed
             | Status::Refunded(_)
             | Status::PartlyRefunded(_)
-            | Status::Reverted { .. } => self != decided,
+            | Status::Reverted { .. } => !self.repeats(decided),
         }
     }
 
@@ -285,6 +285,8 @@ pub enum Reason {
     ExceedsPayment,
     /// It refunds a payment whose ID is beyond the retention.
     PaymentExpired,
+    /// Another member of its group was rejected. That is its [culprit](Transfer::culprit).
+    GroupFailed,
 }
 
 impl Reason {
@@ -319,6 +321,7 @@ impl Reason {
             Self::NotRefundable => "not_refundable",
             Self::ExceedsPayment => "exceeds_payment",
             Self::PaymentExpired => "payment_expired",
+            Self::GroupFailed => "group_failed",
         }
     }
 }

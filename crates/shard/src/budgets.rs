@@ -69,6 +69,11 @@ pub(crate) enum Class {
 }
 
 impl Class {
+    /// Whether a payment that waits in it may have its money.
+    pub fn may_be_funded(self) -> bool {
+        matches!(self, Self::ThrottledPayment | Self::FundedPayment | Self::PaymentAfterFunding)
+    }
+
     fn budget_bytes(self) -> usize {
         match self {
             Self::FollowUp => 64 << 20,

@@ -162,6 +162,13 @@ impl InFlightTable {
         self.attach(transfer.id.clone(), false, Some(sender)).accept(transfer);
     }
 
+    /// The same for a member of a group, whose sender hears of the whole, and then asks for this `tier`.
+    pub fn open_member(&mut self, member: &Transfer, tier: Tier) {
+        let entry = self.attach(member.id.clone(), false, None);
+        entry.accept(member);
+        entry.awaited |= tier == Tier::Safe;
+    }
+
     /// Takes the ID for a transfer that must wait, or whose end has been proposed.
     pub fn open(&mut self, id: TransferId, watcher: Option<Watcher>) {
         self.attach(id, false, watcher);
@@ -255,7 +262,7 @@ impl InFlightTable {
     }
 
     /// A transfer's debit has committed. Tells those waiting, and the shards that it pays.
-    #[inline]
+    #[inline(always)]
     pub fn posted(
         &mut self,
         cx: &mut Context,

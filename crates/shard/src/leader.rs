@@ -9,8 +9,8 @@ mod tests;
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Archive, Asset, Batch, Books, FileSettings, Grant, Op, ReshardAttempt,
-    ReshardStep, ShardId, Term, Tier, TokenHash, TokenLimits, Transfer, WalletId,
+    ANTICIPATED_MAX, Acceptance, Archive, Asset, Batch, Books, FileSettings, Grant, Op,
+    ReshardAttempt, ReshardStep, ShardId, Term, Tier, TokenHash, TokenLimits, Transfer, WalletId,
 };
 use tollgate_speculation::Speculation;
 use tollgate_wire::{
@@ -321,6 +321,10 @@ impl Leader {
                 let submission = Submission { transfer, handling, after, sender };
                 let result = self.transfers.submit(cx, &mut self.commons, submission);
                 result.inspect_err(|_| cx.counters.refused += 1)?;
+            }
+            Request::Group(members) => {
+                let families = self.settings.families(cx.books.shards());
+                self.transfers.submit_group(cx, &mut self.commons, caller, members, families)?
             }
             Request::Cancel(transfer) => {
                 self.transfers.cancel(cx, &mut self.commons, caller, transfer)?
@@ -723,18 +727,15 @@ impl Leader {
         self.stirred = Some(cx.now);
         self.commons.speculation.applied(cx.books, op);
         match op {
-            Op::Post(transfer, acceptance) => {
-                self.transfers.inflight().posted(cx, &mut self.commons.peers, transfer, acceptance);
-                if transfer.capture().is_some() || transfer.takeover().is_some() {
-                    self.holds.applied(cx);
-                }
-            }
+            Op::Post(transfer, acceptance) => self.posted(cx, transfer, acceptance),
+            Op::Group(members) => self.group_posted(cx, members),
             Op::Credit { source, receipt, .. } => {
                 self.transfers.retention().note_credited(&receipt.transfer.id);
                 self.transfers.credited(cx, &mut self.commons, *source, receipt)
             }
             Op::Reject(transfer, why, cap) => {
-                self.transfers.inflight().rejected(cx, transfer, *why, *cap)
+                self.transfers.inflight().rejected(cx, transfer, *why, *cap);
+                self.transfers.member_decided(cx, &self.commons.peers, transfer);
             }
             Op::Revert(transfer, reason, cause) => {
                 self.transfers.inflight().reverted(cx, transfer, *reason, cause.clone())
@@ -776,6 +777,22 @@ impl Leader {
             | Op::Configure(_)
             | Op::Succeed(_)
             | Op::SealKey(..) => {}
+        }
+    }
+
+    #[inline(always)]
+    fn posted(&mut self, cx: &mut Context, transfer: &Transfer, acceptance: &Acceptance) {
+        self.transfers.inflight().posted(cx, &mut self.commons.peers, transfer, acceptance);
+        if transfer.capture().is_some() || transfer.takeover().is_some() {
+            self.holds.applied(cx);
+        }
+    }
+
+    #[inline(never)]
+    fn group_posted(&mut self, cx: &mut Context, members: &[(Transfer, Acceptance)]) {
+        for (member, acceptance) in members {
+            self.posted(cx, member, acceptance);
+            self.transfers.member_decided(cx, &self.commons.peers, member);
         }
     }
 }

@@ -228,10 +228,13 @@ fn ops_in_entry(ops: &[Op]) -> usize {
     ops.iter().position(overflows).map_or(ops.len(), |count| with_whole_acts(ops, count.max(1)))
 }
 
-/// So many of `ops`, or a few more, so that the record of an act never commits without the act.
+/// So many of `ops`, or a few more, so that the record of an act never commits without the act, nor the
+/// rejection of one member of a group without that of the next.
 fn with_whole_acts(ops: &[Op], count: usize) -> usize {
-    let precedes_act =
-        |op: &Op| matches!(op, Op::Act(_) | Op::TrimGrants(..) | Op::Limit(..) | Op::Setbacks(..));
+    let precedes_act = |op: &Op| {
+        matches!(op, Op::Act(_) | Op::TrimGrants(..) | Op::Limit(..) | Op::Setbacks(..))
+            || matches!(op, Op::Reject(it, ..) if it.membership().is_some_and(|it| !it.is_last()))
+    };
     (count..ops.len()).find(|&end| !precedes_act(&ops[end - 1])).unwrap_or(ops.len())
 }
 

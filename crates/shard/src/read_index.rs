@@ -39,7 +39,7 @@ impl Deferred {
 
     /// A request whose token is to be confirmed, if it has got a permit.
     pub fn unconfirmed(permit: Result<Permit, Refusal>, request: Request) -> Result<Self, Refusal> {
-        Ok(if let Request::Submit { .. } = request {
+        Ok(if let Request::Submit { .. } | Request::Group(_) = request {
             // This may be a resend, and `Overloaded` would suggest that the transfer did not happen.
             Self::Payment(permit.map_err(|_| Refusal::Undecided)?, request)
         } else {

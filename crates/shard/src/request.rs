@@ -36,6 +36,10 @@ pub fn needs_to_wait(gate: Gate) -> (Class, usize) {
         Budget::Lookup => (Class::Lookup, 0),
         Budget::Ticket(details) => (Class::FollowUp, details),
         Budget::Payment(transfer, after) => (Class::FollowUp, follow_up_bytes(transfer, after)),
+        Budget::Group(members) => {
+            let bytes = members.iter().map(|it| follow_up_bytes(&it.transfer, &it.after));
+            (Class::FollowUp, bytes.sum())
+        }
         Budget::Wallets => (Class::Wallets, 0),
         Budget::Audit => (Class::Audit, 0),
         Budget::Admin => (Class::Admin, 0),

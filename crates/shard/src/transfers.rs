@@ -3,19 +3,21 @@
 //! An ID is decided once. So admission, the in-flight table, refunds and the retention must agree on
 //! who has it at every step, and this is the one place that moves a transfer between them.
 
+mod groups;
+
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Amount, Op, Reason, Receipt, ShardId, Status, Term, Tier, Transfer, TransferId, VERSION_19,
-    WalletId,
+    Amount, Op, Reason, Receipt, ShardId, Status, Tally, Term, Tier, Transfer, TransferId,
+    VERSION_19, WalletId,
 };
 use tollgate_speculation::Offer;
 use tollgate_wire::{Refusal, Reply, Settings, Trial};
 
+use self::groups::Groups;
 use crate::{
     Caller, Context,
     admission::{Admission, Decision, Delay, Hope, RefusedHolds, Review},
-    budgets::Class,
     commons::Commons,
     inflight::{InFlightTable, Need},
     payees::Payees,
@@ -34,11 +36,22 @@ use crate::{
 
 /// How many of those who had joined a refused transfer are served. The others are told to ask again.
 const JOINED_SERVED_MAX: usize = 8;
+const WITHOUT_GROUP: &str = "this member's group has not been decided; send the whole group";
+
+/// What can be said of a new transfer before its money is looked for.
+enum Vetted {
+    /// With its tally, if it is a refund.
+    Pass(Option<Tally>),
+    Wait(Delay),
+    Refuse(Refusal),
+    Reject(Reason),
+}
 
 pub(crate) struct Transfers {
     admission: Admission,
     refused_holds: RefusedHolds,
     inflight: InFlightTable,
+    groups: Groups,
     refunds: Refunds,
     payees: Payees,
     retention: Retention,
@@ -65,6 +78,7 @@ impl Transfers {
             admission: Admission::new(cx.now),
             refused_holds: RefusedHolds::default(),
             inflight: InFlightTable::new(term, secret, commons.budgets.in_flight_max()),
+            groups: Groups::default(),
             refunds: Refunds::new(cx.now, term),
             payees: Payees::default(),
             retention,
@@ -74,7 +88,8 @@ impl Transfers {
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.inflight.into_callers().into_iter().chain(self.admission.into_callers())
+        let waiting = self.admission.into_callers().into_iter().chain(self.groups.into_callers());
+        self.inflight.into_callers().into_iter().chain(waiting)
     }
 
     pub fn set_clock(&mut self, wall_ms: u64) {
@@ -136,6 +151,7 @@ impl Transfers {
 
     pub fn tick(&mut self, cx: &Context, commons: &mut Commons) {
         self.admission.trim();
+        self.groups.trim();
         self.payees.trim(cx.now);
         self.refunds.trim(cx.now, &self.inflight);
         self.retention.step(cx.now, self.wall_ms, cx.books);
@@ -173,7 +189,9 @@ impl Transfers {
     ) -> Result<(), Refusal> {
         check_transfer(cx.books, &submission.transfer, &submission.after)?;
         let id = &submission.transfer.id;
-        if self.inflight.contains(id) || cx.books.knows(id, cx.archive) {
+        // A member only asks, and a later leader may have decided its group.
+        let is_member = submission.transfer.membership().is_some();
+        if is_member || self.inflight.contains(id) || cx.books.knows(id, cx.archive) {
             return self.resend(cx, commons, submission);
         }
         self.key_rules().check_new(cx.books, cx.archive, id)?;
@@ -205,9 +223,7 @@ impl Transfers {
                 self.admission.join(cx.now, submission, permit);
             }
             Err(refusal) => {
-                if let Class::ThrottledPayment | Class::FundedPayment | Class::PaymentAfterFunding =
-                    class
-                {
+                if class.may_be_funded() {
                     self.admission.note_overflow(&submission);
                 }
                 self.refuse(cx, commons, submission, refusal);
@@ -221,45 +237,16 @@ impl Transfers {
         commons: &mut Commons,
         submission: &mut Submission,
     ) -> Result<Decision, Delay> {
-        let token = commons.tokens.check_token(cx, submission.sender.caller);
-        if let Err(refusal) = token.and_then(|()| commons.check_open()) {
-            return Ok(Decision::Refused(refusal));
-        }
-        if let Some(Trial { behind: Some(earlier) }) = submission.trial()
-            && self.is_undecided(cx, earlier)
-        {
-            return Ok(Decision::Refused(Refusal::FundsPending(None)));
-        }
-        let Submission { transfer, sender, .. } = &*submission;
-        let mut tally = None;
-        if let Some(payment) = transfer.refund_of() {
-            match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
-                None => {
-                    return Err(Delay::Payment(
-                        cx.books.shard_map().shard_of(payment.transfer.wallet),
-                    ));
-                }
-                Some(Err(reason)) if cx.books.is_recovering() => {
-                    return Ok(Decision::Refused(Refusal::Recovering(reason)));
-                }
-                Some(Err(reason)) => {
-                    commons.reject(cx.now, sender.caller, transfer, reason, sender.downgraded);
-                    return Ok(Decision::Rejected);
-                }
-                Some(Ok(next)) => tally = Some(next),
+        let tally = match self.vet(cx, commons, submission) {
+            Vetted::Pass(tally) => tally,
+            Vetted::Wait(delay) => return Err(delay),
+            Vetted::Refuse(refusal) => return Ok(Decision::Refused(refusal)),
+            Vetted::Reject(reason) => {
+                let Submission { transfer, sender, .. } = submission;
+                commons.reject(cx.now, sender.caller, transfer, reason, sender.downgraded);
+                return Ok(Decision::Rejected);
             }
-        }
-        if cx.books.is_recovering()
-            && !self
-                .payees
-                .are_opened(cx, commons, transfer, sender.since)
-                .map_err(Delay::Payment)?
-        {
-            return Ok(Decision::Refused(Refusal::Recovering(Reason::UnknownPayee)));
-        }
-        if transfer.drawn_hold().is_some_and(|hold| self.awaits_grant(cx, &hold, submission)) {
-            return Ok(Decision::Refused(Refusal::FundsPending(None)));
-        }
+        };
         commons.speculate(cx.now, |speculation, peers| {
             let decision = self.admission.decide(cx, speculation, peers, submission)?;
             if let (Some(tally), Decision::Tentative(_) | Decision::Posted) = (tally, &decision) {
@@ -268,6 +255,46 @@ impl Transfers {
             }
             Ok(decision)
         })
+    }
+
+    #[inline(always)]
+    fn vet(&mut self, cx: &mut Context, commons: &mut Commons, submission: &Submission) -> Vetted {
+        let token = commons.tokens.check_token(cx, submission.sender.caller);
+        if let Err(refusal) = token.and_then(|()| commons.check_open()) {
+            return Vetted::Refuse(refusal);
+        }
+        if let Some(Trial { behind: Some(earlier) }) = submission.trial()
+            && self.is_undecided(cx, earlier)
+        {
+            return Vetted::Refuse(Refusal::FundsPending(None));
+        }
+        let Submission { transfer, sender, .. } = submission;
+        let mut tally = None;
+        if let Some(payment) = transfer.refund_of() {
+            match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
+                None => {
+                    return Vetted::Wait(Delay::Payment(
+                        cx.books.shard_map().shard_of(payment.transfer.wallet),
+                    ));
+                }
+                Some(Err(reason)) if cx.books.is_recovering() => {
+                    return Vetted::Refuse(Refusal::Recovering(reason));
+                }
+                Some(Err(reason)) => return Vetted::Reject(reason),
+                Some(Ok(next)) => tally = Some(next),
+            }
+        }
+        if cx.books.is_recovering() {
+            match self.payees.are_opened(cx, commons, transfer, sender.since) {
+                Ok(true) => {}
+                Ok(false) => return Vetted::Refuse(Refusal::Recovering(Reason::UnknownPayee)),
+                Err(shard) => return Vetted::Wait(Delay::Payment(shard)),
+            }
+        }
+        if transfer.drawn_hold().is_some_and(|hold| self.awaits_grant(cx, &hold, submission)) {
+            return Vetted::Refuse(Refusal::FundsPending(None));
+        }
+        Vetted::Pass(tally)
     }
 
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
@@ -352,7 +379,6 @@ impl Transfers {
         }
     }
 
-    /// The ID is free again, so a resend that had joined the transfer now has a turn of its own.
     #[cold]
     fn refuse(
         &mut self,
@@ -362,10 +388,15 @@ impl Transfers {
         refusal: Refusal,
     ) {
         cx.counters.refused += u64::from(submission.trial().is_none());
-        self.note_refused(cx, &submission.transfer);
         cx.answer(submission.sender.caller, Err(refusal));
-        let id = submission.transfer.id;
-        let mut joined = self.inflight.abandon(&id);
+        self.free(cx, commons, &submission.transfer);
+    }
+
+    /// The ID of a refused transfer is free again, so a resend that had joined it now has a turn of its own.
+    fn free(&mut self, cx: &mut Context, commons: &mut Commons, transfer: &Transfer) {
+        self.note_refused(cx, transfer);
+        let id = &transfer.id;
+        let mut joined = self.inflight.abandon(id);
         for watcher in joined.by_ref().take(JOINED_SERVED_MAX) {
             self.inquire(cx, commons, Inquiry { id: id.clone(), watcher });
         }
@@ -409,6 +440,7 @@ impl Transfers {
         transfer: Transfer,
     ) -> Result<(), Refusal> {
         check_transfer(cx.books, &transfer, &[])?;
+        let transfer = transfer.with_membership(None);
         self.use_up(cx, commons, caller, transfer)?;
         cx.answer(caller, Ok(Reply::Done));
         Ok(())
@@ -443,7 +475,7 @@ impl Transfers {
             }
             self.check_load(cx, commons)?;
         }
-        let displaced = self.interrupt(cx.now, &id);
+        let displaced = self.interrupt(cx, commons, &id);
         if !self.inflight.contains(&id) {
             self.retention.note_accepted(&id);
             self.inflight.open(id, None);
@@ -456,10 +488,18 @@ impl Transfers {
 
     /// Frees the ID of a transfer that is merely waiting, for a ticket or a cancel that steady resends
     /// could otherwise put off for ever. Returns all who waited for it, with its sender as a resender.
-    fn interrupt(&mut self, now: Instant, id: &TransferId) -> Vec<Inquiry> {
+    fn interrupt(
+        &mut self,
+        cx: &mut Context,
+        commons: &mut Commons,
+        id: &TransferId,
+    ) -> Vec<Inquiry> {
         if self.inflight.is_unaccepted(id)
-            && let Some(submission) = self.admission.remove(now, id)
+            && let Some(submission) = self.admission.remove(cx.now, id)
         {
+            if submission.transfer.membership().is_some() {
+                return self.interrupt_group(cx, commons, &submission.transfer);
+            }
             let joined =
                 self.inflight.abandon(id).map(|watcher| Inquiry { id: id.clone(), watcher });
             return joined.chain([submission.into_resend()]).collect();
@@ -470,7 +510,8 @@ impl Transfers {
     pub fn inquire(&mut self, cx: &mut Context, commons: &mut Commons, inquiry: Inquiry) {
         // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
         let is_ticket = matches!(inquiry.watcher.interest(), Interest::Ticket(_));
-        let displaced = if is_ticket { self.interrupt(cx.now, &inquiry.id) } else { Vec::new() };
+        let displaced =
+            if is_ticket { self.interrupt(cx, commons, &inquiry.id) } else { Vec::new() };
         let keys = self.key_rules();
         let need = self.inflight.inquire(cx, &commons.peers, keys, inquiry);
         self.meet(cx, commons, need);
@@ -498,6 +539,9 @@ impl Transfers {
                     commons.proposer.push_urgent(op);
                 }
             }
+            Need::Admit(Submission { transfer, sender, .. }) if transfer.membership().is_some() => {
+                cx.answer(sender.caller, Err(Refusal::Invalid(WITHOUT_GROUP.into())));
+            }
             Need::Admit(submission) => self.admit(cx, commons, submission),
         }
     }
@@ -524,11 +568,19 @@ impl Transfers {
         let review = &mut Review::new(roll.review(now, &mut commons.peers), settings);
         roll.poll_over().for_each(|wallet| self.admission.wake(now, wallet));
         while let Some(mut waiter) = self.admission.next_due(now, review, &commons.speculation) {
-            let tried = self.decide(cx, commons, &mut waiter.submission);
+            let is_member = waiter.submission.transfer.membership().is_some();
+            let tried = match is_member {
+                true => self.review_member(cx, commons, &waiter.submission.transfer),
+                false => self.decide(cx, commons, &mut waiter.submission),
+            };
             let Commons { peers, budgets, .. } = commons;
             let settled = self.admission.settle(now, review, peers, budgets, waiter, tried);
-            if let Some((submission, decision)) = settled {
-                self.conclude(cx, commons, submission, decision);
+            match settled {
+                Some((member, decision)) if is_member => {
+                    self.conclude_member(cx, commons, &member.transfer, decision)
+                }
+                Some((submission, decision)) => self.conclude(cx, commons, submission, decision),
+                None => {}
             }
         }
         roll.update(now, &review.short, &review.done);

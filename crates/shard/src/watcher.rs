@@ -39,6 +39,12 @@ impl Submission {
         if self.trial().is_some() { &[] } else { &self.after }
     }
 
+    /// A copy that holds a member's place in its line. Its group answers the sender.
+    pub fn copy_for_line(&self) -> Self {
+        let sender = Watcher { joined: None, ..self.sender };
+        Self { transfer: self.transfer.clone(), after: self.after.clone(), sender, ..*self }
+    }
+
     /// The ID is somebody else's, so the sender can only ask what has become of it.
     pub fn into_resend(self) -> Inquiry {
         let Self { transfer, handling, after, sender } = self;
@@ -198,7 +204,8 @@ impl Watcher {
         }
         let follows = matches!(self.interest(), Interest::Sender | Interest::Resender(..));
         let haste = if self.told && status.reason().is_none() { Haste::Soon } else { Haste::Now };
-        let (looked_up, hold) = if follows && !transfer.is_hold() {
+        let (looked_up, hold) = if follows && !transfer.is_hold() && transfer.membership().is_none()
+        {
             (None, None)
         } else {
             particulars(cx, transfer, follows)
@@ -225,7 +232,7 @@ impl Watcher {
         let refusal = match self.interest() {
             Interest::Resender(late, ..) if transfer.stands_for(late) => return None,
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
-            Interest::Resender(other, ..) if **other != *transfer => {
+            Interest::Resender(other, ..) if !other.repeats(transfer) => {
                 if *status == Status::Tentative {
                     return Some(Wait::Keep);
                 }
@@ -235,7 +242,9 @@ impl Watcher {
             Interest::Ticket(ticket) if ticket.transfer.is_superseded_by(transfer, status) => {
                 Refusal::Undecided
             }
-            Interest::Ticket(ticket) if ticket.transfer != *transfer => return Some(Wait::Keep),
+            Interest::Ticket(ticket) if !ticket.transfer.repeats(transfer) => {
+                return Some(Wait::Keep);
+            }
             Interest::Sender | Interest::Resender(..) | Interest::Ticket(_) | Interest::None => {
                 return None;
             }
@@ -247,8 +256,8 @@ impl Watcher {
     /// Whether it asks about this very transfer, and would be content to hear of its debit.
     pub fn awaits_only_debit_of(&self, transfer: &Transfer) -> bool {
         let is_same = match self.interest() {
-            Interest::Resender(resent, ..) => **resent == *transfer,
-            Interest::Ticket(ticket) => ticket.transfer == *transfer,
+            Interest::Resender(resent, ..) => resent.repeats(transfer),
+            Interest::Ticket(ticket) => ticket.transfer.repeats(transfer),
             Interest::Sender | Interest::None => true,
         };
         is_same && self.wait < Tier::Safe
@@ -256,7 +265,7 @@ impl Watcher {
 
     /// Whether it has sent another transfer under the ID of this one.
     fn conflicts(&self, transfer: &Transfer) -> bool {
-        matches!(self.interest(), Interest::Resender(resent, ..) if **resent != *transfer)
+        matches!(self.interest(), Interest::Resender(resent, ..) if !resent.repeats(transfer))
     }
 
     pub fn awaits(&self, tier: Tier) -> bool {
@@ -264,7 +273,14 @@ impl Watcher {
     }
 }
 
-/// What an answer says beyond a status: the transfer, unless the client has sent it, and its hold.
+/// The `news` of a transfer, with all that a lookup would add.
+pub(crate) fn full_answer(cx: &Context, transfer: &Transfer, news: Answer) -> Answer {
+    let asset = payers_asset(cx, transfer, &news.status).unwrap_or(news.asset);
+    let (transfer, hold) = particulars(cx, transfer, false);
+    Answer { transfer, hold, asset, ..news }
+}
+
+/// What an answer says beyond a status: the transfer, unless the client has sent all of it, and its hold.
 #[cold]
 fn particulars(
     cx: &Context,
@@ -272,7 +288,8 @@ fn particulars(
     has_sent_it: bool,
 ) -> (Option<Box<Transfer>>, Option<Box<HoldState>>) {
     let hold = transfer.is_hold().then(|| cx.books.hold_state(&transfer.id, cx.archive));
-    ((!has_sent_it).then(|| Box::new(transfer.clone())), hold.flatten().map(Box::new))
+    let is_known = has_sent_it && transfer.membership().is_none();
+    ((!is_known).then(|| Box::new(transfer.clone())), hold.flatten().map(Box::new))
 }
 
 /// The asset of a transfer that names none, if the books had its payer when they decided it.

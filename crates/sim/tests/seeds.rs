@@ -24,6 +24,12 @@ fn every_promise_holds_while_clients_take_over_holds() {
 }
 
 #[test]
+fn every_promise_holds_while_clients_send_groups() {
+    passes(Mode { groups: true, ..Mode::default() }, 0..60);
+    passes(Mode { groups: true, assets: true, cancels: true, ..Mode::default() }, 60..90);
+}
+
+#[test]
 fn every_promise_holds_while_clients_follow_wallets() {
     passes(Mode { streams: true, ..Mode::default() }, 0..40);
 }

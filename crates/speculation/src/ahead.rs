@@ -78,6 +78,6 @@ impl rules::View for Ahead<'_> {
     }
 
     fn has_room_for_hold(&self) -> bool {
-        !self.speculation.is_full_of_holds(self.books)
+        !self.speculation.is_full_of_holds(self.books, 0)
     }
 }

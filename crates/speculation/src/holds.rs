@@ -181,10 +181,10 @@ impl Speculation {
         wallet.map_or(Amount::ZERO, |it| books.restraint(id, it).held)
     }
 
-    /// Whether the shard has as many holds as it may. Those that are about to end still count.
-    pub(crate) fn is_full_of_holds(&self, books: &Books) -> bool {
+    /// Whether the shard would have as many holds as it may, with so many `more`. Those that are about to end still count.
+    pub(crate) fn is_full_of_holds(&self, books: &Books, more: u64) -> bool {
         !self.has_room_for_holds
-            || books.hold_count() + self.holds.authorizing >= self.limits.holds_max
+            || books.hold_count() + self.holds.authorizing + more >= self.limits.holds_max
     }
 
     /// Takes the money of a debit that is being proposed from its payer, or from the hold that it captures.

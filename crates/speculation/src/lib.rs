@@ -16,6 +16,7 @@ mod anticipate;
 mod assets;
 mod caps;
 mod freezes;
+mod groups;
 mod holds;
 mod lot_set;
 mod lots;
@@ -42,6 +43,7 @@ pub use self::{
     admit::{Mode, Obstacle, Verdict},
     assets::Weights,
     caps::Caps,
+    groups::{Hindrance, Member},
     overlay::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
@@ -408,6 +410,7 @@ impl Speculation {
                 #[inline(always)]
                 move || self.posted(books, transfer, acceptance.attempt()),
             ),
+            Op::Group(members) => self.group_posted(books, members),
             Op::Credit { source, receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.returns(*source, receipt).is_none() {
@@ -454,6 +457,11 @@ impl Speculation {
             | Op::Upgrade(_)
             | Op::Move(_) => {}
         }
+    }
+
+    #[inline(never)]
+    fn group_posted(&mut self, books: &Books, members: &[(Transfer, Acceptance)]) {
+        members.iter().for_each(|(member, _)| self.posted(books, member, None));
     }
 
     #[inline(always)]

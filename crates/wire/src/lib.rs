@@ -11,6 +11,7 @@ pub mod descriptors;
 pub mod durable;
 pub mod frame;
 mod freeze;
+mod group;
 mod handling;
 mod hint;
 mod needs;
@@ -41,6 +42,7 @@ pub use cluster::{
     Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use freeze::Freeze;
+pub use group::Member;
 pub use handling::Handling;
 pub use hint::Hint;
 pub use needs::{Budget, Gate, Needs};

@@ -6,7 +6,7 @@ use std::slice::from_ref;
 
 use tollgate_ledger::{Kind, Scope, Transfer, TransferId, Version};
 
-use crate::{Handling, Reach, Request};
+use crate::{Handling, Member, Reach, Request};
 
 /// What a request needs in order to be served.
 #[derive(Clone, Debug)]
@@ -65,6 +65,8 @@ pub enum Budget<'a> {
     Ticket(usize),
     /// A payment, and the fundings that it names.
     Payment(&'a Transfer, &'a [TransferId]),
+    /// The members of a group.
+    Group(&'a [Member]),
     /// A change to wallets.
     Wallets,
     /// A checkpoint, or a list that covers the whole shard.
@@ -89,6 +91,7 @@ impl Request {
             Self::Submit { transfer, handling, after, .. } => {
                 Needs::to_submit(transfer, *handling, after)
             }
+            Self::Group(members) => Needs::to_group(members),
             Self::Cancel(transfer) => {
                 let budget = Budget::Small(transfer.details.heap_bytes());
                 Needs::to_make(transfer, Confirmed(budget)).light()
@@ -197,6 +200,18 @@ impl<'a> Needs<'a> {
     pub fn to_submit(transfer: &'a Transfer, handling: Handling, after: &'a [TransferId]) -> Self {
         let needs = Self::to_make(transfer, Gate::Lease(Budget::Payment(transfer, after)));
         Self { version: needs.version.max(handling.version()), ..needs.traffic() }
+    }
+
+    /// A group's token must be allowed every payer.
+    #[inline(never)]
+    fn to_group(members: &'a [Member]) -> Self {
+        let payers = members.iter().map(|it| it.transfer.id.wallet);
+        let (reach, gate) = (Reach::Change(payers.collect()), Gate::Lease(Budget::Group(members)));
+        Self {
+            version: tollgate_ledger::VERSION_19,
+            work: Some(members.len().max(1)),
+            ..Self::new(Some(Scope::Transfer), reach, gate).traffic()
+        }
     }
 
     /// Each kind of transfer names its scope, and all the wallets that it takes money from or issues to.

@@ -74,6 +74,9 @@ pub enum Reply {
     Repeats(Vec<Option<tollgate_ledger::Repeat>>),
     /// How far a `Recover` has got.
     Recovery(Box<crate::Recovery>),
+    /// A group has been decided. Where a member has no answer, or one short of its tier, a `Submit` of the
+    /// [joined](crate::Member::joined) member asks for more. That never pays.
+    Group(Vec<Option<Answer>>),
 }
 
 /// How far a transfer has got.
@@ -87,7 +90,7 @@ pub struct Answer {
     pub seal: Option<Seal>,
     /// While it is tentative: the transfers whose pending value it spent.
     pub depends_on: Vec<TransferId>,
-    /// The transfer itself, in the answer to a lookup.
+    /// The transfer itself, in the answer to a lookup, or if it is a member of a group.
     pub transfer: Option<Box<Transfer>>,
     /// If it is an authorisation that was granted: what has become of the hold.
     pub hold: Option<Box<HoldState>>,

@@ -4,6 +4,7 @@ from ._client import AsyncClient, Client
 from ._numbering import wallet_number
 from ._runs import Row, RowOutcome, Run
 from ._types import (
+    Authorization,
     Event,
     Hold,
     HoldStatus,
@@ -23,6 +24,7 @@ from ._types import (
 
 __all__ = [
     "AsyncClient",
+    "Authorization",
     "Client",
     "Event",
     "Hold",

@@ -18,6 +18,7 @@ from ._runs import Row, Run, is_for_run
 from ._sender import Request, Sender, encode, wallet_path, with_query
 from ._types import (
     MISDIRECTED,
+    Authorization,
     Hold,
     Json,
     Legs,
@@ -234,6 +235,18 @@ class Calls:
             if not left or not await self._sender.pause(deadline, try_s):
                 break
         return [batch.results[row] for row in range(len(payments))]
+
+    async def group(self, members: Iterable[Payment | Authorization]) -> list[Outcome]:
+        """Makes up to 16 payments and holds: all of them, in order, or none.
+
+        Their payers must be of one family. If one is rejected, so are the others, and their
+        `caused_by` names it. A payee of another family may still return its member. A group is
+        never instant. After an error, send the same group again: that never pays twice.
+        """
+        rows = [member.to_json() for member in members]
+        body, payer = {"atomic": True, "transfers": rows}, rows[0]["from"] if rows else None
+        request = Request("POST", "transfers/batch", matching.is_for_group, body, payer)
+        return [*map(Outcome.from_json, (await self._sender.call(request))["results"])]
 
     async def lookup(
         self, id: str, *, ticket: str | None = None, wait: Tier = "instant"

@@ -119,6 +119,7 @@ class Client(_Base[httpx.BaseTransport]):
     transfer = _blocking(Calls.transfer)
     cancel = _blocking(Calls.cancel)
     batch = _blocking(Calls.batch, is_bulk=True)
+    group = _blocking(Calls.group)
     lookup = _blocking(Calls.lookup)
     settle = _blocking(Calls.settle)
     authorize = _blocking(Calls.authorize)

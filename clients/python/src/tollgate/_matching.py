@@ -41,6 +41,12 @@ def is_for_batch(request: Json, answer: Json) -> bool:
     return len(rows) == len(results) and all(map(is_for_transfer, rows, results))
 
 
+def is_for_group(request: Json, answer: Json) -> bool:
+    if "code" in answer:
+        return any(is_for_transfer(row, answer) for row in request["transfers"])
+    return is_for_batch(request, answer) and all("code" not in it for it in answer["results"])
+
+
 def is_for_lookup(id: str, answer: Json) -> bool:
     # The gateway writes a wallet's number without a sign or leading zeros.
     return str(answer["id"]) == id.lstrip("+0")

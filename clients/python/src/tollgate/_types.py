@@ -108,6 +108,24 @@ class Payment:
         return with_funding(body, self.after, self.wait_for_funds)
 
 
+@dataclass(frozen=True, kw_only=True)
+class Authorization:
+    """A hold to grant as a member of a group. It has the arguments of `authorize`."""
+
+    key: str
+    payer: int
+    amount: int
+    expires_in_ms: int | None = None
+    reference: str | None = None
+    after: Sequence[str] = ()
+    wait_for_funds: bool = True
+
+    def to_json(self) -> Json:
+        body = {"key": self.key, "kind": "hold", "from": self.payer, "amount": self.amount}
+        body = with_reference(body | {"expires_in_ms": self.expires_in_ms}, self.reference)
+        return with_funding(body, self.after, self.wait_for_funds)
+
+
 def payment_json(
     key: str,
     payer: int,
@@ -208,6 +226,11 @@ class Outcome:
     """For a hold: what has become of it. Its `status` says only whether it was granted."""
     part_of: str | None = None
     """If this is one leg, the ID of the whole payment."""
+    group: str | None = None
+    """If it was sent in a group, the ID of that group's first member."""
+    member: int | None = None
+    """Its index in that group, which has `member_count` members."""
+    member_count: int | None = None
 
     @property
     def terminal(self) -> bool:
@@ -234,6 +257,8 @@ class Outcome:
         }
         if "hold_status" in json:
             fields["hold_status"] = json["hold_status"]
+        if "group" in json:
+            fields.update({name: json[name] for name in ("group", "member", "member_count")})
         if "part_of" in json:
             fields["part_of"] = json["part_of"]
         if "hold" in json:
@@ -315,13 +340,17 @@ class Hold:
     released: int
     expires_at_ms: int | None
     asset: str | None = None
+    group: str | None = None
+    """If it was sent in a group, the ID of that group's first member."""
+    caused_by: str | None = None
+    """The member of that group that was at fault, if that is why it was rejected."""
 
     @classmethod
     def from_json(cls, json: Json) -> Hold:
         fields = {name: json[name] for name in ("id", "key", "status", "reason", "expires_at_ms")}
         for name in ("amount", "remaining", "captured", "released"):
             fields[name] = int(json[name])
-        fields |= {name: json.get(name) for name in ("reference", "asset")}
+        fields |= {name: json.get(name) for name in ("reference", "asset", "group", "caused_by")}
         return cls(**fields, payer=int(json["from"]))
 
 
@@ -351,6 +380,8 @@ class Event:
     balance_after: int | None = None
     """In a history: the wallet's final balance after this event."""
     kind: Kind | None = None
+    group: str | None = None
+    """If it was sent in a group, the ID of that group's first member."""
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
@@ -370,6 +401,7 @@ class Event:
             "refund_of": get("refund_of"),
             "part_of": get("part_of"),
             "kind": get("kind"),
+            "group": get("group"),
             "by": get("by"),
             "by_id": get("by_id"),
             "asset": get("asset"),

@@ -11,6 +11,7 @@ mod fault;
 mod format;
 mod found;
 mod gateway;
+mod group;
 mod hold;
 mod init;
 mod lookup;
@@ -73,6 +74,8 @@ pub enum Command {
     Redeem(transfer::RedeemArgs),
     /// Pay from one wallet to another, refund a payment, or pay every row of a CSV file
     Transfer(transfer::Args),
+    /// Make several payments and holds together: all of them, in order, or none
+    Group(group::Args),
     /// Set money aside, and then capture it or let it go
     #[command(subcommand)]
     Hold(hold::Command),
@@ -174,6 +177,7 @@ impl Command {
             Self::Issue(args) => light(transfer::issue(args)),
             Self::Redeem(args) => light(transfer::redeem(args)),
             Self::Transfer(args) => light(transfer::run(args)),
+            Self::Group(args) => light(group::run(args)),
             Self::Statement(args) => light(statement::run(args)),
             Self::Hold(command) => light(hold::run(command)),
             Self::NewKey => transfer::print_new_key(),

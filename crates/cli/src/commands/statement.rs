@@ -174,8 +174,10 @@ impl<W: Write> Printer<W> {
             (None, false) => "issued".into(),
         };
         let reference = reference.map_or(String::new(), |it| format!("  {}", quoted(it.as_str())));
+        let group = transfer.membership.group.as_ref().filter(|_| !self.format.json);
+        let group = group.map_or(String::new(), |it| format!(" in the group {}", it.0));
         let text = format_args!(
-            "{time}  {name:9}  {change:>+12}  {balance:>12}  {other}  {id}{reference}"
+            "{time}  {name:9}  {change:>+12}  {balance:>12}  {other}  {id}{group}{reference}"
         );
         writeln!(self.out, "{}", self.format.line(event, text))
     }

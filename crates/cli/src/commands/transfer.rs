@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tollgate_client::{Client, Effect, Error, Handle, Outcome, new_key};
+use tollgate_client::{Client, Effect, Error, new_key};
 use tollgate_ledger::{
     Amount, Asset, BadName, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
     WalletId,
@@ -277,7 +277,10 @@ impl Common {
         };
         let client = self.remote.connect().await?;
         let handling = Handling { downgrade, wait_for_funds: !no_wait_for_funds };
-        let submit = || client.submit_after(transfer.clone(), tier, handling, after.clone());
+        let submit = || async {
+            let handle = client.submit_after(transfer.clone(), tier, handling, after.clone());
+            handle.acknowledged().await.map(|acknowledgment| (handle, acknowledgment))
+        };
         let (handle, acknowledgment) =
             match retry_while_funds_pending(client.deadline(), submit).await {
                 Err(error) if is_conflict(&error) => {
@@ -296,7 +299,7 @@ impl Common {
     }
 }
 
-fn is_conflict(error: &Error) -> bool {
+pub fn is_conflict(error: &Error) -> bool {
     error.refusal() == Some(&Refusal::Conflict)
 }
 
@@ -308,16 +311,15 @@ async fn report_conflict(client: &Client, id: &TransferId, error: &Error) -> Exi
     Exit::No
 }
 
-/// Sends a transfer, and again for as long as `patience` while its money may still arrive.
-async fn retry_while_funds_pending(
+/// Sends a transfer or a group, and again for as long as `patience` while its money may still arrive.
+pub async fn retry_while_funds_pending<T, F: Future<Output = Result<T, Error>>>(
     patience: Duration,
-    submit: impl Fn() -> Handle,
-) -> Result<(Handle, Outcome), Error> {
+    submit: impl Fn() -> F,
+) -> Result<T, Error> {
     let (end, mut is_first, mut in_doubt) = (Instant::now() + patience, true, false);
     loop {
-        let handle = submit();
-        let mut error = match handle.acknowledged().await {
-            Ok(acknowledgment) => return Ok((handle, acknowledgment)),
+        let mut error = match submit().await {
+            Ok(answer) => return Ok(answer),
             Err(error) => error,
         };
         // One try's refusal says nothing of an earlier try whose answer was lost.

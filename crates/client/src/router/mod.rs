@@ -644,7 +644,7 @@ fn shows_majority(job: &Job, reply: &Reply, any_transfers: bool) -> bool {
         Reply::Answer(_) if !job.is_transfer() => !any_transfers,
         Reply::Answer(answer) => answer.status != Status::Tentative && !job.is_debited(),
         Reply::Done => !matches!(job.order.request, Request::Authorize(_)),
-        Reply::Opened { .. } | Reply::Balances(_) => true,
+        Reply::Opened { .. } | Reply::Balances(_) | Reply::Group(_) => true,
         _ => false,
     }
 }

@@ -32,12 +32,12 @@ fn append_usual(json: &mut Vec<u8>, news: &News<'_>) -> Option<()> {
         }};
     }
     let News { transfer, answer, tier, .. } = news;
-    let Answer { status, asset, downgraded, seal, depends_on, transfer: _, hold: _, legs: _ } =
+    let Answer { status, asset, downgraded, seal, depends_on, transfer: record, hold: _, legs: _ } =
         answer;
     let Kind::Payment(to) = transfer.kind else { return None };
     let is_part = transfer.refund_of().is_some() || transfer.leg().is_some();
     let (status, seal) = match status {
-        _ if is_part || !depends_on.is_empty() => return None,
+        _ if is_part || record.is_some() || !depends_on.is_empty() => return None,
         Status::Tentative => ("tentative", seal.as_ref()),
         Status::Debited => ("debited", None),
         Status::Completed => ("completed", None),

@@ -114,7 +114,7 @@ pub struct Event {
     /// Why it was rejected, refunded or reverted. For `released`: `captured`, `voided` or `expired`.
     #[schema(value_type = Option<String>)]
     pub reason: Option<Cow<'static, str>>,
-    /// In a cascade: the transfer whose revert undid this one.
+    /// The transfer whose revert undid this one, or the member of its group that was at fault.
     #[schema(value_type = Option<String>)]
     pub caused_by: Option<Text<TransferId>>,
     /// The wallet whose final balance this step lowered by `amount`.
@@ -214,7 +214,7 @@ impl Event {
             Step::Released(_) => EventType::Released,
             Step::Counted(_) => EventType::Counted,
         };
-        let (_, cause) = step.failure();
+        let cause = step.failure().1.or(transfer.culprit());
         Self {
             reason: step.reason_name().map(Cow::from),
             expires_at_ms: if let Step::Held(at_ms) = step { Some(at_ms) } else { None },
@@ -333,6 +333,7 @@ pub struct Lifecycle {
 /// A committed event, as streams, webhooks and exports tell it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is about a transfer")]
 pub enum Committed {
     Event(Event),
     Term(NewTerm),

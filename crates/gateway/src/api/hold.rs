@@ -9,7 +9,7 @@ use tollgate_ledger::{
 };
 use utoipa::ToSchema;
 
-use super::{Positive, Problem, Sum, Text, TransferIdText};
+use super::{Membership, Positive, Problem, Sum, Text, TransferIdText};
 use crate::idempotency::IdempotencyKey;
 
 /// Money to set aside in a wallet, for payments that name the hold.
@@ -102,6 +102,12 @@ pub struct Hold {
     /// Why it was rejected, such as `insufficient_funds`.
     #[schema(value_type = Option<String>)]
     pub reason: Option<Cow<'static, str>>,
+    /// The member of its group that was at fault, if that is why it was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub caused_by: Option<Text<TransferId>>,
+    #[serde(flatten)]
+    pub membership: Membership,
     /// What can still be captured.
     pub remaining: Sum,
     /// What committed captures have taken.
@@ -126,6 +132,8 @@ impl From<tollgate_client::Outcome> for Hold {
             reference: transfer.reference().cloned().map(Text),
             status: HoldStatus::of_state(hold),
             reason: status.reason().map(|reason| reason.name().into()),
+            caused_by: transfer.culprit().cloned().map(Text),
+            membership: Membership::of(&transfer),
             remaining: sum(&|it| it.remaining),
             captured: sum(&|it| transfer.amount.beyond(it.remaining).beyond(it.released)),
             released: sum(&|it| it.released),

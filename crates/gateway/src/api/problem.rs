@@ -202,11 +202,26 @@ impl Problem {
 
     /// Why the transfer `id` got no acknowledgment.
     pub(crate) fn of_transfer(id: TransferId, error: client::Error) -> Self {
+        Self { id: Some(Box::new(Text(id))), ..Self::with_effect_of(error) }
+    }
+
+    /// Why a group got no decision. A conflict names one of its members.
+    pub(crate) fn of_group(error: client::Error, conflict: Option<client::Conflict>) -> Self {
+        let Some(conflict) = conflict else { return Self::with_effect_of(error) };
+        let id = conflict.existing.transfer.id.clone();
+        Self {
+            detail: format!("nothing new was paid, because of {id}: {conflict}"),
+            existing: Some(Box::new(conflict.existing.into())),
+            ..Self::of_transfer(id, error)
+        }
+    }
+
+    fn with_effect_of(error: client::Error) -> Self {
         let effect = match error.effect {
             client::Effect::None => Effect::None,
             client::Effect::Unknown => Effect::Unknown,
         };
-        Self { effect: Some(effect), id: Some(Box::new(Text(id))), ..error.into() }
+        Self { effect: Some(effect), ..error.into() }
     }
 
     /// Like [`of_transfer`](Self::of_transfer), but a conflict shows the transfer that has the ID.

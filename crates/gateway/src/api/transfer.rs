@@ -6,17 +6,22 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tollgate_ledger::{
-    self as ledger, Asset, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
+    self as ledger, Asset, Capture, Key, Kind, Leg, MEMBERS_MAX, PartId, Reference, Tier, Transfer,
+    TransferId,
 };
-use tollgate_wire::Ticket;
+use tollgate_wire::{Member, Ticket};
 use utoipa::ToSchema;
 
 use super::{
     Code, HoldStatus, Object, Positive, Problem, Sum, Text, TierName, TransferIdText,
     asset_or_default,
 };
-use crate::idempotency::IdempotencyKey;
+use crate::{
+    extract::decode_object, idempotency::IdempotencyKey, routes::transfers::split,
+    submission::Submission,
+};
 
 /// A payment from one wallet to another, or to several.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -67,6 +72,12 @@ pub struct TransferRequest {
     /// With false, a payer who lacks the money is rejected at once, even while another shard is down.
     /// Only the transfers in `after` are awaited, and no other money that is on its way.
     pub wait_for_funds: Option<bool>,
+    /// `hold` makes this the authorisation of a hold, which has no payee, so that a group can have one.
+    /// It is `payment` unless given.
+    pub kind: Option<TransferKind>,
+    /// For a hold: how long it lasts, which is 7 days unless given, and at most 365.
+    #[schema(minimum = 1, maximum = 31_536_000_000_u64)]
+    pub expires_in_ms: Option<u64>,
 }
 
 /// One payee of a payment that has several.
@@ -155,7 +166,26 @@ impl TransferRequest {
             Err(flaw) => return invalid(flaw),
         };
         let to = self.to.or(refund_of.as_ref().map(|it| it.transfer.wallet.into()));
+        let is_hold = match (self.kind, self.expires_in_ms) {
+            (None | Some(TransferKind::Payment), None) => false,
+            (Some(TransferKind::Hold), _) => true,
+            (None | Some(TransferKind::Payment), Some(_)) => {
+                return invalid(r#"`expires_in_ms` needs "kind": "hold""#);
+            }
+            (Some(TransferKind::Issue | TransferKind::Redemption), _) => {
+                return invalid("`kind` is `payment` or `hold`");
+            }
+        };
         let transfer = match (to, self.amount, self.legs) {
+            (None, Some(amount), None) if is_hold && capture.is_none() => {
+                let expires_in_ms = self.expires_in_ms.unwrap_or(ledger::Hold::LIFETIME_MS_DEFAULT);
+                Transfer::new(id, Kind::Hold { expires_in_ms }, amount.into())
+            }
+            _ if is_hold => {
+                return invalid(
+                    "a hold has an `amount`, and no `to`, `legs`, `hold` or `refund_of`",
+                );
+            }
             (Some(to), Some(amount), None) => {
                 Transfer::new(id, Kind::Payment(to.into()), amount.into())
             }
@@ -199,13 +229,34 @@ fn id(wallet: Positive, key: Key) -> TransferId {
     TransferId { wallet: wallet.into(), key }
 }
 
-/// Up to 10,000 payments, each decided by itself. A bare array is taken too.
+/// Up to 10,000 payments, each decided by itself unless it is `atomic`. A bare array is taken too.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Batch {
     /// The payments.
     #[schema(min_items = 1, max_items = 10_000)]
     pub transfers: Vec<TransferRequest>,
+    /// Makes them a group: all are accepted, in order, or all are rejected. It has at most 16, whose
+    /// payers must be of one family, and is never instant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub atomic: Option<bool>,
+}
+
+impl Batch {
+    /// The members of the group that the JSON of a batch stands for, whether or not it says `atomic`.
+    pub fn read_group(json: &[u8]) -> Result<Vec<Member>, Problem> {
+        let rows = split(json)?;
+        let member = |(index, row): (usize, &RawValue)| {
+            let request = decode_object(row.get().as_bytes());
+            let submission = request.and_then(|it| Submission::of_payment(it, Default::default()));
+            submission.map(Submission::into_member).map_err(|problem| Problem {
+                detail: format!("member {index}: {}", problem.detail),
+                ..problem
+            })
+        };
+        // One too many is flaw enough.
+        rows.into_iter().take(MEMBERS_MAX + 1).enumerate().map(member).collect()
+    }
 }
 
 /// What became of a batch.
@@ -283,6 +334,33 @@ pub struct Movement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub part_of: Option<Box<Text<TransferId>>>,
+    #[serde(flatten)]
+    pub membership: Membership,
+}
+
+/// The place of a transfer in a group. These are absent unless it was sent in one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Membership {
+    /// For a member of a group: the ID of its first member, which names the group.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub group: Option<Box<Text<TransferId>>>,
+    /// With `group`: its index, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub member: Option<u8>,
+    /// With `group`: how many members that has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub member_count: Option<u8>,
+}
+
+impl Membership {
+    pub(super) fn of(transfer: &Transfer) -> Self {
+        transfer.membership().map_or_else(Self::default, |it| Self {
+            group: Some(Box::new(Text(it.group.clone()))),
+            member: Some(it.index),
+            member_count: Some(it.count),
+        })
+    }
 }
 
 /// For the transfer of an event, which bears its asset.
@@ -314,6 +392,7 @@ impl Movement {
             refund_of: transfer.refund_of().map(|it| Box::new(Text(it.transfer.clone()))),
             leg: transfer.refund_of().map_or(transfer.leg().map(|place| place.index), |it| it.leg),
             leg_count: transfer.leg().map(|place| place.count),
+            membership: Membership::of(&transfer),
             part_of: transfer.leg().map(|_| Box::new(Text(transfer.id))),
         }
     }
@@ -362,13 +441,13 @@ pub struct Outcome {
     #[schema(value_type = TierName)]
     pub tier: Tier,
     /// The cap that moved it from instant to fast: `amount`, `total`, `count`, `age`, `depth`,
-    /// `allowance` or `handover`.
+    /// `allowance`, `handover` or `group`.
     #[schema(value_type = Option<String>)]
     pub downgraded: Option<Cow<'static, str>>,
     /// Why it was rejected, refunded or reverted, such as `insufficient_funds`.
     #[schema(value_type = Option<String>)]
     pub reason: Option<Cow<'static, str>>,
-    /// In a cascade: the transfer whose revert undid this one.
+    /// The transfer whose revert undid this one, or the member of its group that was at fault.
     #[schema(value_type = Option<String>)]
     pub caused_by: Option<Text<TransferId>>,
     /// Given while it is tentative. Keep it until the status is terminal: if the leader is lost,
@@ -415,12 +494,12 @@ impl From<tollgate_client::Outcome> for Outcome {
         Self {
             legs: legs.collect(),
             hold_status: HoldStatus::of(&outcome),
+            caused_by: outcome.cause().cloned().map(Text),
             transfer: Movement::new(outcome.transfer, outcome.asset),
             status: (&outcome.status).into(),
             tier: outcome.tier,
             downgraded: outcome.downgraded.map(|cap| cap.name().into()),
             reason: outcome.status.reason().map(|reason| reason.name().into()),
-            caused_by: outcome.status.cause().cloned().map(Text),
             term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),

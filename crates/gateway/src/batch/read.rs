@@ -79,6 +79,8 @@ impl<'a> Unread<'a> {
             reference,
             tier,
             legs: None,
+            kind: None,
+            expires_in_ms: None,
             hold: None,
             keep: None,
             refund_of: None,

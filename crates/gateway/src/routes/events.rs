@@ -62,6 +62,7 @@ pub struct Subscription {
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
 #[schema(as = StreamData)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is about a transfer")]
 enum Data {
     Event(Event),
     Term(NewTerm),

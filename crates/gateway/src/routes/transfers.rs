@@ -98,10 +98,10 @@ pub async fn cancel(
 
 /// Make many payments at once
 ///
-/// A batch is not atomic: each payment has its own outcome or problem. Each needs its own `key`,
-/// which makes the whole batch safe to send again. An `Idempotency-Key` header is refused. A payment
-/// that lacks the money waits for the earlier ones that pay its payer.
-/// Needs the `transfer` scope.
+/// Each payment has its own outcome or problem. Each needs its own `key`, which makes the whole batch
+/// safe to send again. An `Idempotency-Key` header is refused. A payment that lacks the money waits
+/// for the earlier ones that pay its payer. With `atomic`, all are accepted or all are rejected, and
+/// a problem is that of the whole request. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
     responses((status = 200, description = "A result for each", body = BatchResults)))]
 pub async fn batch(
@@ -118,8 +118,13 @@ pub async fn batch(
         let _charge = charge(rows.len() * PAYMENT_BYTES + leg_bytes(&rows))?;
         return crate::batch::answer(&client, rows).await.map(json::response);
     }
-    let items = split(&json)?;
+    let (items, is_atomic) = unwrap(&json)?;
     let _charge = charge(items.len() * PAYMENT_BYTES)?;
+    if is_atomic {
+        let members = Batch::read_group(&json)?;
+        let asking = gateway.hints.begin(&client, members[0].transfer.id.wallet);
+        return Ok(asking.respond(&client, Json(crate::group::answer(&client, members).await?)));
+    }
     let mut rows = Vec::with_capacity(items.len());
     for item in items {
         let request = decode_object(item.get().as_bytes());
@@ -137,18 +142,24 @@ fn leg_bytes(rows: &[Result<Submission, Problem>]) -> usize {
 
 /// A batch's items, unread, so that a bad one spoils no other.
 pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
+    unwrap(json).map(|(items, _)| items)
+}
+
+/// A batch's unread items, and whether it is atomic.
+fn unwrap(json: &[u8]) -> Result<(Vec<&RawValue>, bool), Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Wrapped<'a> {
         #[serde(borrow)]
         transfers: Vec<&'a RawValue>,
+        atomic: Option<bool>,
     }
-    let items: Vec<_> = match json.trim_ascii_start() {
-        [b'[', ..] => decode(json)?,
-        _ => decode_object::<Wrapped>(json)?.transfers,
+    let Wrapped { transfers: items, atomic } = match json.trim_ascii_start() {
+        [b'[', ..] => Wrapped { transfers: decode(json)?, atomic: None },
+        _ => decode_object(json)?,
     };
     let code = match items.len() {
-        1..=BATCH_MAX => return Ok(items),
+        1..=BATCH_MAX => return Ok((items, atomic == Some(true))),
         0 => Code::InvalidInput,
         _ => Code::BatchTooLarge,
     };

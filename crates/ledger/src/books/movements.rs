@@ -37,11 +37,12 @@ impl Books {
             self.emit(fact, archive);
             return Ok(());
         }
+        require(transfer.membership().is_none(), "a member without its group")?;
         self.post_by_plan(transfer, acceptance, at_ms, archive)
     }
 
     #[inline(never)]
-    fn post_by_plan(
+    pub(super) fn post_by_plan(
         &mut self,
         transfer: &Transfer,
         acceptance: Acceptance,
@@ -76,9 +77,9 @@ impl Books {
             },
         );
         // These come last, because the events that decide a split must stand in a row.
-        for (index, leg) in transfer.legs().iter().enumerate() {
-            if self.remote(leg.to).is_none()
-                && let Some(reason) = rules::returned_leg(self, transfer, leg.to)
+        for (index, leg) in transfer.postings().enumerate() {
+            if let Destination::Local(payee) = self.destination(leg)
+                && let Some(reason) = rules::returned_leg(self, transfer, payee)
             {
                 if !planted::bug("returned-leg-vanishes") {
                     self.deposit(transfer.id.wallet, leg.amount, asset).expect("it was just taken");
@@ -91,6 +92,10 @@ impl Books {
         }
         if let Some(tally) = acceptance.tally() {
             self.count(transfer, tally, archive);
+            let payee = transfer.payee().filter(|&it| self.remote(it).is_none());
+            if payee.is_some_and(|it| rules::returned_leg(self, transfer, it).is_some()) {
+                self.count_return(transfer, archive);
+            }
         }
         Ok(())
     }

@@ -6,14 +6,16 @@
 
 use super::{Books, Breach, require};
 use crate::{
-    Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Reason, Receipt,
-    Recovered, ShardId, Step, Tally, Transfer, VERSION_19, restraints::Counted, rules::HoldChange,
+    Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Membership, Reason,
+    Receipt, Recovered, ShardId, Step, Tally, Transfer, VERSION_19, recovered::Decision,
+    restraints::Counted, rules::HoldChange,
 };
 
 pub(crate) const SHORT: Breach = Breach("its payer lacks the money, so earlier events are missing");
 const INCOMPLETE: Breach = Breach("the events lack some of its legs, or the end of one");
 const UNOPENED: &str = "no event tells that wallet's asset; give a full export, or open it first";
 const NO_HOLD: Breach = Breach("its hold is not active");
+const PART_OF_GROUP: &str = "the events lack other members of its group";
 
 impl Books {
     /// The override that marks a restored shard until an operator resets it.
@@ -82,7 +84,14 @@ impl Books {
                 self.restraints.set_count(Counted::Freezes, id, at_ms.max(self.freeze_version(id)));
                 Ok(())
             }
-            Recovered::Decided(ref parts, tally) => self.recover_transfer(parts, tally, archive),
+            Recovered::Decided(ref parts, tally) => {
+                let is_part = |(it, step): &(Transfer, Step)| {
+                    it.membership().is_some() && !matches!(step, Step::Rejected(_))
+                };
+                require(!parts.iter().any(is_part), PART_OF_GROUP)?;
+                self.recover_transfer(parts, tally, archive)
+            }
+            Recovered::Group(ref members) => self.recover_group(members, archive),
             Recovered::Released(_, HoldEnd::Captured) => Err(Breach("its capture is missing")),
             Recovered::Released(ref id, end) => self.release(id, end, archive),
             Recovered::Arrived(source, sequence, returned) => {
@@ -91,6 +100,24 @@ impl Books {
                 Ok(())
             }
         })
+    }
+
+    /// Recovers every member, once that has worked on a copy.
+    fn recover_group(
+        &mut self,
+        members: &[Decision],
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        let firsts = Vec::from_iter(members.iter().filter_map(|(parts, _)| parts.first()));
+        let (first, _) = firsts.first().ok_or(Breach(PART_OF_GROUP))?;
+        let places = Membership::all(&first.id, members.len()).map(Some);
+        let is_whole = firsts.iter().map(|(it, _)| it.membership().cloned()).eq(places);
+        let is_accepted = |step: &Step| !matches!(step, Step::Rejected(_) | Step::Reverted(..));
+        require(is_whole && firsts.iter().all(|(_, step)| is_accepted(step)), PART_OF_GROUP)?;
+        let (mut copy, mut added) = self.scratch_copy(archive);
+        members.iter().try_for_each(|(parts, it)| copy.recover_transfer(parts, *it, &mut added))?;
+        drop((copy, added));
+        members.iter().try_for_each(|(parts, tally)| self.recover_transfer(parts, *tally, archive))
     }
 
     fn recover_transfer(

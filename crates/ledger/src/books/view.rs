@@ -74,7 +74,7 @@ impl Books {
 
     #[cold]
     #[expect(clippy::wildcard_enum_match_arm, reason = "any other is logged under its own name")]
-    fn breach(&self, transfer: &Transfer, reason: Reason) -> Breach {
+    pub(super) fn breach(&self, transfer: &Transfer, reason: Reason) -> Breach {
         use Reason::*;
         match reason {
             HoldNotActive => NOT_ACTIVE,

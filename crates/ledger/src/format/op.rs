@@ -69,6 +69,7 @@ enum StoredOp {
     Doubt,
     EndDoubt(bool),
     Reshard(crate::ReshardStep),
+    Group(Vec<(Transfer, Acceptance)>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +81,7 @@ enum StoredRecovered {
     Decided(Vec<(Transfer, Step)>, Option<Tally>),
     Released(TransferId, HoldEnd),
     Arrived(u16, u64, Option<Reason>),
+    Group(Vec<crate::recovered::Decision>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,8 +8,9 @@ use smallvec::SmallVec;
 use smol_str::SmolStr;
 
 use crate::{
-    Amount, Asset, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, PartId,
-    Reason, Reference, Tally, Transfer, TransferId, WalletId, details::Fields, names::Spelling,
+    Amount, Asset, Attempt, BadName, Cap, Capture, Details, Key, Kind, Leg, LegPlace, Membership,
+    PartId, Reason, Reference, Tally, Transfer, TransferId, WalletId, details::Fields,
+    names::Spelling,
 };
 
 stored_as! {
@@ -17,6 +18,7 @@ stored_as! {
     Leg => StoredLeg,
     LegPlace => StoredLegPlace,
     Capture => StoredCapture,
+    Membership => StoredMembership,
     TransferId => StoredId,
     PartId => StoredPartId,
     Tally => StoredTally,
@@ -56,6 +58,7 @@ enum StoredDetail<'a> {
     Capture(Cow<'a, Capture>),
     Asset(Asset),
     RefundOf(Cow<'a, PartId>),
+    Membership(Cow<'a, Membership>),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -89,13 +92,16 @@ impl<'de> Deserialize<'de> for Transfer {
 impl Serialize for Details {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut list = StoredDetails::new();
-        if let Some(Fields { reference, legs, leg, capture, asset, refund_of }) = self.fields() {
+        if let Some(Fields { reference, legs, leg, capture, asset, refund_of, membership }) =
+            self.fields()
+        {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
             list.extend((!legs.is_empty()).then(|| StoredDetail::Legs(legs.into())));
             list.extend(leg.map(StoredDetail::Leg));
             list.extend(capture.as_ref().map(Cow::Borrowed).map(StoredDetail::Capture));
             list.extend(asset.named().map(StoredDetail::Asset));
             list.extend(refund_of.as_deref().map(Cow::Borrowed).map(StoredDetail::RefundOf));
+            list.extend(membership.as_deref().map(Cow::Borrowed).map(StoredDetail::Membership));
         }
         list.serialize(to)
     }
@@ -112,6 +118,7 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
                 StoredDetail::Asset(asset) => fields.asset = asset,
                 StoredDetail::RefundOf(id) => fields.refund_of = Some(id.into_owned().into()),
+                StoredDetail::Membership(it) => fields.membership = Some(it.into_owned().into()),
             }
         }
         Ok(fields.into())
@@ -149,6 +156,15 @@ struct StoredLegPlace {
 struct StoredCapture {
     hold: Key,
     keep: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Membership")]
+struct StoredMembership {
+    group: TransferId,
+    index: u8,
+    count: u8,
+    culprit: Option<TransferId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -214,6 +230,7 @@ enum StoredReason {
     NotRefundable,
     ExceedsPayment,
     PaymentExpired,
+    GroupFailed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -226,6 +243,7 @@ enum StoredCap {
     Depth,
     Allowance,
     Handover,
+    Group,
 }
 
 /// Decodes only texts that [`Key::from_str`] would have kept as text.

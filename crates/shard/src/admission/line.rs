@@ -144,12 +144,27 @@ impl Line {
         self.push_place(Place::Kept(kept));
     }
 
-    /// What this transfer was waiting for, if a place is kept for it.
-    pub fn kept_delay(&mut self, transfer: &Transfer) -> Option<Delay> {
+    /// If a place is kept for this transfer: what it was waiting for, and until when.
+    pub fn kept_terms(&mut self, transfer: &Transfer) -> Option<(Delay, Instant)> {
         match self.place(*self.kept.get(transfer)?, transfer) {
-            Place::Kept(kept) => Some(kept.delay),
+            Place::Kept(kept) => Some((kept.delay, kept.until)),
             Place::Taken(_) => None,
         }
+    }
+
+    /// Takes out the waiter with this ID, if `keep` gives something to leave in its place.
+    pub fn vacate(
+        &mut self,
+        id: &TransferId,
+        keep: impl FnOnce(&Waiter) -> Option<Kept>,
+    ) -> Option<Waiter> {
+        let mut places = self.visited.iter_mut().chain(&mut self.rest);
+        let (number, place) =
+            places.find(|(_, it)| matches!(it, Place::Taken(_)) && it.transfer().id == *id)?;
+        let Place::Taken(waiter) = place else { return None };
+        let kept = keep(waiter)?;
+        self.kept.insert(kept.transfer.clone(), *number);
+        std::mem::replace(place, Place::Kept(kept)).into_waiter()
     }
 
     fn push_place(&mut self, place: Place) {

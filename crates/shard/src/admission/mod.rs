@@ -9,11 +9,13 @@
 //! |---|---|
 //! | `waiter` | One waiting transfer, and when to give up on it |
 //! | `line` | One wallet's waiting transfers in order |
+//! | `groups` | The places of a group's members |
 //! | `reservations` | The money that they reserve |
 //! | `fundings` | What is known of the transfers that they name, and when to ask again |
 //! | `refused_holds` | Which authorisations have been told to try again, for their captures |
 
 mod fundings;
+mod groups;
 mod line;
 mod refused_holds;
 mod reservations;
@@ -59,6 +61,23 @@ pub(crate) enum Decision {
     Unfunded,
     /// Nothing is recorded, and its ID stays free.
     Refused(Refusal),
+}
+
+impl Decision {
+    /// A transfer waits for an obstacle, unless that is the window of a shard which is out of reach, and so
+    /// frees no room within the wait.
+    pub fn blocked(
+        cx: &Context,
+        peers: &Peers,
+        transfer: &Transfer,
+        obstacle: Obstacle,
+    ) -> Result<Self, Delay> {
+        let is_out_of_reach = |peer| peers.is_halted(peer) || peers.is_absent(cx.now, peer);
+        if obstacle == Obstacle::Window && peers_paid(cx.books, transfer).any(is_out_of_reach) {
+            return Ok(Self::Refused(Refusal::WindowFull));
+        }
+        Err(Delay::Blocked(obstacle))
+    }
 }
 
 /// One poll's visit to the waiting transfers that are due.
@@ -158,17 +177,7 @@ impl Admission {
             Verdict::Blocked(Obstacle::Shortfall) if mode.is_impatient && after.is_empty() => {
                 Ok(Decision::Unfunded)
             }
-            Verdict::Blocked(obstacle) => {
-                // A shard that is out of reach frees no room within the wait.
-                let is_out_of_reach = |peer| peers.is_halted(peer) || peers.is_absent(cx.now, peer);
-
-                if obstacle == Obstacle::Window
-                    && peers_paid(cx.books, transfer).any(is_out_of_reach)
-                {
-                    return Ok(Decision::Refused(Refusal::WindowFull));
-                }
-                Err(Delay::Blocked(obstacle))
-            }
+            Verdict::Blocked(obstacle) => Decision::blocked(cx, peers, transfer, obstacle),
         }
     }
 
@@ -198,7 +207,7 @@ impl Admission {
     /// line to be tried there.
     #[inline]
     pub fn kept_delay(&mut self, transfer: &Transfer) -> Option<Delay> {
-        self.lines.get_mut(&transfer.id.wallet)?.kept_delay(transfer)
+        self.lines.get_mut(&transfer.id.wallet)?.kept_terms(transfer).map(|(delay, _)| delay)
     }
 
     /// This transfer may have its money, but has no room to wait.
@@ -223,6 +232,8 @@ impl Admission {
         let waiters = self.lines.into_values().flat_map(Line::into_waiters);
         let mut callers: Vec<_> = waiters.map(|waiter| waiter.submission.sender.caller).collect();
         callers.sort_unstable();
+        // The members of a group have one caller.
+        callers.dedup();
         callers
     }
 

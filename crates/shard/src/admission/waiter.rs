@@ -43,6 +43,8 @@ pub(crate) enum Delay {
     Capped(Cap),
     /// This shard has yet to say what the payment that it refunds has paid, or that its payee exists.
     Payment(ShardId),
+    /// Its group waits for another member.
+    Fellow,
 }
 
 impl Delay {
@@ -63,7 +65,8 @@ impl Delay {
                 | Obstacle::ReservedFunds
                 | Obstacle::HeldFunds
                 | Obstacle::Turn,
-            ) => Class::FundedPayment,
+            )
+            | Self::Fellow => Class::FundedPayment,
             Self::Blocked(Obstacle::Window | Obstacle::Expiry) | Self::Capped(_) => {
                 Class::ThrottledPayment
             }
@@ -111,7 +114,7 @@ impl Waiter {
         let is_shard_away = matches!(refusal, Refusal::FundsPending(Some(_)));
         let until = match delay {
             // If one kept place could lead to the next, a busy wallet might never pay again.
-            Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) => return None,
+            Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) | Delay::Fellow => return None,
             // Nor would wallets that pay each other, if each kept a place for what the others hold up.
             Delay::Blocked(Obstacle::Shortfall) if !is_shard_away => return None,
             // Resends must not block the wallet for a whole outage, or for money that nobody has seen.
@@ -120,9 +123,11 @@ impl Waiter {
             Delay::Blocked(_) if is_shard_away => self.placed_at + wait,
             Delay::Blocked(_) => now + RETRY_AFTER + wait,
         };
-        if until <= now {
-            return None;
-        }
+        if until <= now { None } else { self.kept(delay, until, budgets) }
+    }
+
+    /// Its place as it is kept `until` then, if there is room for that.
+    pub(super) fn kept(&self, delay: Delay, until: Instant, budgets: &mut Budgets) -> Option<Kept> {
         let Submission { transfer, sender, .. } = &self.submission;
         let (_, bytes) = delay.needs(&self.submission);
         let _permit = budgets
@@ -158,8 +163,15 @@ impl Waiter {
             {
                 return Course::Refuse(Refusal::FundsPending(Some(shard)));
             }
-            Delay::Blocked(Obstacle::Expiry) if self.is_overdue(now, wait, peers) => {
+            Delay::Blocked(Obstacle::Expiry) | Delay::Fellow
+                if self.is_overdue(now, wait, peers) =>
+            {
                 return Course::Refuse(Refusal::FundsPending(None));
+            }
+            // It is tried again whenever its line moves.
+            Delay::Fellow => {
+                self.retry_at = now + RETRY_MAX;
+                return Course::Wait;
             }
             Delay::Payment(_) | Delay::Blocked(Obstacle::Expiry) => return Course::Wait,
             Delay::Blocked(Obstacle::ReservedFunds | Obstacle::HeldFunds) => Refusal::FundsReserved,

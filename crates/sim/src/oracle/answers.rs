@@ -3,13 +3,15 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Asset, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Transfer, TransferId,
-    WalletId,
+    Archive, Asset, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Tier, Transfer,
+    TransferId, WalletId,
 };
 use tollgate_replica::Session;
-use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
+use tollgate_wire::{
+    Answer, Balance, Cursor, Feed, FeedItem, Handling, Refusal, Reply, Request, Response,
+};
 
-use super::{Check, Oracle, Tick, ensure, legs::parts_of};
+use super::{Check, Oracle, Tick, ensure, groups::alone, legs::parts_of};
 use crate::{
     paths::{Counted, Path},
     world::Running,
@@ -27,10 +29,19 @@ impl Question {
         Self { asked, request: request.clone(), answered: false }
     }
 
-    /// The transfer that it sent and what that named, if it is a submission.
-    pub fn submission(&self) -> Option<(&Transfer, &[TransferId])> {
-        let Request::Submit { transfer, after, .. } = &self.request else { return None };
-        Some((transfer, after))
+    /// Each transfer that it could get accepted, with what that named, its tier, and its handling.
+    pub fn submissions(&self) -> Vec<(&Transfer, &[TransferId], (Tier, Handling))> {
+        match &self.request {
+            Request::Submit { transfer, tier, handling, after }
+                if transfer.membership().is_none() =>
+            {
+                vec![(transfer, after, (*tier, *handling))]
+            }
+            Request::Group(members) => Vec::from_iter(
+                members.iter().map(|it| (&it.transfer, &it.after[..], (it.tier, it.handling))),
+            ),
+            _ => Vec::new(),
+        }
     }
 }
 
@@ -45,7 +56,10 @@ impl Oracle {
         let caller = (session, response.request);
         let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
         let (shard, asked) = (holder.node.shard, question.asked);
-        if let Some((transfer, _)) = question.submission() {
+        for (transfer, ..) in question.submissions() {
+            if response.result.is_err() {
+                self.funding.refused(&transfer.id);
+            }
             self.arrivals.answered(transfer.id.wallet, caller);
         }
         if let Request::CopyAndMove(_) = question.request {
@@ -56,6 +70,10 @@ impl Oracle {
             (Request::Statement(query), result) => {
                 self.check_statement((shard, asked), query, result)
             }
+            (Request::Group(members), result) => {
+                self.check_answer_about_group(holder, (now, asked), members, result)
+            }
+            (request, Err(_)) if self.is_about_lost_member(request) => Ok(()),
             (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
                 request,
@@ -83,7 +101,8 @@ impl Oracle {
                 ensure!(!stale, "linearizable", "{id} was decided, and then called tentative");
                 let transfer = answer.transfer.as_ref().expect("it fits");
                 let honoured = ticket.as_ref().is_none_or(|ticket| {
-                    ticket.transfer == **transfer && !matches!(answer.status, Status::Rejected(_))
+                    ticket.transfer == alone(transfer)
+                        && !matches!(answer.status, Status::Rejected(_))
                 });
                 ensure!(honoured, "P6", "the ticket for {id} was answered {answer:?}");
                 self.check_status(holder, (now, asked), transfer, answer)
@@ -131,11 +150,10 @@ impl Oracle {
     }
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
-        question.submission().inspect(|(transfer, _)| self.funding.refused(&transfer.id));
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
                 let taken =
-                    self.truth.fate(&transfer.id).is_some_and(|it| it.transfer != *transfer);
+                    self.truth.fate(&transfer.id).is_some_and(|it| it.transfer != alone(transfer));
                 ensure!(taken, "P3", "{transfer:?} was called a conflict, and is none");
                 self.paths.hit(Path::Conflict);
             }
@@ -179,7 +197,7 @@ impl Oracle {
     }
 
     /// Anything but `tentative` must be committed already.
-    fn check_status(
+    pub(super) fn check_status(
         &mut self,
         holder: Running,
         (now, asked): (Instant, Tick),

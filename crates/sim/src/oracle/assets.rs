@@ -40,6 +40,8 @@ impl Assets {
         ensure!(transfer.asset() == asset, "assets", "{step:?} of {transfer:?} is in {asset:?}");
         let is_right = match step {
             Step::Completed | Step::Credited => !self.is_mismatched(transfer),
+            // All the legs of a member are rejected for the payee of one.
+            Step::Rejected(_) if transfer.membership().and(transfer.leg()).is_some() => true,
             _ => step.failure().0 != Some(Reason::AssetMismatch) || self.is_mismatched(transfer),
         };
         ensure!(is_right, "assets", "{step:?} of {transfer:?} does not fit its wallets' assets");

@@ -69,7 +69,7 @@ impl Holds {
         self.holds.get(id)?.now()
     }
 
-    fn remaining(&self, id: &TransferId) -> Amount {
+    pub fn remaining(&self, id: &TransferId) -> Amount {
         self.state(id).map_or(Amount::ZERO, |it| it.remaining)
     }
 
@@ -217,7 +217,10 @@ impl Oracle {
         self.compare_restraint(shard, id.wallet)
     }
 
-    fn compare_restraint(&self, shard: ShardId, id: WalletId) -> Check {
+    pub(super) fn compare_restraint(&self, shard: ShardId, id: WalletId) -> Check {
+        if self.truth.is_within_group {
+            return Ok(());
+        }
         let (books, ours) = (self.truth.books(shard), self.truth.holds.restraint(id));
         let wallet = books.wallet(id).expect("the op was applied");
         let is_sound = books.restraint(id, wallet) == ours && ours.held <= wallet.balance;
@@ -267,7 +270,12 @@ impl Oracle {
         }
     }
 
-    fn check_hold(&mut self, asked: Tick, transfer: &Transfer, answer: &Answer) -> Check {
+    pub(super) fn check_hold(
+        &mut self,
+        asked: Tick,
+        transfer: &Transfer,
+        answer: &Answer,
+    ) -> Check {
         let is_granted = transfer.is_hold() && answer.status == Status::Completed;
         ensure!(is_granted == answer.hold.is_some(), "hold", "{transfer:?} gave {answer:?}");
         answer.hold.as_ref().map_or(Ok(()), |it| self.check_state(asked, &transfer.id, Some(**it)))

@@ -17,6 +17,7 @@ use super::{
     Check, Oracle, Tick,
     assets::Assets,
     ensure,
+    groups::alone,
     holds::{Holds, stays_within_hold},
     legs::{self, Part},
     refunds::Refunds,
@@ -35,6 +36,8 @@ pub struct Truth {
     pub holds: Holds,
     pub assets: Assets,
     pub refunds: Refunds,
+    /// Whether the books have applied members of a group that the oracle has yet to follow.
+    pub is_within_group: bool,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     sources: Sources,
@@ -121,6 +124,7 @@ impl Truth {
             holds: Holds::default(),
             assets: Assets::default(),
             refunds: Refunds::default(),
+            is_within_group: false,
             balances: BTreeMap::new(),
             issued: 0,
             sources: Sources::default(),
@@ -166,14 +170,14 @@ impl Truth {
     /// The fate of its ID, if that went to this very transfer, or to a void that came ahead of this hold.
     pub fn fate_of(&self, transfer: &Transfer) -> Option<&Fate> {
         self.fate(&transfer.id).filter(|it| {
-            it.transfer == *transfer || (transfer.is_hold() && it.transfer.is_unseen_hold())
+            it.transfer == alone(transfer) || (transfer.is_hold() && it.transfer.is_unseen_hold())
         })
     }
 
     /// The fate of the transfer that this is a part of, and that of the part.
     pub fn part(&self, part: &Transfer) -> Option<(&Fate, &Part)> {
         let fate = self.fate(&part.id)?;
-        Some((fate, fate.parts.iter().find(|it| it.transfer == *part.as_sent())?))
+        Some((fate, fate.parts.iter().find(|it| it.transfer == alone(&part.as_sent()))?))
     }
 
     /// The fate of the transfer that this is a part of, if the part has been credited.
@@ -290,7 +294,12 @@ impl Truth {
     }
 
     /// A rejection must be deserved by the books as they are at that very place in the log.
-    fn check_rejection(&self, shard: ShardId, transfer: &Transfer, reason: Reason) -> Check {
+    pub(super) fn check_rejection(
+        &self,
+        shard: ShardId,
+        transfer: &Transfer,
+        reason: Reason,
+    ) -> Check {
         let books = &self.shard(shard).books;
         let wallet = |id: Option<WalletId>| books.wallet(id?);
         let (payer, payee) = (wallet(transfer.payer()), wallet(transfer.payee()));
@@ -318,6 +327,7 @@ impl Truth {
             }
             Reason::AssetLimit => transfer.payer().is_none() && !transfer.asset().is_default(),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
+            Reason::GroupFailed => false,
             Reason::UnknownPayment
             | Reason::LegRequired
             | Reason::NotRefundable
@@ -347,11 +357,12 @@ impl Truth {
             let in_flight = || source.channel(destination.shard()).after(received);
             escrow += in_flight().map(|it| i128::from(it.receipt.transfer.amount.0)).sum::<i128>();
             let sent = || in_flight().filter(|it| it.receipt.returned.is_none());
-            let (backlog, first) =
-                (sent().count(), sent().next().map(|it| &it.receipt.transfer.id));
-            // A split that is larger than the whole window goes alone.
-            let fits = backlog <= window as usize
-                || sent().all(|it| Some(&it.receipt.transfer.id) == first);
+            let wholes = sent()
+                .map(|it| &it.receipt.transfer)
+                .map(|transfer| transfer.membership().map_or(&transfer.id, |it| &it.group));
+            // A split or a group that is larger than the whole window goes alone.
+            let backlog = sent().count();
+            let fits = backlog <= window as usize || HashSet::from_iter(wholes).len() == 1;
             ensure!(fits, "P11", "{backlog} receipts wait in one channel");
         }
         let (balances, issued) = (self.balances.values().sum::<i128>(), self.issued);
@@ -370,6 +381,7 @@ impl Oracle {
         for op in &batch.ops {
             self.take_op(shard, position, op, batch.at_ms)?;
         }
+        self.judge_rejected_group()?;
         let Shard { books, wallets, states, .. } = &mut self.truth.shards[usize::from(shard)];
         states.push((self.tick, State::of(books, wallets)));
         let window = self.settings.window(books.shards());
@@ -377,7 +389,11 @@ impl Oracle {
     }
 
     pub(super) fn take_op(&mut self, shard: ShardId, at: Position, op: &Op, at_ms: u64) -> Check {
-        if let Op::Reject(transfer, reason, _) = op {
+        if let Op::Reject(member, reason, _) = op
+            && member.membership().is_some()
+        {
+            self.check_rejected_member((shard, at.term), member, *reason)?;
+        } else if let Op::Reject(transfer, reason, _) = op {
             if !self.payment_forbids(transfer, *reason) {
                 self.truth.check_rejection(shard, transfer, *reason)?;
             }
@@ -396,15 +412,30 @@ impl Oracle {
                 "shard {shard} is at {stage:?} before {unready:?} accepts"
             );
         }
+        if let Op::Group(members) = op {
+            self.check_group(members)?;
+        }
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
-        self.apply(shard, at.index, op, at_ms)?;
-        if let Op::Post(transfer, _) = op {
+        let ops = Self::ops_alone(op);
+        self.apply(shard, at.index, (op, &ops), at_ms)?;
+        self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
+        self.truth.is_within_group = matches!(op, Op::Group(_));
+        for (transfer, _) in op.posts() {
             self.check_order((shard, at.term), transfer)?;
         }
+        ops.iter().try_for_each(|op| self.follow_op(shard, at, op))?;
+        if std::mem::take(&mut self.truth.is_within_group) {
+            for (member, _) in op.posts() {
+                self.compare_restraint(shard, member.id.wallet)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn follow_op(&mut self, shard: ShardId, at: Position, op: &Op) -> Check {
         self.note_op(shard, at, op)?;
         self.follow_holds(shard, op)?;
         self.follow_refunds(shard, op)?;
-        self.truth.sources.check(&self.truth.shards[usize::from(shard)].books, op)?;
         let Some(transfer) = op.moves() else { return Ok(()) };
         legs::parts_of(transfer).iter().try_for_each(|part| {
             self.check_shortfalls(part)?;
@@ -412,20 +443,23 @@ impl Oracle {
         })
     }
 
-    fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
+    fn apply(&mut self, shard: ShardId, index: u64, (op, ops): (&Op, &[Op]), at_ms: u64) -> Check {
         let Shard { books, archive, heights, .. } = &mut self.truth.shards[usize::from(shard)];
         let (before, result) = (books.last_event(), books.apply(op, at_ms, archive));
         ensure!(result.is_ok(), "books", "shard {shard} committed {op:?}: {result:?}");
         heights.note(books, before);
         let (events, mut touched) = (archive.read(before + 1, usize::MAX), Vec::new());
-        if let Op::Post(transfer, _) | Op::Reject(transfer, ..) | Op::Revert(transfer, ..) = op {
-            self.truth.decide(transfer, self.tick);
-            touched.push(&transfer.id);
+        for op in ops {
+            if let Op::Post(transfer, _) | Op::Reject(transfer, ..) | Op::Revert(transfer, ..) = op
+            {
+                self.truth.decide(transfer, self.tick);
+                touched.push(&transfer.id);
+            }
         }
         for event in &events {
             if let Fact::Transfer { transfer, step, .. } = &event.fact {
                 self.truth.assets.check_event(transfer, step)?;
-                self.truth.account(&transfer.as_sent(), step, index)?;
+                self.truth.account(&alone(&transfer.as_sent()), step, index)?;
                 touched.push(&transfer.id);
                 match step {
                     Step::Completed | Step::Credited => self.paths.hit(Path::Completed),

@@ -36,6 +36,8 @@ pub enum Purpose {
     /// The end of a transfer that has been acknowledged, perhaps with a ticket.
     FollowUp(TransferId, Option<Ticket>),
     Cancel(Transfer),
+    /// With its members, each of which names it.
+    Group(Vec<Transfer>),
     Lookup(TransferId),
     Read(WalletId),
     /// Follows a shard's whole feed from this place.
@@ -255,7 +257,7 @@ impl Workload {
             call.purpose = Purpose::FollowUp(outcome.transfer.id.clone(), outcome.ticket.clone());
             self.tickets.extend(outcome.ticket.clone());
             if !outcome.status.is_terminal() && self.dice.chance(self.mix.onward) {
-                self.spend_soon(world, outcome.transfer.clone());
+                self.spend_soon(world, outcome.transfer.clone().with_membership(None));
             }
         }
         if progress.is_last() {
@@ -304,6 +306,9 @@ impl Workload {
             }
             (Purpose::Cancel(transfer), Ok(_)) => {
                 self.send(world, transfer, Tier::Fast, Vec::new())
+            }
+            (Purpose::Group(members), Ok(Reply::Group(answers))) => {
+                self.hear_group(world, members, answers)
             }
             (Purpose::Lookup(id), Ok(Reply::Answer(answer))) => {
                 let outcome = history::Outcome::new(&answer.status, &answer.legs);

@@ -2,6 +2,7 @@
 
 mod assets;
 mod calls;
+mod groups;
 mod holds;
 mod keys;
 mod legs;
@@ -15,9 +16,9 @@ use strum::EnumIter;
 use tollgate_client::{PendingTracker, router::Tag};
 use tollgate_ledger::{Amount, Asset, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_verify::history::Record;
-use tollgate_wire::{Request, Ticket};
+use tollgate_wire::{Member, Request, Ticket};
 
-pub use self::assets::draw_assets;
+pub use self::{assets::draw_assets, groups::draw_families};
 use self::{
     calls::{Audit, Call, Purpose},
     probes::ProbeState,
@@ -108,6 +109,7 @@ enum Chore {
     SpendOnward(Transfer),
     Close(WalletId),
     Cancel(Transfer),
+    SendGroup(Vec<Member>),
     UseHold(Transfer),
     Unfreeze(WalletId),
     Refund(Transfer),
@@ -129,6 +131,8 @@ pub struct Workload {
     pub cancels: bool,
     /// Whether some holds are taken over.
     pub takeovers: bool,
+    /// Whether some acts are groups.
+    pub groups: bool,
     /// Whether some wallets' feeds are followed.
     pub streams: bool,
     /// Whether each act is followed by the read of a statement.
@@ -166,6 +170,7 @@ impl Workload {
             dated: false,
             cancels: false,
             takeovers: false,
+            groups: false,
             streams: false,
             statements: false,
             assets: Vec::new(),
@@ -304,6 +309,7 @@ impl Workload {
                 self.send(world, transfer, Tier::Fast, Vec::new());
             }
             Chore::Cancel(transfer) => self.cancel(world, transfer),
+            Chore::SendGroup(members) => self.send_group(world, members),
             Chore::UseHold(hold) => self.use_hold(world, hold),
             Chore::Refund(payment) => self.refund(world, payment),
             Chore::Unfreeze(wallet) => self.freeze(world, wallet, false),
@@ -314,6 +320,9 @@ impl Workload {
     }
 
     fn perform(&mut self, world: &mut World, actor: WalletId) {
+        if self.groups && self.dice.chance(0.3) {
+            return self.make_group(world, actor);
+        }
         let (shard, tier) = (world.shard_of(actor), self.tier());
         let amount = self.dice.within(1..balance(world, actor) * 9 / 8 + 3);
         let recent = self.sent[self.sent.len().saturating_sub(RECENT)..].to_vec();

@@ -162,7 +162,7 @@ impl<'a> Driver<'a> {
     }
 
     fn pays_unpayable(&self, item: &Item) -> bool {
-        let credits = item.parts().iter().filter(|(_, step)| *step == Step::Completed);
+        let credits = item.parts().filter(|(_, step)| *step == Step::Completed);
         credits.filter_map(|(part, _)| part.payee()).any(|it| self.unpayable.contains(&it))
     }
 
@@ -171,7 +171,7 @@ impl<'a> Driver<'a> {
         item: &'b Item,
     ) -> impl Iterator<Item = (&'b Transfer, Option<Reason>)> + use<'b> {
         let map = self.client.shard_map();
-        let ends = item.parts().iter().filter(move |(part, step)| {
+        let ends = item.parts().filter(move |(part, step)| {
             matches!(step, Step::Completed | Step::Refunded(_))
                 && part.payee().is_some_and(|it| map.shard_of(it) != map.shard_of(item.wallet))
         });
@@ -197,9 +197,10 @@ impl<'a> Driver<'a> {
     }
 
     fn count(&mut self, item: &Item, fit: Fit) {
+        let outcomes = item.outcome.decisions().count().max(1) as u64;
         let why = match fit {
-            Fit::Applied => return self.report.recovered += 1,
-            Fit::Present | Fit::Closed => return self.report.present += 1,
+            Fit::Applied => return self.report.recovered += outcomes,
+            Fit::Present | Fit::Closed => return self.report.present += outcomes,
             Fit::UnderWay => {
                 "its money is still in escrow, as when it waits behind a payment in doubt".into()
             }
@@ -212,8 +213,8 @@ impl<'a> Driver<'a> {
             }
             Fit::Refused(why) => why,
         };
-        let payees = item.parts().iter().filter_map(|(part, _)| part.payee());
-        self.unsettled.extend(payees.chain([item.wallet]));
+        let parties = item.parts().flat_map(|(it, _)| it.payees().chain([it.id.wallet]));
+        self.unsettled.extend(parties.chain([item.wallet]));
         self.report.refused.push((item.name(), why));
     }
 

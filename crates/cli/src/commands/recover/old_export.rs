@@ -44,6 +44,9 @@ struct Row {
     refund_of: Option<String>,
     asset: Option<String>,
     reference: Option<String>,
+    group: Option<String>,
+    member: Option<u8>,
+    member_count: Option<u8>,
 }
 
 /// What the rows say of one hold.
@@ -154,6 +157,7 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
             "expires_at_ms": expires_at_ms, "expires_in_ms": expires_in_ms,
             "refund_of": refund_of.as_ref().map(|it| Text::<&TransferId>(&it.transfer)),
             "leg": refund_of.as_ref().and_then(|it| it.leg), "leg_count": legs.get(&split),
+            "group": row.group, "member": row.member, "member_count": row.member_count,
             "debit": row.from.filter(|_| row.step == "completed"), "shard": 0, "at_ms": at_ms,
         });
         events.add(None, row.event, at_ms, stream::fact(Event::deserialize(event)?)?, guess)

@@ -104,14 +104,16 @@ impl Plan {
                 _ => {}
             }
         }
-        turns.extend(stories.into_iter().filter_map(|(id, story)| story.into_turn(id.wallet)));
+        let decisions = stories.into_iter().filter_map(|(id, story)| story.into_turn(id.wallet));
+        turns.extend(join_groups(decisions));
         turns.sort_by(|one, other| one.0.cmp(&other.0));
 
         let item = |wallet, outcome| Item { outcome, wallet, is_new: true, at_ms: 0 };
         let transfers = Vec::from_iter(turns.into_iter().map(|(_, item)| item));
         let is_uncounted = |it: &Item| {
+            let mut decisions = it.outcome.decisions();
             it.is_new
-                && matches!(&it.outcome, Recovered::Decided(parts, None) if is_paid_refund(&parts[0]))
+                && decisions.any(|(parts, tally)| tally.is_none() && is_paid_refund(&parts[0]))
         };
         Ok(Self {
             openings: wallets
@@ -138,10 +140,12 @@ impl Plan {
         let name = |it: &PartId| (it.transfer.clone(), it.index());
         let parts = self.transfers.iter().flat_map(Item::parts);
         let paid: HashMap<_, _> = parts.map(|(it, _)| (name(&it.part_id()), it.amount)).collect();
-        for &place in &self.uncounted {
-            let Recovered::Decided(parts, tally) = &mut self.transfers[place].outcome else {
-                continue;
-            };
+        let items = self.transfers.iter_mut().enumerate();
+        let items = items.filter(|(place, _)| self.uncounted.binary_search(place).is_ok());
+        let decisions = items.flat_map(|(_, item)| item.outcome.decisions_mut());
+        let decisions =
+            Vec::from_iter(decisions.filter(|it| it.1.is_none() && is_paid_refund(&it.0[0])));
+        for (parts, tally) in decisions {
             let (refund, _) = &parts[0];
             let Some(payment) = refund.refund_of() else { continue };
             let paid = match paid.get(&name(payment)) {
@@ -167,20 +171,50 @@ impl Plan {
     }
 }
 
+/// Makes one outcome of the members of each group that was accepted. Those of a group that is not whole stay
+/// apart, so that their shard refuses them by name.
+fn join_groups(decisions: impl Iterator<Item = (Turn, Item)>) -> Vec<(Turn, Item)> {
+    let (mut turns, mut groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (turn, item) in decisions {
+        let accepted = item.parts().next().filter(|(_, step)| !matches!(step, Step::Rejected(_)));
+        match accepted.and_then(|(it, _)| it.membership().cloned()) {
+            Some(it) => {
+                groups.entry((it.group, it.count)).or_default().push((it.index, turn, item))
+            }
+            None => turns.push((turn, item)),
+        }
+    }
+    for ((_, count), mut members) in groups {
+        members.sort_by_key(|(index, ..)| *index);
+        if !members.iter().map(|(index, ..)| *index).eq(0..count) {
+            turns.extend(members.into_iter().map(|(_, turn, item)| (turn, item)));
+            continue;
+        }
+        let (own_turns, items): (Vec<_>, Vec<_>) =
+            members.into_iter().map(|it| (it.1, it.2)).unzip();
+        let decisions = items.iter().flat_map(|it| it.outcome.decisions());
+        let outcome = Recovered::Group(decisions.map(|(parts, it)| (parts.to_vec(), it)).collect());
+        let (is_new, Item { wallet, at_ms, .. }) = (items.iter().all(|it| it.is_new), &items[0]);
+        let item = Item { outcome, wallet: *wallet, is_new, at_ms: *at_ms };
+        turns.extend(own_turns.into_iter().min().map(|turn| (turn, item)));
+    }
+    turns
+}
+
 fn is_paid_refund((part, step): &(Transfer, Step)) -> bool {
     part.refund_of().is_some() && !matches!(step, Step::Rejected(_) | Step::Reverted(..))
 }
 
 impl Item {
-    /// The parts of its transfer, each with its last step.
-    pub fn parts(&self) -> &[(Transfer, Step)] {
-        if let Recovered::Decided(parts, _) = &self.outcome { parts } else { &[] }
+    /// The parts of its transfers, each with its last step.
+    pub fn parts(&self) -> impl Iterator<Item = &(Transfer, Step)> {
+        self.outcome.decisions().flat_map(|(parts, _)| parts)
     }
 
     /// Whether it ends a hold or a wallet, after which an earlier outcome of that could not be recovered.
     pub fn is_final(&self) -> bool {
         matches!(self.outcome, Recovered::Released(..) | Recovered::Closed(_))
-            || self.parts().first().is_some_and(|(it, step)| {
+            || self.parts().any(|(it, step)| {
                 !matches!(step, Step::Rejected(_) | Step::Reverted(..))
                     && (it.takeover().is_some() || it.capture().is_some_and(|it| !it.keep))
             })
@@ -190,6 +224,7 @@ impl Item {
     pub fn name(&self) -> String {
         match &self.outcome {
             Recovered::Decided(parts, _) => parts[0].0.id.to_string(),
+            Recovered::Group(members) => format!("the group {}", members[0].0[0].0.id),
             Recovered::Released(id, _) => format!("the end of {id}"),
             Recovered::Opened(id, _) => format!("the opening of {id}"),
             Recovered::Closed(id) => format!("the closing of {id}"),
@@ -256,6 +291,8 @@ impl Wallets {
                     (transfer.id.wallet, transfer.payee(), transfer.asset());
                 match step.failure().0 {
                     Some(Reason::PayerClosed) => _ = self.closed.insert(payer),
+                    // A member's legs are all rejected for the payee of one.
+                    Some(_) if transfer.leg().is_some() && matches!(step, Step::Rejected(_)) => {}
                     Some(Reason::PayeeClosed) => self.closed.extend(payee),
                     _ => {}
                 }

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_gateway::api::{
-    Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem, RunEvent, Sum,
+    self, Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem, RunEvent, Sum,
     TransferKind,
 };
 use tollgate_ledger::{
-    Amount, Asset, Capture, Fact, Hold, HoldEnd, Kind, LegPlace, PartId, Reason, Release, Step,
-    Tally, Transfer,
+    Amount, Asset, Capture, Fact, Hold, HoldEnd, Kind, LegPlace, Membership, PartId, Reason,
+    Release, Step, Tally, Transfer,
 };
 
 use super::events::Events;
@@ -91,7 +91,8 @@ pub fn fact(event: Event) -> Result<Fact> {
     let granted =
         event.expires_at_ms.zip(event.at_ms).map(|(end, start)| end.saturating_sub(start));
     let lifetime = event.expires_in_ms.or(granted).unwrap_or(Hold::LIFETIME_UNRECORDED);
-    let mut transfer = transfer(event.transfer, lifetime)?;
+    let membership = membership(&event)?;
+    let mut transfer = transfer(event.transfer, lifetime)?.with_membership(membership);
     if let Some(old) = event.replaces.filter(|_| transfer.is_hold()) {
         transfer = transfer.taking_over(old.0.key, event.may_grow.context("it has no `may_grow`")?);
     }
@@ -102,6 +103,15 @@ pub fn fact(event: Event) -> Result<Fact> {
         "its type does not fit its kind"
     );
     Ok(Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0, downgraded: None })
+}
+
+fn membership(event: &Event) -> Result<Option<Membership>> {
+    let api::Membership { group, member, member_count } = event.transfer.membership.clone();
+    let Some(group) = group else { return Ok(None) };
+    let place = member.zip(member_count).filter(|(index, count)| index < count);
+    let (index, count) = place.context("its `member` or `member_count` is missing, or wrong")?;
+    let culprit = event.caused_by.clone().map(|it| it.0);
+    Ok(Some(Membership { group: group.0, index, count, culprit }))
 }
 
 fn step(event: &Event) -> Result<Step> {

@@ -188,8 +188,8 @@ impl Tail {
                     added.recorded =
                         added.recorded.followed_by(Record { leader, ..added.recorded });
                     added.lineage = Some(lineage.clone());
-                } else if let Op::Post(transfer, _) = op {
-                    for part in transfer.parts() {
+                } else {
+                    for part in op.posts().flat_map(|(transfer, _)| transfer.parts()) {
                         let Some(peer) = part.payee().and_then(|it| books.remote(it)) else {
                             continue;
                         };

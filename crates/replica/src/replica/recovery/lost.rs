@@ -35,7 +35,8 @@ impl<A: Archive> Replica<A> {
         for entry in unapplied.filter(|entry| entry.position.index > committed) {
             let ops = Batch::decode(&entry.data).into_iter().flat_map(|batch| batch.ops);
             // Other ops hold secrets.
-            for op in ops.filter(|op| matches!(op, Op::Post(..) | Op::Credit { .. })) {
+            for op in ops.filter(|op| matches!(op, Op::Post(..) | Op::Group(_) | Op::Credit { .. }))
+            {
                 text += &format!("{} {op:?}\n", entry.position.index);
             }
         }

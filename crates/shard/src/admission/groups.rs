@@ -1,0 +1,45 @@
+//! The places of a group that waits. Each member has one in its payer's line, and all leave together.
+
+use std::time::Instant;
+
+use tollgate_ledger::Transfer;
+use tollgate_speculation::{Mode, Speculation};
+
+use super::Admission;
+use crate::budgets::Budgets;
+
+impl Admission {
+    /// What those ahead of a member reserve. No member of its group may be among them.
+    pub fn reserved_against(&self, member: &Transfer) -> Mode {
+        self.lines.get(&member.id.wallet).map(|line| line.reserved(member)).unwrap_or_default()
+    }
+
+    /// The mode of a member against which so much is `reserved`.
+    pub fn member_mode(
+        &self,
+        speculation: &Speculation,
+        member: &Transfer,
+        reserved: Mode,
+    ) -> Mode {
+        Mode { coming: self.mode(speculation, member).coming, ..reserved }
+    }
+
+    /// Takes a member out of its line, if it is waiting. It keeps its place for as long as `like` does.
+    pub fn dismiss(
+        &mut self,
+        now: Instant,
+        member: &Transfer,
+        like: Option<&Transfer>,
+        budgets: &mut Budgets,
+    ) {
+        let terms = like.and_then(|it| self.lines.get_mut(&it.id.wallet)?.kept_terms(it));
+        let vacated = terms.and_then(|(delay, until)| {
+            let line = self.lines.get_mut(&member.id.wallet)?;
+            line.vacate(&member.id, |waiter| waiter.kept(delay, until, budgets))
+        });
+        match vacated {
+            Some(waiter) => _ = self.leave(waiter),
+            None => _ = self.remove(now, &member.id),
+        }
+    }
+}
