@@ -3,7 +3,6 @@
 import csv
 import json
 import re
-import time
 from collections import Counter
 from itertools import count
 
@@ -139,60 +138,38 @@ def test_assets_add_up_in_an_audit_an_export_and_a_restored_cluster(dev, tmp_pat
         assert "GOLD      final 8 + escrow 0 = issued 8" in restored.run("audit")
 
 
-class Interrupted:
-    """A client after whose call with this number something else happens."""
-
-    def __init__(self, ledger, number, mishap, lifetime_ms):
-        self.ledger, self.left, self.mishap, self.lifetime_ms = ledger, number, mishap, lifetime_ms
-
-    def __getattr__(self, name):
-        def call(*args, **options):
-            answer = getattr(self.ledger, name)(*args, **options)
-            self.left -= 1
-            if self.left == 0:
-                self.mishap()
-            return answer
-
-        return call
-
-    def authorize(self, **hold):
-        return self.__getattr__("authorize")(**hold, expires_in_ms=self.lifetime_ms)
-
-
 @pytest.mark.parametrize(
-    "mishap, ends",
+    "mishap, is_exchanged",
     [
-        ("nothing", ["exchanged", "exchanged"]),
-        ("freeze payer", ["declined", "exchanged"]),
-        ("freeze payee", ["exchanged", "exchanged"]),
-        ("freeze stock", ["refunded", "refunded"]),
-        ("freeze stock till", ["owed", "owed"]),
-        ("expire", ["refunded", "refunded"]),
-        ("close payee", ["refunded", "refunded"]),
+        ("nothing", True),
+        ("freeze payee till", True),
+        ("freeze payer", False),
+        ("freeze stock", False),
+        ("empty payer", False),
+        ("empty stock", False),
+        ("close payee", False),
+        ("close till", False),
     ],
 )
-def test_the_guides_exchange_gives_nothing_away(cluster, mishap, ends):
+def test_the_guides_exchange_gives_nothing_away(cluster, mishap, is_exchanged):
     guide, ledger = {}, cluster.client()
     exec(re.search(r"```python\n(.*?)```", (ROOT / "docs/assets.md").read_text(), re.S)[1], guide)
     action, *victims = mishap.split()
-
-    def happen():
-        for wallet in map(wallets.get, victims):
-            ledger.set_frozen(wallet, True) if action == "freeze" else ledger.close_wallet(wallet)
-        while action == "expire" and ledger.wallet(wallets["stock"]).held:
-            time.sleep(0.1)
-
-    for step, end in enumerate(ends, 1):
-        first = int(new_key()[-10:], 16) * 4
-        wallets = dict(zip(["payer", "till", "stock", "payee"], count(first), strict=False))
-        ledger.open_wallets([first, first + 1], asset="EUR")
-        ledger.open_wallets([first + 2, first + 3], asset="JPY")
-        ledger.issue(key="i", to=wallets["payer"], amount=10, asset="EUR")
-        ledger.issue(key="i", to=wallets["stock"], amount=1600, asset="JPY")
-        shop = Interrupted(ledger, step, happen, 1000 if action == "expire" else None)
-        # The second run is that after a crash.
-        for _ in range(2):
-            assert guide["exchange"](shop, "order", price=10, amount=1600, **wallets) == end
-            found = ledger.wallets(wallets.values())
-            balances = {"exchanged": [0, 10, 0, 1600], "owed": [0, 10, 1600, 0]}
-            assert [it.final - it.held for it in found] == balances.get(end, [10, 0, 1600, 0])
+    numbers = count(int(new_key()[-10:], 16), ledger.status()["families"])
+    wallets = dict(zip(["payer", "till", "stock", "payee"], numbers, strict=False))
+    ledger.open_wallets([wallets["payer"], wallets["till"]], asset="EUR")
+    ledger.open_wallets([wallets["stock"], wallets["payee"]], asset="JPY")
+    ledger.issue(key="i", to=wallets["payer"], amount=10, asset="EUR")
+    ledger.issue(key="i", to=wallets["stock"], amount=1600, asset="JPY")
+    mishaps = {
+        "freeze": lambda wallet: ledger.set_frozen(wallet, True),
+        "empty": lambda wallet: ledger.authorize(key="other", payer=wallet, amount=1),
+        "close": ledger.close_wallet,
+    }
+    for victim in victims:
+        mishaps[action](wallets[victim])
+    # The second run is that after a crash.
+    for _ in range(2):
+        assert guide["exchange"](ledger, "order", price=10, amount=1600, **wallets) == is_exchanged
+        found = [it.final for it in ledger.wallets(wallets.values())]
+        assert found == ([0, 10, 0, 1600] if is_exchanged else [10, 0, 1600, 0])
