@@ -195,6 +195,7 @@ fn is_harmless(request: &Request) -> bool {
         // It holds no balance and no secret, and is most needed from a replica that is cut off.
         Request::Status => true,
         Request::Submit { .. }
+        | Request::Group(_)
         | Request::Cancel(_)
         | Request::Lookup { .. }
         | Request::Open(_)
@@ -242,6 +243,10 @@ fn requests() -> Vec<Request> {
         submit("safe", Kind::Issue, 1, Tier::Safe),
         Request::Lookup { id: id("funds"), ticket: None, wait: Tier::Instant },
         Request::Cancel(Transfer::new(id("funds"), Kind::Issue, Amount(1))),
+        Request::Group(vec![tollgate_wire::Member::new(
+            Transfer::new(id("member"), Kind::Payment(wallet(2)), Amount(1)),
+            Tier::Fast,
+        )]),
         Request::Open(vec![wallet(4)]),
         Request::OpenAs(vec![wallet(5)], "EUR".parse().unwrap()),
         Request::Close(wallet(3)),
