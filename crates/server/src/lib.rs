@@ -24,7 +24,7 @@ mod events;
 mod full_disk;
 mod lifecycle;
 mod log_writer;
-mod loops;
+pub mod loops;
 mod lost;
 mod memory;
 mod net;

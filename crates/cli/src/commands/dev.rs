@@ -1,13 +1,17 @@
 //! `tollgate dev`: a whole cluster on this machine.
 
-use std::{num::NonZero, path::PathBuf, time::Duration};
+use std::{path::PathBuf, time::Duration};
 
 use anstream::println;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use tollgate_client::{Client, new_key};
 use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Config, Folder, LocalCluster, birth};
+use tollgate_server::{
+    default_memory_bytes,
+    loops::{self, cores},
+};
 use tollgate_wire::{Cluster, Settings};
 
 use crate::{
@@ -17,6 +21,7 @@ use crate::{
     output::{BOLD, counted},
     settings::Overrides,
     signals,
+    sizing::{self, Shards},
 };
 
 /// Far above the numbers that people, and the traffic that they replay, pick for their own.
@@ -30,9 +35,14 @@ const PROCESSES_FEW: usize = 40;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many shards [default: 4, or as many as the folder has]
-    #[arg(long)]
-    shards: Option<u16>,
+    /// How many shards, or `auto` for one on each event loop of the `--machines` [default: 4, or as
+    /// many as the folder has]
+    #[arg(long, value_name = "COUNT|auto")]
+    shards: Option<Shards>,
+    /// How many cores each of those machines is taken to have, for `--shards auto` [default: its
+    /// share of this machine's]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    cores: Option<u16>,
     /// Wallets whose numbers are equal modulo this share a shard for life. It is a multiple of the shards
     /// [default: 3840, or near it]
     #[arg(long)]
@@ -89,11 +99,18 @@ fn configure(args: &Args) -> Result<Config> {
     let saved = Folder::new(&args.dir).saved_cluster()?;
     let saved = saved.as_ref();
     let new = Config::new(std::env::current_exe()?, &args.dir);
-    // The line that founded a cluster also resumes it once it has been resharded.
-    let given = args.shards.filter(|&it| Some(it) != saved.map(Cluster::founding_shards));
-    let shards = given.or(saved.map(Cluster::shard_count)).unwrap_or(new.shards);
     let replicas = args.replicas.or(saved.map(Cluster::seat_count)).unwrap_or(new.replicas);
     let machines = args.machines.or(saved.and_then(Config::machines_of));
+    sizing::check_cores(args.shards, args.cores)?;
+    let shards = match (args.shards, saved) {
+        // The line that founded a cluster also resumes it once it has been resharded.
+        (Some(Shards::Count(count)), _) if Some(count) != saved.map(Cluster::founding_shards) => {
+            count
+        }
+        (_, Some(saved)) => saved.shard_count(),
+        (Some(Shards::Auto), None) => fit_shards(args)?,
+        (_, None) => new.shards,
+    };
     let mut settings = match saved {
         Some(saved) => saved.settings.clone(),
         None => paced(processes(shards, replicas, machines)),
@@ -119,6 +136,20 @@ fn configure(args: &Args) -> Result<Config> {
     })
 }
 
+fn fit_shards(args: &Args) -> Result<u16> {
+    let machines = usize::from(args.machines.context("--shards auto needs --machines")?);
+    let loops = match args.cores {
+        Some(cores) => loops::most(cores.into(), 1),
+        None => {
+            let memory_bytes = args.memory.memory.unwrap_or_else(default_memory_bytes);
+            loops::most(cores(), machines).min(loops::most_within(memory_bytes))
+        }
+    };
+    let settings =
+        args.overrides.apply(Settings { families: args.families, ..Settings::default() })?;
+    Ok(sizing::fit(machines, loops, settings.families))
+}
+
 /// How many server processes a dev cluster has.
 pub fn processes(shards: u16, replicas: u8, machines: Option<u16>) -> usize {
     machines.map_or(usize::from(shards) * usize::from(replicas), usize::from)
@@ -133,10 +164,6 @@ pub fn paced(processes: usize) -> Settings {
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
     settings
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
 fn explain_pace(Config { shards, replicas, machines, settings, .. }: &Config) {

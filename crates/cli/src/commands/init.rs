@@ -5,6 +5,7 @@ use std::{path::PathBuf, str::FromStr};
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement};
+use tollgate_server::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, loops};
 use tollgate_wire::{Cluster, Machine, Settings};
 
 use super::restore::refuse;
@@ -12,6 +13,7 @@ use crate::{
     exit::Exit,
     output::{counted, println, warn},
     settings::Overrides,
+    sizing::{self, Shards},
 };
 
 #[derive(clap::Args)]
@@ -19,9 +21,12 @@ pub struct Args {
     /// Each as [NAME=]HOST[:GATEWAY_PORT][@ZONE]. Without a zone, a machine is one of its own
     #[arg(required = true, value_name = "MACHINE")]
     machines: Vec<MachineSpec>,
-    /// How many shards. This cannot be changed later
-    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
-    shards: u16,
+    /// How many shards, or `auto` for one on each event loop that the machines' cores allow
+    #[arg(long, default_value = "64", value_name = "COUNT|auto", value_parser = sizing::parse_possible)]
+    shards: Shards,
+    /// How many cores each machine has, for `--shards auto` [default: as many as this one]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "restore")]
+    cores: Option<u16>,
     /// Wallets whose numbers are equal modulo this share a shard for life. It is a multiple of the shards,
     /// and the most that they can grow to. It can be lowered, but never raised [default: 3840, or near it]
     #[arg(long, conflicts_with = "restore")]
@@ -90,15 +95,27 @@ pub fn run(args: Args) -> Result<Exit> {
     {
         return Ok(refuse(&flaw));
     }
-    let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
-    let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
+    sizing::check_cores(Some(args.shards), args.cores)?;
+    let cores = args.cores.map_or_else(loops::cores, usize::from);
     let settings = Settings { families: args.families, ..Settings::default() };
-    let mut cluster = birth::cluster(machines, shards, args.overrides.apply(settings)?);
+    let settings = args.overrides.apply(settings)?;
+    let shards = match (&backup, args.shards) {
+        (Some(backup), _) => backup.shard_count(),
+        (None, Shards::Count(count)) => count,
+        (None, Shards::Auto) => {
+            sizing::fit(machines.len(), loops::most(cores, 1), settings.families)
+        }
+    };
+    let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
+    let mut cluster = birth::cluster(machines, shards, settings);
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
     birth::write(&mut cluster, &out, !args.insecure)?;
     explain(&cluster, &out);
+    if args.shards == Shards::Auto {
+        explain_loops(&cluster, cores);
+    }
     if args.keep_tokens {
         warn("tokens that were revoked after the backup will work again; revoke them again");
     } else if args.restore.is_some() && !args.insecure {
@@ -142,6 +159,18 @@ fn explain(cluster: &Cluster, out: &Folder) {
     println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());
     println!("  export TOLLGATE_TOKEN=$(cat {})", token.display());
     println!("  tollgate status");
+}
+
+fn explain_loops(cluster: &Cluster, cores: usize) {
+    let loops = cluster.shards.len().div_ceil(cluster.machines.len()) as u64;
+    let (cores, count) = (counted(cores as u64, "core"), counted(loops, "event loop"));
+    println!("\nThe shards are for machines of {cores}, whose servers run {count} each.");
+    if loops * MEMORY_BYTES_MIN > MEMORY_BYTES_DEFAULT {
+        println!(
+            "For that, start each with --memory {}GiB or more.",
+            (loops * MEMORY_BYTES_MIN) >> 30
+        );
+    }
 }
 
 fn explain_lost_machines(cluster: &Cluster) {

@@ -17,7 +17,8 @@ pub struct ServerArgs {
     machine: String,
     #[command(flatten)]
     memory: Memory,
-    /// How many event loops share its replicas [default: one for every two cores, up to 4]
+    /// How many event loops share its replicas [default: one for each shard that it leads, if its cores
+    /// and memory allow]
     #[arg(long, env = "TOLLGATE_LOOPS", value_name = "COUNT")]
     #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(LoopId::COUNT_MAX)))]
     loops: Option<u8>,

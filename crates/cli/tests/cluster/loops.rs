@@ -6,7 +6,10 @@ use futures::future::join_all;
 use tempfile::TempDir;
 use tollgate_wire::Node;
 
-use crate::harness::{BINARY, Dev, Load};
+use crate::{
+    backup::run,
+    harness::{BINARY, Daemon, Dev, Load, tollgate},
+};
 
 fn loop_threads(pid: u32) -> usize {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
@@ -42,4 +45,35 @@ async fn each_server_comes_back_with_another_number_of_loops_and_nothing_is_lost
     }
     load.advance(500).await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn init_fits_the_shards_to_the_cores() {
+    let dir = TempDir::new().unwrap();
+    let cases = [
+        ("--shards auto --cores 8", 0, "15 shards of 5 replicas on 5 machines"),
+        ("--shards auto --cores 1", 0, "5 shards of 5"),
+        ("--shards auto --cores 16", 0, "--memory 6GiB"),
+        ("--shards auto --cores 8 --families 64", 0, "8 shards of 5"),
+        ("--cores 8", 1, "only for --shards auto"),
+        ("--shards 0", 2, "from 1 to"),
+        ("--shards many", 2, "a number, or auto"),
+    ];
+    for (number, (flags, code, text)) in cases.into_iter().enumerate() {
+        let line = format!("init a b c d e --insecure --out {number} {flags}");
+        run(dir.path(), &line).await.says(code, text);
+    }
+}
+
+#[tokio::test]
+async fn dev_fits_the_shards_once_and_then_keeps_them() {
+    let dir = TempDir::new().unwrap();
+    run(dir.path(), "dev --port 0 --shards auto").await.says(1, "needs --machines");
+    for cores in [6, 32] {
+        let line = format!("dev --port 0 --machines 3 --replicas 3 --shards auto --cores {cores}");
+        let mut dev = Daemon::start(tollgate(dir.path(), &line));
+        dev.prints("Starting 6 shards").await;
+        dev.prints("Ready at").await;
+        assert_eq!(dev.stop(rustix::process::Signal::TERM).await, Some(0));
+    }
 }

@@ -4,6 +4,9 @@
 //! shard may take any row, so the cheapest pairs are matched first. A shard that has its row already
 //! costs nothing, and one that is halfway costs less than it did. So planning again after an
 //! interruption carries on, and planning again at the end finds nothing to do.
+//!
+//! Of equally cheap rows a shard takes one near its own number. A server's loops each have a run of
+//! consecutive shards, so that keeps a machine's seats and leaders spread over them.
 
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Machine, Node, Seat};
@@ -43,11 +46,12 @@ pub fn rebalance(cluster: &Cluster, machines: &[Machine]) -> Vec<Step> {
     let mut pairs = Vec::new();
     for (shard, group) in groups.iter().enumerate() {
         let costs = rows.iter().map(|row| Route::best(group, row).cost);
-        pairs.extend(costs.enumerate().map(|(row, cost)| (cost, shard, row)));
+        let distance = |row: usize| (shard / machines.len()).abs_diff(row / machines.len());
+        pairs.extend(costs.enumerate().map(|(row, cost)| (cost, distance(row), shard, row)));
     }
     pairs.sort_unstable();
     let (mut row_of, mut is_taken) = (vec![None; groups.len()], vec![false; rows.len()]);
-    for (_, shard, row) in pairs {
+    for (_, _, shard, row) in pairs {
         if row_of[shard].is_none() && !is_taken[row] {
             (row_of[shard], is_taken[row]) = (Some(row), true);
         }
@@ -137,6 +141,8 @@ impl<'a> Route<'a> {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_wire::LoopId;
+
     use super::*;
     use crate::placement::{nodes_on, place, plan_move, reroute, single_points_of_failure};
 
@@ -240,6 +246,43 @@ mod tests {
                 assert_eq!(rebalance(&cluster, &after), [], "{shape:?}");
             }
         }
+    }
+
+    /// The most shards that one of a server's loops leads.
+    fn most_led_by_a_loop(cluster: &Cluster, machines: usize) -> usize {
+        let shards = cluster.shard_count();
+        let first = LoopId::all(usize::from(shards).div_ceil(machines) as u8).next().unwrap();
+        let place = |shard| {
+            let machine = cluster.machine_of(Node { shard, seat: 0 }).unwrap();
+            (&machine.name, first.for_shard(shard, shards))
+        };
+        (0..shards)
+            .map(|it| (0..shards).filter(|&other| place(other) == place(it)).count())
+            .max()
+            .unwrap()
+    }
+
+    /// Where the groups of machines overlap, a few loops have two.
+    #[test]
+    fn a_servers_leaders_are_on_different_loops_also_after_a_doubling_and_growth() {
+        let sizes = [(3, 12), (5, 15), (5, 30), (10, 30), (20, 60), (40, 120)];
+        let mut crowded = Vec::new();
+        for ((count, shards), zones) in
+            sizes.into_iter().flat_map(|it| [(it, 3), (it, 5), (it, 99)])
+        {
+            let all = machines(2 * count, zones);
+            let placed = place(&all[..count], shards, 5, 7401).unwrap();
+            let mut cluster = crate::birth::cluster(all.clone(), placed, Default::default());
+            let new = most_led_by_a_loop(&cluster, count);
+            cluster.shards.extend_from_within(..);
+            let doubled = most_led_by_a_loop(&cluster, count);
+            for Step { node, to } in rebalance(&cluster, &all) {
+                cluster.shards[usize::from(node.shard)].seats[usize::from(node.seat)].machine = to;
+            }
+            let most = [new, doubled, most_led_by_a_loop(&cluster, 2 * count)];
+            crowded.extend((most != [1; 3]).then_some((count, shards, zones, most)));
+        }
+        assert_eq!(crowded, []);
     }
 
     #[test]
