@@ -49,7 +49,8 @@ mod writer;
 
 pub use config::{Config, Limits};
 pub use consensus::{
-    Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, View, WaitingFor,
+    Applying, Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, View,
+    WaitingFor,
 };
 pub use entry::{Entry, MAX_SEATS, Position, Read, Seat};
 pub use leadership::UnconfirmedRead;

@@ -20,6 +20,7 @@ mod file_check;
 mod gossip;
 mod group_commit;
 mod host;
+mod idle_work;
 mod member;
 mod members;
 mod shared;

@@ -184,6 +184,11 @@ impl EventLoop {
         // The thread may have taken a wake-up that was meant for the loop.
         let wake = if self.network.take_end_of_loan() { turn_began } else { wake };
         let is_behind = wake <= turn_began || self.network.get().has_input();
+        self.host.set_busy(self.network.get().is_busy());
+        if self.host.has_idle_work() && !is_behind && self.network.get().is_idle(wake) {
+            self.host.begin_idle_work();
+            return Ok(());
+        }
         if self.is_shared && !is_behind {
             let gap = Duration::from_micros(self.host.cluster().settings.turn_gap_us);
             thread::sleep(gap.saturating_sub(clock::now() - turn_began));

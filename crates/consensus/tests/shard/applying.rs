@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Instant};
 
-use tollgate_consensus::{Config, Consensus, Disk, Output, Position, Recovered, Role};
+use tollgate_consensus::{
+    Applying, Config, Consensus, Disk, Limits, Output, Position, Recovered, Role,
+};
 
 use crate::{ms, shard::Shard};
 
@@ -57,4 +59,45 @@ fn a_busy_leader_leaves_no_queue_of_committed_entries() {
         leader.poll(now, &mut out);
     }
     assert_eq!(out.committed.last().unwrap().position.index, leader.commit_index());
+}
+
+/// Follower 1 of a shard that commits a small entry in each of so many milliseconds. Gives its greatest lag.
+fn lag_of_a_follower(shard: &mut Shard, applying: Applying, millis: u64) -> u64 {
+    shard.act(1, |process, _| process.consensus.set_applying(applying));
+    let lag = |_| {
+        shard.propose(0);
+        shard.run(ms(1));
+        shard.process(1).consensus.commit_index() - shard.applied(1)
+    };
+    (0..millis).map(lag).max().unwrap()
+}
+
+#[test]
+fn a_follower_puts_applying_off_until_its_caller_is_idle_but_not_for_long() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    assert!(lag_of_a_follower(&mut shard, Applying::Later, 200) > 150);
+    assert!(shard.process(1).consensus.awaits_idleness());
+    lag_of_a_follower(&mut shard, Applying::WhileIdle, 20);
+    assert!(lag_of_a_follower(&mut shard, Applying::WhileIdle, 20) < 10);
+
+    assert!((350..450).contains(&lag_of_a_follower(&mut shard, Applying::Later, 2_000)));
+    shard.run(ms(600));
+    assert_eq!(shard.applied(1), shard.applied(0));
+    assert!(!shard.process(1).consensus.awaits_idleness());
+}
+
+#[test]
+fn it_leaves_too_little_to_count_as_replaying_and_applies_all_once_it_leads() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    let limits = Limits { replay_bytes: 8_000, ..Limits::default() };
+    shard.act(1, |process, _| process.consensus.set_limits(limits));
+    assert!((20..150).contains(&lag_of_a_follower(&mut shard, Applying::Later, 300)));
+
+    shard.act(2, |process, _| process.consensus.set_applying(Applying::Later));
+    let committed = shard.applied(0);
+    shard.crash(0);
+    while shard.leader().is_none() {
+        shard.run(ms(1));
+    }
+    assert!(shard.applied(shard.leader().unwrap()) + 10 > committed);
 }

@@ -16,6 +16,8 @@ const CREDIT_MAX: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Spin {
+    /// Whether its loop has a core to itself.
+    pub is_allowed: bool,
     credit: Duration,
     woke_at: Option<Instant>,
 }
@@ -26,8 +28,12 @@ impl Spin {
         self.credit = (self.credit + worked).min(CREDIT_MAX).saturating_sub(waited * WORK_PER_WAIT);
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.credit >= CREDIT_MAX / 2
+    }
+
     pub fn time(&self) -> Duration {
-        if self.credit >= CREDIT_MAX / 2 { SPIN_MAX } else { Duration::ZERO }
+        if self.is_allowed && self.is_busy() { SPIN_MAX } else { Duration::ZERO }
     }
 }
 
@@ -37,7 +43,7 @@ mod tests {
 
     #[test]
     fn a_loop_spins_only_while_it_is_nearly_always_at_work() {
-        let (mut spin, us) = (Spin::default(), Duration::from_micros);
+        let (mut spin, us) = (Spin { is_allowed: true, ..Spin::default() }, Duration::from_micros);
         let mut now = tollgate_wire::clock::now();
         let spins_after = |(turns, waited_us)| {
             for _ in 0..turns {
