@@ -60,6 +60,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Shard {{ $labels.shard }} has money in escrow that is not arriving"}
 
+      - alert: TollgateStoreLagging
+        expr: max by (shard) (tollgate_store_lag_seconds) > 5
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A disaster would lose the last {{ $value | humanizeDuration }} of shard {{ $labels.shard }}"}
+
       - alert: TollgateReplicaDown
         expr: tollgate_replica_up == 0 or tollgate_rejoining == 1
         for: 5m

@@ -73,6 +73,7 @@ tests:
       - {series: 'tollgate_skipped_ops_total{shard="1",seat="1"}', values: 0x20 1x30}
       - {series: 'tollgate_channels_halted{shard="1",seat="0"}', values: 0x20 1x30}
       - {series: 'tollgate_escrow_age_seconds{shard="1",seat="0"}', values: 0x20 60+60x30}
+      - {series: 'tollgate_store_lag_seconds{shard="1",seat="0"}', values: 1x10 30 1x9 60+60x30}
       - {series: 'tollgate_elections_won_total{shard="1",seat="0"}', values: 1x10 2x9 3+1x30}
       - {series: 'tollgate_reverted_value_total{shard="1",seat="0"}', values: 0x20 5+5x30}
       - {series: 'tollgate_downgraded_total{shard="1",seat="0",cap="amount"}', values: 0+600x50}
@@ -99,6 +100,7 @@ tests:
           - {value: 1, labels: '{alertname="TollgateOperationSkipped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateShardLeaderless",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateEscrowStuck",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateStoreLagging",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaDown",shard="0"}'}
           - {value: 1, labels: '{alertname="TollgateGatewayDown"}'}
           - {value: 1, labels: '{alertname="TollgateReplicaLagging",shard="1"}'}

@@ -330,6 +330,9 @@ const shard = z.object({
   links_down: z.array(count),
   links_relayed: z.array(count),
   halted: z.array(count),
+  store: z
+    .object({ url: text, restorable: z.boolean(), lag_ms: count, error: text.nullable() })
+    .nullish(),
   replicas: z.array(replica),
 });
 

@@ -25,19 +25,22 @@ pub(crate) const PRIVATE: u32 = 0o600;
 pub(crate) enum Part {
     Books,
     Events,
+    /// A folder that is there only while the shard is being made from a store.
+    Replay,
 }
 
 impl Part {
     /// Whether a shard's file may have this name.
     pub fn is_name(name: &str) -> bool {
         let parts = name.strip_prefix("shard-").and_then(|rest| rest.split_once('.'));
-        matches!(parts, Some((shard, "books" | "events")) if shard.parse::<ShardId>().is_ok())
+        matches!(parts, Some((shard, "books" | "events" | "replay")) if shard.parse::<ShardId>().is_ok())
     }
 
     pub fn path(self, dir: &Path, shard: ShardId) -> PathBuf {
         dir.join(match self {
             Self::Books => format!("shard-{shard}.books"),
             Self::Events => format!("shard-{shard}.events"),
+            Self::Replay => format!("shard-{shard}.replay"),
         })
     }
 }

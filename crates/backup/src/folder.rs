@@ -110,9 +110,9 @@ fn create_and_list(dir: &Path) -> Result<Vec<String>> {
 
 fn remove(dir: &Path, mut names: Vec<String>) -> io::Result<()> {
     names.sort_by_key(|name| name == SCRATCH);
-    names.iter().try_for_each(|name| match name.as_str() {
-        SCRATCH => fs::remove_dir_all(dir.join(name)),
-        _ => fs::remove_file(dir.join(name)),
+    names.iter().try_for_each(|name| match name == SCRATCH || name.ends_with(".replay") {
+        true => fs::remove_dir_all(dir.join(name)),
+        false => fs::remove_file(dir.join(name)),
     })
 }
 

@@ -48,10 +48,13 @@ pub struct Manifest {
     pub flaw: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<Base>,
+    /// Set if it was made from an object store. Its shards then need not be at one checkpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from_store: Option<crate::StoreMoment>,
 }
 
 /// One shard's part of a backup.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardManifest {
     /// The digest that the shard itself gave for its cut, in the version of its pages.
     pub digest: u64,

@@ -24,7 +24,12 @@ impl Backup {
     /// The [`Cluster::restored_from`] of a cluster that begins with this backup. A backup cannot
     /// know which of its tokens were revoked later, so all are revoked unless they are kept.
     pub fn origin(&self, keep_tokens: bool) -> String {
-        self.manifest.id() + WITH_WAITING + if keep_tokens { WITH_TOKENS } else { "" }
+        self.name() + WITH_WAITING + if keep_tokens { WITH_TOKENS } else { "" }
+    }
+
+    /// Each machine makes a manifest of its own from a store, so such a backup goes by its moment.
+    fn name(&self) -> String {
+        self.manifest.from_store.as_ref().map_or_else(|| self.manifest.id(), ToString::to_string)
     }
 
     /// The [`Cluster::first_version`] of a cluster that begins with this backup. It is the backup's own
@@ -36,7 +41,7 @@ impl Backup {
     /// Fails unless `cluster` is one that this backup may found.
     pub fn check_target(&self, cluster: &Cluster) -> Result<()> {
         // Replicas that began with different books would take each other's logs for their own.
-        let id = self.manifest.id();
+        let id = self.name();
         match &cluster.restored_from {
             Some(wanted) => ensure!(
                 wanted.trim_end_matches(WITH_TOKENS).trim_end_matches(WITH_WAITING) == id,

@@ -91,6 +91,7 @@ impl Backup {
             version: checkpoint.cuts.iter().map(|cut| cut.version).max(),
             shards,
             flaw: None,
+            from_store: None,
             base: base.as_ref().map(describe).transpose()?,
         };
         let mut backup = Self::new(dir, manifest)?;

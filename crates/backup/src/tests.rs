@@ -49,6 +49,7 @@ async fn backup() -> TempDir {
         at_ms: 9,
         shards: vec![],
         flaw: None,
+        from_store: None,
         base: None,
         version: None,
     };

@@ -38,7 +38,7 @@ pub fn note_if_incomplete(period: Period, is_complete: bool) {
     }
 }
 
-fn unix_ms(text: &str) -> Result<u64, &'static str> {
+pub fn unix_ms(text: &str) -> Result<u64, &'static str> {
     let number = text.parse().ok().filter(|&ms| ms == 0 || UNIX_MS.contains(&ms));
     let midnight =
         || Date::strptime("%Y-%m-%d", text)?.to_zoned(TimeZone::UTC).map(Timestamp::from);

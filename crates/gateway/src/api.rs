@@ -27,8 +27,8 @@ pub use run_event::{RecordedRow, RunEvent, RunPage, RunRevision};
 pub use scalar::{Object, Positive, Sum, Text};
 pub(crate) use scalar::{TierName, TransferIdText, asset_or_default};
 pub use status::{
-    Activity, AssetSums, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble,
-    VersionRange,
+    Activity, AssetSums, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, StoreCopy,
+    Trouble, VersionRange,
 };
 pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, LegOutcome, LegRequest, Membership, Movement,

@@ -273,6 +273,7 @@ pub fn idle_follower() -> ReplicaStatus {
         resharding: None,
         settings: Default::default(),
         overridden: Vec::new(),
+        store: None,
         versions: Default::default(),
         leader: None,
         counters: Default::default(),

@@ -96,6 +96,10 @@ impl<A: Archive> Members<A> {
         self.by_shard.iter().flatten().map(|slot| &*slot.member)
     }
 
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Member<A>> {
+        self.by_shard.iter_mut().flatten().map(|slot| &mut *slot.member)
+    }
+
     pub fn nodes(&self) -> Vec<Node> {
         self.by_shard.iter().flatten().map(|slot| slot.node).collect()
     }

@@ -93,6 +93,7 @@ impl Op {
             | Self::By(_)
             | Self::Limit(..)
             | Self::Act(_)
+            | Self::Store(_)
             | Self::Succeed(..) => true,
         }
     }
@@ -222,6 +223,7 @@ impl Front {
             overrides: _,
             file_settings: _,
             stage: _,
+            store: _,
         } = self;
         let parent = mem::replace(shard, own);
         let parent_of = |peer: ShardId| peer % fork.shards;

@@ -227,6 +227,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Reconfigure(_)
         | Request::Fault(_)
         | Request::Set(_)
+        | Request::Store(_)
         | Request::Upgrade(_)
         | Request::Authorize(_)
         | Request::Move(_)
@@ -287,6 +288,7 @@ fn requests() -> Vec<Request> {
         Request::Reconfigure(forged.into()),
         Request::Fault(Fault::Isolate),
         Request::Set(vec![("caps.amount".into(), Some(1))]),
+        Request::Store(None),
         Request::Upgrade(Default::default()),
         Request::Authorize(Scope::Admin),
         Request::CopyAndMove(order.clone()),

@@ -73,6 +73,7 @@ pub struct EventLoop {
     pub log: LogWriter,
     pub store: Store,
     pub lifecycle: Lifecycle,
+    pub shipments: tollgate_store::Shipments,
     pub events: Receiver<Event>,
     pub cluster_writer: ClusterWriter,
     pub stop: Arc<AtomicBool>,
@@ -103,7 +104,9 @@ impl EventLoop {
         self.network.get().finish(clock::now() + FINISH_MAX)?;
         // A file that was read during a loan may have ended the loop before the host announced it.
         self.cluster_writer.file.add(&self.host.cluster_to_save());
-        self.cluster_writer.file.flush()
+        self.cluster_writer.file.flush()?;
+        self.shipments.finish(clock::now(), self.host.replicas_mut());
+        Ok(())
     }
 
     fn serve(&mut self) -> Result<Exit> {
@@ -136,6 +139,9 @@ impl EventLoop {
             if self.is_shared {
                 let wallets = self.host.replicas().map(|it| it.books().size_in_wallets());
                 self.memory.check_books(now, || wallets.sum());
+            }
+            if self.shipments.is_due(now) {
+                self.shipments.poll(now, self.host.replicas_mut());
             }
             if self.id.index() == 0 && now >= check_mark_at {
                 self.store.renew_mark()?;

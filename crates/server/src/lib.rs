@@ -14,6 +14,7 @@
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
 //! | `watch`    | noticing that the cluster file has changed                                |
 //! | `orders`   | noticing what an operator has said of the disk                            |
+//! | `store`    | shipping the log to an object store, and `store-bases` the books          |
 //! | `dns`      | one lookup of a host's name                                               |
 
 mod boot;

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
 use tollgate_speculation::Speculation;
-use tollgate_wire::{Cluster, Refusal, Reply, Request, Settings};
+use tollgate_wire::{Cluster, Refusal, Reply, Request, Settings, StoreTarget};
 
 use crate::{
     Caller, Context, Haste, Session,
@@ -147,6 +147,23 @@ impl Admin {
     pub fn finish_set(&mut self, cx: &mut Context) {
         self.is_setting = false;
         self.finish(cx);
+    }
+
+    /// Attaches an object store, or detaches it.
+    pub fn attach(
+        &mut self,
+        cx: &Context,
+        commons: &mut Commons,
+        caller: Caller,
+        target: Option<Box<StoreTarget>>,
+    ) -> Result<(), Refusal> {
+        let permit = commons.budgets.admit(caller, Class::Admin, 0)?;
+        self.admit_change(cx.now, caller.session, Subject::Shard, Request::Store(target.clone()))?;
+        self.begin(permit, None);
+        let what = target.as_ref().map(|it| format!("attach the store {}", it.url));
+        self.record(cx.now, commons, caller, what.unwrap_or_else(|| "detach the store".into()));
+        commons.proposer.push_urgent(Op::Store(StoreTarget::to_stored(target.as_deref())));
+        Ok(())
     }
 
     pub fn upgrade(

@@ -375,6 +375,7 @@ impl Leader {
                 self.transfers.check_load(cx, &self.commons)?;
                 self.commons.recover(cx, caller, outcomes)?;
             }
+            Request::Store(target) => self.admin.attach(cx, &mut self.commons, caller, target)?,
             Request::Upgrade(stage) => self.admin.upgrade(cx, &mut self.commons, caller, stage)?,
             Request::Checkpoint(number) => {
                 self.cuts.check_number(number)?;
@@ -745,6 +746,7 @@ impl Leader {
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
+            Op::Store(_) => self.admin.finish(cx),
             Op::Recover(_) => self.commons.recovered(cx),
             Op::RefuseClose(_) => self.admin.finish_refusal(cx),
             Op::Grant(_) => {

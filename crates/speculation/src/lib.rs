@@ -446,6 +446,7 @@ impl Speculation {
             | Op::WitnessAll(_)
             | Op::Lineage(..)
             | Op::SealKey(..)
+            | Op::Store(_)
             | Op::Grant(_)
             | Op::By(_)
             | Op::Limit(..)

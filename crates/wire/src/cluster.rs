@@ -321,6 +321,9 @@ impl Cluster {
         if !self.dev && self.settings.retention_hours.is_some_and(|hours| hours < 24.0) {
             return wrong("retention_hours must be at least 24, except on a dev cluster".into());
         }
+        if let Some(flaw) = self.settings.store.as_ref().and_then(|it| it.flaw(self.dev)) {
+            return wrong(flaw.into());
+        }
         self.settings.flaw().map_or(Ok(()), |flaw| wrong(flaw.into()))
     }
 

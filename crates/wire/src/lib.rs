@@ -27,6 +27,7 @@ mod settings;
 pub mod spare;
 mod statement;
 mod status;
+mod store;
 pub mod tcp;
 pub mod text;
 mod ticket;
@@ -62,6 +63,7 @@ pub use statement::{Order, Statement, StatementLine, StatementQuery};
 pub use status::{
     CopyProgress, Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role,
 };
+pub use store::{StoreStatus, StoreTarget};
 pub use ticket::{BadTicket, Recipient, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice, Weights};

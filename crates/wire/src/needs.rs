@@ -152,6 +152,9 @@ impl Request {
                 let gate = Confirmed(Budget::ClusterFile);
                 Needs { version: tollgate_ledger::VERSION_19, ..admin(gate).asked_twice() }
             }
+            Self::Store(_) => {
+                Needs { version: tollgate_ledger::VERSION_19, ..admin(Log).asked_twice() }
+            }
             Self::Pages { .. } => admin(Confirmed(Budget::Audit)),
             Self::Keep { .. } => admin(Confirmed(Budget::Small(0))),
             Self::Grants | Self::TokenLimits | Self::AdminActs => admin(ReadIndex(Budget::Audit)),

@@ -75,6 +75,9 @@ pub struct Settings {
     pub caps: Caps,
     /// What other assets than the default count for in those.
     pub cap_weights: Weights,
+    /// The object store that leaders ship to, until `tollgate store` attaches another or detaches it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store: Option<crate::StoreTarget>,
 }
 
 impl Default for Settings {
@@ -110,6 +113,7 @@ impl Default for Settings {
             simulated_rtt_us: 0,
             caps: Caps::default(),
             cap_weights: Weights::default(),
+            store: None,
         }
     }
 }
@@ -214,6 +218,7 @@ impl Settings {
             retention_hours: other.retention_hours,
             caps: other.caps,
             cap_weights: other.cap_weights,
+            store: other.store,
             ..*self
         }
     }

@@ -70,6 +70,9 @@ pub struct ReplicaStatus {
     pub resharding: Option<crate::Resharding>,
     /// What only a leader knows.
     pub leader: Option<LeaderStatus>,
+    /// How far the object store lags, if it leads and has one.
+    #[serde(default)]
+    pub store: Option<crate::StoreStatus>,
     /// Since it started.
     pub counters: Counters,
 }

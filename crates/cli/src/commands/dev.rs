@@ -12,7 +12,8 @@ use tollgate_server::{
     default_memory_bytes,
     loops::{self, cores},
 };
-use tollgate_wire::{Cluster, Settings};
+use tollgate_store::Url;
+use tollgate_wire::{Cluster, Settings, StoreTarget};
 
 use crate::{
     exit::Exit,
@@ -22,6 +23,7 @@ use crate::{
     settings::Overrides,
     signals,
     sizing::{self, Shards},
+    store_flags,
 };
 
 /// Far above the numbers that people, and the traffic that they replay, pick for their own.
@@ -68,6 +70,12 @@ pub struct Args {
     /// Use TLS and tokens, as a real cluster does
     #[arg(long)]
     secure: bool,
+    /// Back up continuously to s3://bucket/prefix or file:///folder
+    #[arg(long, value_name = "URL")]
+    store: Option<Url>,
+    /// Encrypt the store for the key in this file, which is created if it is missing
+    #[arg(long, value_name = "FILE", requires = "store")]
+    store_key: Option<PathBuf>,
     #[command(flatten)]
     overrides: Overrides,
     #[command(flatten)]
@@ -78,6 +86,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     args.logging.start();
     let mut stop = Box::pin(signals::stop()?);
     let config = configure(&args)?;
+    let store = args.store.map(|url| store_flags::target(&url, args.store_key.as_deref(), true));
+    let store = store.transpose()?;
     let shape =
         format!("{} of {}", counted(config.shards, "shard"), counted(config.replicas, "replica"));
     let on = config.machines.map(|count| format!(" on {}", counted(count, "machine")));
@@ -85,7 +95,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     println!("Starting {shape} in {} ...", config.dir.display());
     explain_pace(&config);
     let cluster = tokio::select! {
-        cluster = start(config) => cluster?,
+        cluster = start(config, store) => cluster?,
         () = &mut stop => return Ok(Exit::Done),
     };
     greet(&cluster);
@@ -179,10 +189,13 @@ fn explain_pace(Config { shards, replicas, machines, settings, .. }: &Config) {
 }
 
 /// The gateway comes last, so whoever waits for its port finds everything ready.
-async fn start(config: Config) -> Result<LocalCluster> {
+async fn start(config: Config, store: Option<StoreTarget>) -> Result<LocalCluster> {
     let mut cluster = LocalCluster::start(config).await?;
     if cluster.is_new() {
         fund(&cluster.client().with_deadline(FUNDING_MAX)).await?;
+    }
+    if let Some(target) = &store {
+        super::store::begin(&cluster.client(), target).await?;
     }
     cluster.start_gateway().await?;
     Ok(cluster)

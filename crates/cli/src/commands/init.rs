@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement};
 use tollgate_server::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, loops};
+use tollgate_store::Url;
 use tollgate_wire::{Cluster, Machine, Settings};
 
 use super::restore::refuse;
@@ -14,6 +15,7 @@ use crate::{
     output::{counted, println, warn},
     settings::Overrides,
     sizing::{self, Shards},
+    store_flags::{self, StoreMomentFlags},
 };
 
 #[derive(clap::Args)]
@@ -40,9 +42,14 @@ pub struct Args {
     /// The folder to write cluster.toml and secrets/ to
     #[arg(long, default_value = ".")]
     out: PathBuf,
-    /// Begin with this backup's books, and its number of shards. Its events are not read
+    /// Back up continuously to s3://bucket/prefix or file:///folder. A folder must be shared by all machines
+    #[arg(long, value_name = "URL", requires = "store_key")]
+    store: Option<Url>,
+    /// Begin with the books of this backup or store, and its number of shards
     #[arg(long, value_name = "BACKUP", conflicts_with = "shards")]
     restore: Option<PathBuf>,
+    #[command(flatten)]
+    from_store: StoreMomentFlags,
     /// Keep the backup's tokens valid, even those that were revoked after it was taken
     #[arg(long, requires = "restore")]
     keep_tokens: bool,
@@ -89,7 +96,14 @@ pub fn run(args: Args) -> Result<Exit> {
     let out = Folder::new(&args.out);
     ensure!([1, 3, 5].contains(&args.replicas), "--replicas must be 1, 3 or 5");
     let machines: Vec<_> = args.machines.into_iter().map(|spec| spec.0).collect();
-    let backup = args.restore.as_deref().map(Backup::open).transpose()?;
+    let key = args.from_store.source.store_key.as_deref();
+    let source = args.restore.as_deref();
+    ensure!(
+        key.is_none() || args.store.is_some() || source.is_some(),
+        "--store-key needs --store or --restore"
+    );
+    let (backup, _scratch) = args.from_store.open_backup(source, out.path(), None)?.unzip();
+    let store = args.store.map(|url| store_flags::target(&url, key, false)).transpose()?;
     if let Some(backup) = backup.as_ref().filter(|_| !args.unbalanced)
         && let Some(flaw) = backup.flaw().context("cannot add up the books of all shards")?
     {
@@ -97,7 +111,7 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     sizing::check_cores(Some(args.shards), args.cores)?;
     let cores = args.cores.map_or_else(loops::cores, usize::from);
-    let settings = Settings { families: args.families, ..Settings::default() };
+    let settings = Settings { families: args.families, store, ..Settings::default() };
     let settings = args.overrides.apply(settings)?;
     let shards = match (&backup, args.shards) {
         (Some(backup), _) => backup.shard_count(),

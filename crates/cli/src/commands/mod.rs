@@ -26,6 +26,7 @@ mod server;
 mod set;
 mod statement;
 mod status;
+mod store;
 mod token;
 mod transfer;
 mod trust_disk;
@@ -104,9 +105,12 @@ pub enum Command {
     Token(token::Args),
     /// Copy the whole cluster, as it is at one checkpoint, to a folder
     Backup(backup::Args),
-    /// Found a new cluster's replicas on a backup
+    /// Back up continuously to an object store, or see how far that lags
+    #[command(subcommand)]
+    Store(store::Command),
+    /// Found a new cluster's replicas on a backup or a store
     Restore(restore::Args),
-    /// Bring back the outcomes that a restored backup lacks, from saved events
+    /// Bring back the outcomes that a restored backup lacks, from saved events or a store
     Recover(recover::Args),
     /// Write balances, history and escrow at one checkpoint as CSV
     Export(export::Args),
@@ -191,6 +195,7 @@ impl Command {
             Self::Upgrade(args) => light(upgrade::run(args)),
             Self::Token(args) => light(token::run(args)),
             Self::Backup(args) => light(backup::run(args)),
+            Self::Store(command) => store::run(command),
             Self::Restore(args) => restore::run(args),
             Self::Recover(args) => light(recover::run(args)),
             Self::Export(args) => light(export::run(args)),

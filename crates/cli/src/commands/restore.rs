@@ -11,7 +11,8 @@ use tollgate_wire::{Cluster, durable};
 use super::dev::{paced, processes};
 use crate::{
     exit::Exit,
-    output::{counted, note, println, warn},
+    output::{counted, note, println, rfc3339, warn},
+    store_flags::StoreMomentFlags,
 };
 
 /// This file says that the data beside it is from a restore that has not finished.
@@ -19,8 +20,10 @@ const UNFINISHED: &str = "restoring";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The backup's folder
+    /// The backup's folder, or a store: s3://bucket/prefix or file:///folder
     backup: PathBuf,
+    #[command(flatten)]
+    from_store: StoreMomentFlags,
     /// This machine's name in the cluster file
     #[arg(long, required_unless_present = "dev", conflicts_with = "dev")]
     machine: Option<String>,
@@ -48,7 +51,14 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<Exit> {
-    let backup = Backup::open(&args.backup)?;
+    let folder = Folder::new(&args.dir);
+    let cluster = args.machine.as_ref().map(|_| read_cluster(&args.cluster)).transpose()?;
+    let opened = args.from_store.open_backup(
+        Some(&args.backup),
+        &args.dir,
+        cluster.as_ref().zip(args.machine.as_deref()),
+    )?;
+    let (backup, scratch) = opened.expect("a source is named");
     // A machine need not have all books, since `init` has added them up.
     match backup.flaw().unwrap_or_default() {
         Some(flaw) if args.unbalanced => warn(format!(
@@ -59,10 +69,8 @@ pub fn run(args: Args) -> Result<Exit> {
         None => {}
     }
     let (dir, file) = (args.dir.display(), args.cluster.display());
-    let folder = Folder::new(&args.dir);
-    let (cluster, machine, layout, next) = match args.machine {
-        Some(machine) => {
-            let cluster = read_cluster(&args.cluster)?;
+    let (cluster, machine, layout, next) = match cluster.zip(args.machine) {
+        Some((cluster, machine)) => {
             let open = if cluster.root_token_hash.is_none() { " --insecure" } else { "" };
             let next = format!("up --cluster {file} --machine {machine} --dir {dir}{open}");
             (cluster, machine, folder.layout(args.process_per_replica)?, next)
@@ -74,12 +82,19 @@ pub fn run(args: Args) -> Result<Exit> {
         }
     };
     let replicas = restore(&backup, &cluster, &machine, layout, &folder, args.unbalanced)?;
-    let (replicas, checkpoint) = (counted(replicas, "replica"), backup.manifest().checkpoint);
-    println!("Restored {replicas} at checkpoint {checkpoint}. Next:\n\n  tollgate {next}");
-    note(
-        "Once it runs, bring back what the backup lacks with `tollgate recover`, and then run \
+    let (replicas, manifest) = (counted(replicas, "replica"), backup.manifest());
+    let moment = match manifest.from_store {
+        Some(_) => format!("as of {}", rfc3339(manifest.at_ms)),
+        None => format!("at checkpoint {}", manifest.checkpoint),
+    };
+    println!("Restored {replicas} {moment}. Next:\n\n  tollgate {next}");
+    let key = args.from_store.source.store_key.map(|it| format!(" --store-key {}", it.display()));
+    let store = scratch.map(|_| format!(" {}{}", args.backup.display(), key.unwrap_or_default()));
+    let store = store.unwrap_or_default();
+    note(format_args!(
+        "Once it runs, bring back what the backup lacks with `tollgate recover{store}`, and then run \
          `tollgate set --reset recovering`. Until then the backup's escrow waits.",
-    );
+    ));
     Ok(Exit::Done)
 }
 

@@ -32,6 +32,7 @@ mod security;
 mod shared;
 mod slow_link;
 mod spare;
+mod store;
 mod supervision;
 mod suspend;
 mod synced_names;

@@ -502,6 +502,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             silent: Vec::new(),
             settings: Default::default(),
             overridden: Vec::new(),
+            store: None,
             node: Node { shard: 0, seat: 0 },
             role: Role::Follower,
             leadership,

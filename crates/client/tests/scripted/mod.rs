@@ -85,6 +85,7 @@ pub fn status(leader: LeaderStatus) -> ReplicaStatus {
         silent: Vec::new(),
         settings: Default::default(),
         overridden: Vec::new(),
+        store: None,
         node: Node { shard: 0, seat: 0 },
         role: Role::Leader,
         leadership: Leadership::default(),

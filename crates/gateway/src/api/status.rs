@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tollgate_client::Backing;
 use tollgate_ledger::{Asset, PartId, ShardId, Totals, Versions};
-use tollgate_wire::{Counters, Role, Seat, Settings};
+use tollgate_wire::{Counters, Role, Seat, Settings, StoreStatus};
 use utoipa::ToSchema;
 
 use super::{Sum, Text};
@@ -125,8 +125,29 @@ pub struct Shard {
     pub links_relayed: Vec<u16>,
     /// The shards whose channel has halted because its ends disagree.
     pub halted: Vec<u16>,
+    /// Its copy in the object store. Null if it has no store, or no leader.
+    pub store: Option<StoreCopy>,
     /// By seat.
     pub replicas: Vec<Replica>,
+}
+
+/// How far a shard's copy in the object store lags.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StoreCopy {
+    /// The store's URL.
+    pub url: String,
+    /// False while the store lacks books that the log continues, as it does at first and after a long outage.
+    pub restorable: bool,
+    /// For how long its leader has had commits that a restore would lack.
+    pub lag_ms: u64,
+    /// Why shipping fails. Null while it works.
+    pub error: Option<String>,
+}
+
+impl From<StoreStatus> for StoreCopy {
+    fn from(StoreStatus { url, is_restorable, lag_ms, error }: StoreStatus) -> Self {
+        Self { url, restorable: is_restorable, lag_ms, error }
+    }
 }
 
 /// One replica.

@@ -9,7 +9,7 @@ use prometheus_client::{
 };
 use tollgate_ledger::Tier;
 use tollgate_wire::{
-    Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings, Trouble,
+    Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings, StoreStatus, Trouble,
 };
 
 use super::bounds_s;
@@ -65,6 +65,16 @@ const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
     ("links_relayed", "Peers reached only through relays", |of| of.links_relayed.len() as f64),
     ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
+];
+
+const STORE_GAUGES: Table<StoreStatus, f64> = &[
+    ("store_lag_seconds", "For how long the object store has lacked commits", |of| {
+        of.lag_ms as f64 / 1e3
+    }),
+    ("store_restorable", "1 if the store has books that its log continues", |of| {
+        u8::from(of.is_restorable).into()
+    }),
+    ("store_failing", "1 while shipping fails", |of| u8::from(of.error.is_some()).into()),
 ];
 
 /// How to read a limit from a replica's settings and the number of shards.
@@ -139,11 +149,22 @@ impl Relay {
             let since_s = status.counters.leading_since_ms as f64 / 1e3;
             metric.encode_family(&labels(status.node))?.encode_gauge(&since_s)?;
         }
-        for (name, help, read) in LEADER_GAUGES {
+        self.encode_part(out, LEADER_GAUGES, |status| status.leader.as_ref())?;
+        self.encode_part(out, STORE_GAUGES, |status| status.store.as_ref())
+    }
+
+    /// The gauges of a part of the status that only some replicas have.
+    fn encode_part<T>(
+        &self,
+        out: &mut DescriptorEncoder,
+        gauges: Table<T, f64>,
+        part: fn(&ReplicaStatus) -> Option<&T>,
+    ) -> fmt::Result {
+        for (name, help, read) in gauges {
             let mut metric = gauge(out, name, help)?;
             for status in self.survey.up() {
-                let Some(leader) = &status.leader else { continue };
-                metric.encode_family(&labels(status.node))?.encode_gauge(&read(leader))?;
+                let Some(part) = part(status) else { continue };
+                metric.encode_family(&labels(status.node))?.encode_gauge(&read(part))?;
             }
         }
         Ok(())

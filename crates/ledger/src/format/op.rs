@@ -70,6 +70,7 @@ enum StoredOp {
     EndDoubt(bool),
     Reshard(crate::ReshardStep),
     Group(Vec<(Transfer, Acceptance)>),
+    Store(String),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -60,6 +60,7 @@ mod tag {
     pub const STAGE: Tag = 30;
     pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
+    pub const STORE: Tag = 45;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
     pub const TOKEN_LIMITS: Tag = 23;
@@ -172,6 +173,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
         ref admin_acts,
         ref overrides,
         ref file_settings,
+        ref store,
         ref stage,
         ref shared_chains,
         ref term_starts,
@@ -204,6 +206,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::ADMIN_ACTS, admin_acts);
     page.put(tag::OVERRIDES, overrides);
     page.put(tag::FILE_SETTINGS, file_settings);
+    page.put(tag::STORE, store);
     page.put(tag::STAGE, stage);
     page.put(tag::SHARED_CHAINS, shared_chains);
     page.put(tag::TERM_STARTS, term_starts);
@@ -244,6 +247,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         admin_acts: page.take(tag::ADMIN_ACTS)?,
         overrides: page.take(tag::OVERRIDES)?,
         file_settings: page.take(tag::FILE_SETTINGS)?,
+        store: page.take(tag::STORE)?,
         stage: page.take(tag::STAGE)?,
         shared_chains: page.take(tag::SHARED_CHAINS)?,
         term_starts: page.take(tag::TERM_STARTS)?,

@@ -313,6 +313,9 @@ impl<A: Archive> Replica<A> {
         let is_behind = self.is_rejoining() || self.awaits_halving();
         Some(if let Some(obstacle) = self.doubling.obstacle {
             obstacle.into()
+        } else if self.store().is_some() {
+            "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
+                .into()
         } else if let Some(trouble) = self.trouble() {
             format!("is in trouble: {trouble}")
         } else if is_behind || self.draining || !self.consensus.would_outlast_a_restart() {

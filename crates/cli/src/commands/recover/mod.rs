@@ -9,6 +9,7 @@ mod old_export;
 mod origin;
 mod plan;
 mod runs;
+mod store;
 mod stream;
 
 use std::path::PathBuf;
@@ -29,6 +30,7 @@ use self::{
 use crate::{
     exit::{Declined, Exit},
     output::{Format, counted, note, warn},
+    store_flags::SourceFlags,
 };
 
 /// How many refusals, doubts and gaps are shown without `--json`.
@@ -36,7 +38,8 @@ const SHOWN_MAX: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The lost cluster's events: an export's folder, or a saved stream, as from `tollgate watch --json`
+    /// The lost cluster's events: an export's folder, a store's URL, or a saved stream, as from
+    /// `tollgate watch --json`
     #[arg(required = true)]
     events: Vec<PathBuf>,
     /// Go on although the files are filtered or have gaps: what they lack is lost, or already recovered
@@ -46,16 +49,19 @@ pub struct Args {
     #[arg(long)]
     guess: bool,
     #[command(flatten)]
+    source: SourceFlags,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     remote: Remote,
 }
 
-pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Result<Exit> {
+pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
+    let (url, files) = store::split_off(events)?;
     let forks = try_join_all((0..client.shard_count()).map(|shard| client.forks(shard))).await?;
     let doubled_after = forks.iter().map(Forks::last_before_doubling).collect();
-    let events = Events::read(&events, client.shard_map(), doubled_after)?;
+    let mut events = Events::read(&files, client.shard_map(), doubled_after)?;
     if let Some(path) = events.filtered.as_ref().filter(|_| !past_gaps) {
         bail!(Declined(format!(
             "nothing was recovered, because {} has only some wallets, shards or types of event, and a \
@@ -72,6 +78,13 @@ pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Res
         super::upgrade::require_newest(&client, &remote.options()?).await?;
     }
     let mut driver = Driver::begin(&client).await?;
+    let edge = match url {
+        Some(url) => {
+            let through = Vec::from_iter(driver.restored_through());
+            store::read(&client, (url, source), &through, &mut events).await?
+        }
+        None => store::Edge::default(),
+    };
     let restored = (0..).zip(driver.restored_through());
     let shared = restored.map(|(shard, it)| origin::shared_through(&client, &events, shard, it));
     let shared = try_join_all(shared).await?;
@@ -90,6 +103,7 @@ pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Res
     let gaps = events.gaps(&shared);
     driver.whole = events.whole_shards(&shared);
     driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
+    edge.drop_unended(&mut events);
     let mut plan = Plan::new(&events, &shared)?;
     let runs = runs::gather(&events, &shared);
     drop(events);
@@ -98,6 +112,13 @@ pub async fn run(Args { events, past_gaps, guess, format, remote }: Args) -> Res
     let Report { recovered, present, mut refused, in_doubt, in_doubt_count } =
         driver.run(plan).await?;
     refused.extend(refused_runs);
+    let left_out = refused.extract_if(.., |(name, _)| edge.has(name)).count() as u64;
+    if left_out > 0 {
+        note(format_args!(
+            "Left out {} of the store's last second, of which it has only a part.",
+            counted(left_out, "transfer")
+        ));
+    }
 
     for (shard, first, last) in gaps.iter().take(SHOWN_MAX) {
         warn(format_args!("the files lack events {first} to {last} of shard {shard}"));

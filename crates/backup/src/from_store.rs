@@ -1,0 +1,169 @@
+//! Making a backup's folder from an object store, so that all which reads a backup can read a store too.
+
+use std::{
+    collections::BTreeSet,
+    fmt, fs,
+    path::{Path, PathBuf},
+    sync::Mutex,
+};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Cut, PAGES, ShardId};
+use tollgate_storage::in_parallel;
+use tollgate_store::{Moment, Replayed, Source, Wanted, block_on};
+use tollgate_wire::{Cluster, StoreStatus, durable};
+
+use crate::{
+    Backup, Manifest, ShardManifest,
+    file::{Part, Writer, unwritable},
+    flaw, folder,
+};
+
+/// Which moment of a store a backup has. A restored cluster's file has it as text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreMoment {
+    /// A hash of the last entry that it has of each shard.
+    pub id: String,
+    /// The cluster that has written the store.
+    pub cluster: String,
+    /// It has nothing later than this Unix time.
+    pub at_ms: u64,
+    /// Whether the operator has chosen to leave out what came later.
+    pub is_chosen: bool,
+}
+
+impl fmt::Display for StoreMoment {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { id, cluster, at_ms, is_chosen } = self;
+        write!(f, "{id}+{}:{at_ms}:{cluster}", if *is_chosen { "at" } else { "latest" })
+    }
+}
+
+impl StoreMoment {
+    /// The one that `cluster` began with, if it was restored from a store.
+    pub fn of(cluster: &Cluster) -> Option<Self> {
+        let mut words = cluster.restored_from.as_ref()?.split('+');
+        let (id, mut moment) = (words.next()?.into(), words.next()?.splitn(3, ':'));
+        let (is_chosen, at_ms) = (moment.next()? == "at", moment.next()?.parse().ok()?);
+        Some(Self { id, cluster: moment.next()?.into(), at_ms, is_chosen })
+    }
+}
+
+/// A private folder that is removed again. It replaces one that an interrupted run has left.
+pub struct Scratch(PathBuf);
+
+impl Scratch {
+    pub fn new(dir: PathBuf) -> Result<Self> {
+        let cleared = if dir.exists() { fs::remove_dir_all(&dir) } else { Ok(()) };
+        cleared
+            .and_then(|()| durable::create_folder(&dir, 0o700))
+            .with_context(|| unwritable(&dir))?;
+        Ok(Self(dir))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        _ = fs::remove_dir_all(&self.0);
+    }
+}
+
+/// A backup that has been made from a store.
+pub struct Fetched {
+    pub backup: Backup,
+    /// How much later than the backup's time the store's last entry is.
+    pub left_out_ms: u64,
+}
+
+impl Backup {
+    /// Writes the store's latest whole moment, or the one `at_ms`, to `dir`, which must be new or empty.
+    pub fn fetch(source: &Source, at_ms: Option<u64>, dir: &Path) -> Result<Fetched> {
+        let moment = source.moment(at_ms.map_or(Wanted::Latest, Wanted::At))?;
+        ensure!(
+            at_ms.is_none() || moment.at_ms - moment.whole_ms <= StoreStatus::LAG_MS_MAX,
+            "the store lacks some shard's log of that time; the last whole moment before is --at {}",
+            moment.whole_ms
+        );
+        let all = (0..source.shard_count()).collect();
+        let backup = write(source, &moment, at_ms.is_some(), all, dir)?;
+        Ok(Fetched { backup, left_out_ms: moment.newest_ms.saturating_sub(moment.whole_ms) })
+    }
+
+    /// Writes only these `shards`, as they were at a moment that has been fetched before.
+    pub fn fetch_again(
+        source: &Source,
+        earlier: &StoreMoment,
+        shards: BTreeSet<ShardId>,
+        dir: &Path,
+    ) -> Result<Self> {
+        let moment = source.moment(Wanted::Again(earlier.at_ms))?;
+        ensure!(
+            id(&moment) == earlier.id && shards.last() < Some(&source.shard_count()),
+            "the store has changed since `tollgate init --restore`; stop the old cluster, and begin again"
+        );
+        write(source, &moment, earlier.is_chosen, shards, dir)
+    }
+}
+
+fn id(moment: &Moment) -> String {
+    tollgate_ledger::with_encoding(&moment.positions(), blake3::hash).to_hex()[..32].into()
+}
+
+fn write(
+    source: &Source,
+    moment: &Moment,
+    is_chosen: bool,
+    wanted: BTreeSet<ShardId>,
+    dir: &Path,
+) -> Result<Backup> {
+    folder::create_for_backup(dir)?;
+    let _lock = folder::claim_for_backup(dir)?;
+    let absent =
+        |it: &tollgate_consensus::Position| ShardManifest { term: it.term, ..Default::default() };
+    let shards = Mutex::new(Vec::from_iter(moment.positions().iter().map(|it| (absent(it), None))));
+    in_parallel(&Vec::from_iter(wanted), |&shard| {
+        let scratch = Scratch::new(Part::Replay.path(dir, shard))?;
+        let replayed = source.replay(moment, shard, scratch.path())?;
+        let (listed, cut) = block_on(write_shard(&replayed, dir))?;
+        shards.lock().expect("nothing panics with it")[usize::from(shard)] = (listed, Some(cut));
+        anyhow::Ok(())
+    })?;
+    let (shards, cuts): (Vec<_>, Vec<_>) =
+        shards.into_inner().expect("nothing has panicked").into_iter().unzip();
+    let cuts = Vec::from_iter(cuts.into_iter().flatten());
+    let cluster = source.cluster.clone();
+    let manifest = Manifest {
+        cluster: cluster.clone(),
+        checkpoint: cuts.iter().map(|it| it.number).max().unwrap_or(0),
+        at_ms: moment.whole_ms,
+        version: cuts.iter().map(|it| it.version).max(),
+        flaw: if cuts.len() == shards.len() { flaw(&cuts) } else { None },
+        shards,
+        base: None,
+        from_store: Some(StoreMoment { id: id(moment), cluster, at_ms: moment.at_ms, is_chosen }),
+    };
+    manifest.write(dir, Vec::new())?;
+    Backup::new(dir, manifest)
+}
+
+async fn write_shard(replayed: &Replayed, dir: &Path) -> Result<(ShardManifest, Cut)> {
+    let (books, cut) = (&replayed.books, replayed.books.cut());
+    let mut file = Writer::create(Part::Books.path(dir, books.shard())).await?;
+    for number in 0..PAGES {
+        file.append(&[Bytes::from(books.page(number))]).await?;
+    }
+    let books_hash = file.finish().await?;
+    let mut file = Writer::create(Part::Events.path(dir, books.shard())).await?;
+    for (_, events) in replayed.events(cut.forgotten) {
+        file.append(&events).await?;
+    }
+    let (digest, events, events_hash) =
+        (cut.digest.hash, cut.last_event - cut.forgotten, file.finish().await?);
+    Ok((ShardManifest { digest, events, term: cut.term, books_hash, events_hash }, cut))
+}

@@ -1,0 +1,124 @@
+//! The events that a store has and a restored cluster lacks, for its recovery.
+
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::Mutex,
+};
+
+use anyhow::{Result, ensure};
+use tollgate_ledger::{Event, Fact, ShardId, Step, TransferId};
+use tollgate_storage::in_parallel;
+use tollgate_store::{Replayed, Source};
+
+use crate::{Scratch, file::Part};
+
+/// A credit of the restored escrow is among so many events after the restore's moment, or else its payer tells of it.
+const CREDITS_SOUGHT: u64 = 100_000;
+
+/// Events, each with its shard and its number.
+type Numbered = Vec<(ShardId, u64, Event)>;
+
+/// What a store can add to a restored cluster.
+pub struct Later {
+    pub events: Numbered,
+    /// After this time, one shard may have shipped a step of a transfer, and another shard not yet.
+    pub whole_ms: u64,
+}
+
+/// Which of a store's later events a recovery needs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sought {
+    /// Only how the escrow has ended, since the operator has chosen to lose the rest.
+    EndsOfEscrow,
+    All,
+    /// Also each shard's last restored event, which shows whether the backup was of the same history.
+    AllAndOverlap,
+}
+
+/// The events after each shard's number in `through`, and the earlier ones of the transfers that were in escrow then.
+pub fn later_events(
+    source: &Source,
+    through: &[u64],
+    sought: Sought,
+    scratch: &Path,
+) -> Result<Later> {
+    ensure!(
+        through.len() == usize::from(source.shard_count()),
+        "the store has another number of shards"
+    );
+    let (ends, found) = (source.ends()?, Mutex::new((Vec::new(), HashSet::new())));
+    in_parallel(&Vec::from_iter(0..source.shard_count()), |&shard| {
+        let scratch = Scratch::new(Part::Replay.path(scratch, shard))?;
+        let replayed = source.replay(&ends, shard, scratch.path())?;
+        let (events, escrow) = select(&replayed, through[usize::from(shard)], sought);
+        let mut found = found.lock().expect("nothing panics with it");
+        found.0.extend(events);
+        found.1.extend(escrow.into_keys());
+        anyhow::Ok(())
+    })?;
+    let (mut events, escrow) = found.into_inner().expect("nothing has panicked");
+    events.retain(|(.., it)| {
+        sought != Sought::EndsOfEscrow || step_of(it).is_some_and(|(id, _)| escrow.contains(id))
+    });
+    Ok(Later { events, whole_ms: ends.whole_ms })
+}
+
+/// One transfer's events so far.
+#[derive(Default)]
+struct Story {
+    events: Numbered,
+    /// How many of its parts have ended.
+    ended: u8,
+}
+
+/// Gives one shard's events, and the transfers that it had in escrow.
+fn select(
+    replayed: &Replayed,
+    through: u64,
+    sought: Sought,
+) -> (Numbered, HashMap<TransferId, Story>) {
+    let (shard, mut later, mut escrow) = (replayed.books.shard(), Vec::new(), HashMap::new());
+    for (number, event) in replayed.events(0).flat_map(|(first, events)| (first..).zip(events)) {
+        let is_wanted = |(id, step): (_, &Step)| {
+            escrow.contains_key(id) && matches!(step, Step::Settled | Step::Refunded(_))
+                || *step == Step::Credited && number - through <= CREDITS_SOUGHT
+        };
+        if number == through && sought == Sought::AllAndOverlap {
+            later.push((shard, number, event.clone()));
+        }
+        if number <= through {
+            follow(&mut escrow, (shard, number, event));
+        } else if sought != Sought::EndsOfEscrow || step_of(&event).is_some_and(is_wanted) {
+            later.push((shard, number, event));
+        }
+    }
+    later.extend(escrow.values_mut().flat_map(|it| it.events.drain(..)));
+    (later, escrow)
+}
+
+/// Keeps the events of each transfer until all of its parts have ended.
+fn follow(escrow: &mut HashMap<TransferId, Story>, numbered: (ShardId, u64, Event)) {
+    let Fact::Transfer { transfer, step, .. } = &numbered.2.fact else { return };
+    let (leg, is_end) =
+        (transfer.leg(), matches!(step, Step::Completed | Step::Settled | Step::Refunded(_)));
+    let is_debit = matches!(step, Step::Debited(_));
+    let begins = leg.map_or(is_debit, |it| it.index == 0 && (is_debit || *step == Step::Completed));
+    if begins || (is_debit || is_end) && escrow.contains_key(&transfer.id) {
+        let id = transfer.id.clone();
+        let story = escrow.entry(id.clone()).or_default();
+        story.ended += u8::from(is_end);
+        story.events.push(numbered);
+        if story.ended == leg.map_or(1, |it| it.count) {
+            escrow.remove(&id);
+        }
+    }
+}
+
+fn step_of(event: &Event) -> Option<(&TransferId, &Step)> {
+    if let Fact::Transfer { transfer, step, .. } = &event.fact {
+        Some((&transfer.id, step))
+    } else {
+        None
+    }
+}

@@ -1,0 +1,228 @@
+//! `tollgate store`: continuous backup to an object store.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde_json::json;
+use tokio::time::sleep;
+use tollgate_client::Client;
+use tollgate_gateway::api::StoreCopy;
+use tollgate_ledger::ShardId;
+use tollgate_local::Remote;
+use tollgate_store::Url;
+use tollgate_wire::{Request, StoreStatus, StoreTarget};
+
+use super::light;
+use crate::{
+    exit::Exit,
+    output::{Format, GREEN, RED, counted, note, printable, rfc3339, warn},
+    store_flags::{self, StoreMomentFlags},
+};
+
+const POLL: Duration = Duration::from_millis(100);
+/// `attach` gives up waiting once shipping has failed for this long. The leaders go on trying.
+const FAILING_MAX: Duration = Duration::from_secs(3);
+/// How long `dev` waits for the first copy, and how often `attach` says that it is still waiting.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Ship to this store from now on, and wait until it has the books and all history. Needs the admin scope
+    ///
+    /// The servers take credentials for S3 from their own AWS_* variables. Exits with 3 if shipping fails, and
+    /// the store then stays attached.
+    Attach {
+        /// s3://bucket/prefix, or file:///folder, which all machines must share
+        #[arg(id = "store", value_name = "URL")]
+        url: Url,
+        /// Encrypt for the key in this file, which is created if it is missing. Only a dev cluster needs none
+        #[arg(long, value_name = "FILE")]
+        store_key: Option<PathBuf>,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Stop shipping. What the store has stays there
+    Detach(Common),
+    /// Show how far the store lags, and exit with 3 unless a restore would lack at most 5 s
+    Status(Common),
+    /// Check a store by making a backup's folder of it, which `restore` and `export --from` read. Needs no cluster
+    Fetch {
+        /// s3://bucket/prefix or file:///folder
+        url: Url,
+        /// The folder to write, new or empty
+        dir: PathBuf,
+        #[command(flatten)]
+        moment: StoreMomentFlags,
+        #[command(flatten)]
+        format: Format,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn run(command: Command) -> Result<Exit> {
+    match command {
+        Command::Attach { url, store_key, common } => light(async {
+            let client = common.remote.connect().await?;
+            let target = store_flags::target(&url, store_key.as_deref(), client.cluster().dev)?;
+            order(&client, Some(&target)).await?;
+            Ok(Report::await_copy(&client, Duration::MAX).await?.print(common.format))
+        }),
+        Command::Detach(Common { format, remote }) => light(async {
+            order(&remote.connect().await?, None).await?;
+            format.report(&json!({"url": null}), "No store is attached.");
+            Ok(Exit::Done)
+        }),
+        Command::Status(Common { format, remote }) => {
+            light(async { Ok(Report::ask(&remote.connect().await?).await?.print(format)) })
+        }
+        Command::Fetch { url, dir, moment, format } => {
+            let backup = moment.fetch(&url, &dir)?;
+            backup.verify()?;
+            let (manifest, id) = (backup.manifest(), backup.manifest().id());
+            let (at_ms, flaw) = (manifest.at_ms, manifest.flaw.as_deref());
+            let text = format!(
+                "backup {id} in {}, as of {}: {}",
+                dir.display(),
+                rfc3339(at_ms),
+                flaw.unwrap_or("balanced")
+            );
+            format.report(&json!({"id": id, "at_ms": at_ms, "balanced": flaw.is_none()}), text);
+            Ok(Exit::unless(flaw.is_none()))
+        }
+    }
+}
+
+/// Attaches a store to a dev cluster that is starting, and gives the first copy a moment.
+pub async fn begin(client: &Client, target: &StoreTarget) -> Result<()> {
+    order(client, Some(target)).await?;
+    let report = Report::await_copy(client, PATIENCE).await?;
+    report.errors().take(1).for_each(warn);
+    Ok(())
+}
+
+async fn order(client: &Client, target: Option<&StoreTarget>) -> Result<()> {
+    let replies = client.ask_all(Request::Store(target.cloned().map(Box::new))).await;
+    let context = match replies.iter().any(Result::is_ok) {
+        true => "only some shards have changed their store; run this again",
+        false => "cannot change the store",
+    };
+    replies.into_iter().try_for_each(|it| it.map(drop)).context(context)
+}
+
+/// What the leaders say.
+#[derive(Serialize)]
+struct Report {
+    /// Null unless all shards that have a leader ship to one store.
+    url: Option<String>,
+    /// Whether a restore would lack at most 5 s.
+    current: bool,
+    lag_ms: u64,
+    shards: Vec<Shard>,
+}
+
+#[derive(Serialize)]
+struct Shard {
+    shard: ShardId,
+    has_leader: bool,
+    #[serde(flatten)]
+    copy: Option<StoreCopy>,
+}
+
+impl Report {
+    async fn ask(client: &Client) -> Result<Self> {
+        let status = tollgate_gateway::status(client).await?;
+        let shard = |it: tollgate_gateway::api::Shard| Shard {
+            shard: it.shard,
+            has_leader: it.leader.is_some(),
+            copy: it.store,
+        };
+        let shards = Vec::from_iter(status.shards.into_iter().map(shard));
+        let urls =
+            shards.iter().filter(|it| it.has_leader).map(|it| it.copy.as_ref().map(|it| &it.url));
+        let url = urls.reduce(|one, other| one.filter(|_| one == other)).flatten().cloned();
+        let lag_ms = shards.iter().flat_map(|it| &it.copy).map(|it| it.lag_ms).max().unwrap_or(0);
+        let current = url.is_some() && shards.iter().all(|it| it.trouble().is_none());
+        Ok(Self { url, current, lag_ms, shards })
+    }
+
+    /// Waits until the store is current, shipping keeps failing, or the time is over.
+    async fn await_copy(client: &Client, longest: Duration) -> Result<Self> {
+        let (began, mut news_at) = (Instant::now(), PATIENCE);
+        let mut sound_at = began;
+        loop {
+            let report = Self::ask(client).await?;
+            if report.errors().next().is_none() && report.url.is_some() {
+                sound_at = Instant::now();
+            }
+            if report.current || sound_at.elapsed() > FAILING_MAX || began.elapsed() > longest {
+                return Ok(report);
+            }
+            if began.elapsed() > news_at {
+                let waiting =
+                    report.shards.iter().filter(|it| it.trouble().is_some()).count() as u64;
+                note(format_args!(
+                    "Still copying {}. That goes on if you interrupt this.",
+                    counted(waiting, "shard")
+                ));
+                news_at += PATIENCE;
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    fn errors(&self) -> impl Iterator<Item = String> {
+        self.shards.iter().filter_map(|it| it.copy.as_ref()?.error.as_deref()).map(printable)
+    }
+
+    fn print(&self, format: Format) -> Exit {
+        let is_attached = self.shards.iter().any(|it| it.copy.is_some() || !it.has_leader);
+        let mut lines = Vec::from_iter(
+            self.shards
+                .iter()
+                .filter(|_| is_attached)
+                .filter_map(|it| Some(format!("shard {}: {}", it.shard, it.trouble()?))),
+        );
+        let (style, verdict) = if self.current { (GREEN, "current") } else { (RED, "BEHIND") };
+        lines.push(match &self.url {
+            Some(url) => {
+                format!("{style}{verdict}{style:#}: {} lags by {} ms", printable(url), self.lag_ms)
+            }
+            None if is_attached => {
+                "The shards name no one store. `tollgate store attach URL` gives them one.".into()
+            }
+            None => "No store is attached. `tollgate store attach URL` begins a continuous backup."
+                .into(),
+        });
+        format.report(self, lines.join("\n"));
+        Exit::unless(self.current)
+    }
+}
+
+impl Shard {
+    /// Why its copy is not current.
+    fn trouble(&self) -> Option<String> {
+        let Some(StoreCopy { restorable, lag_ms, error, .. }) = &self.copy else {
+            return Some(
+                if self.has_leader { "it has no store" } else { "it has no leader" }.into(),
+            );
+        };
+        let why = match error {
+            Some(error) => printable(error),
+            None if !restorable => "its books and history are being copied".into(),
+            None if *lag_ms > StoreStatus::LAG_MS_MAX => "the store is slow".into(),
+            None => return None,
+        };
+        Some(format!("{lag_ms} ms behind: {why}"))
+    }
+}

@@ -1,0 +1,394 @@
+//! Continuous backup to a folder, and the clusters that are restored from it. `tests/test_store.py` has S3.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::{Duration, SystemTime},
+};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::time::sleep;
+use tollgate_ledger::{Status, Tier, Transfer};
+use tollgate_local::{Action, Config, FaultRequest};
+use tollgate_wire::{Refusal, StoreStatus};
+
+use crate::{
+    backup::run,
+    harness::{Dev, Load, Ran, copy_folder, files_in, payment, until},
+};
+
+/// A store and its key, which outlive their clusters.
+struct Store(TempDir);
+
+impl Store {
+    fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Its URL, and the flag for its key.
+    fn words(&self) -> String {
+        format!(
+            "file://{} --store-key {}",
+            self.path("store").display(),
+            self.path("key").display()
+        )
+    }
+
+    async fn attach(&self, dev: &Dev) {
+        dev.run(&format!("store attach {}", self.words())).await.says(0, "current");
+    }
+
+    async fn run(&self, line: &str) -> Ran {
+        run(self.0.path(), line).await
+    }
+
+    /// Makes a backup of it in the folder `fetched`.
+    async fn fetch(&self, flags: &str) -> Ran {
+        _ = fs::remove_dir_all(self.path("fetched"));
+        self.run(&format!("store fetch {} fetched --json {flags}", self.words())).await
+    }
+
+    /// Waits until it has all that the cluster has, which must be at rest.
+    async fn catches_up_with(&self, dev: &Dev) {
+        let tables = |name: &str| {
+            let read = |file| fs::read_to_string(self.path(name).join(file)).unwrap();
+            let tables = ["balances.csv", "history.csv", "holds.csv"].map(read);
+            fs::remove_dir_all(self.path(name)).map(|()| tables).unwrap()
+        };
+        let agree = async || {
+            dev.run(&format!("export {}", self.path("live").display())).await.says(0, "");
+            let (live, fetched) = (tables("live"), self.fetch("").await);
+            if fetched.code != Some(0) {
+                return Err(fetched.stderr);
+            }
+            self.run("export copy --from fetched").await.says(0, "");
+            Ok(tables("copy") == live)
+        };
+        until(agree, |it| *it == Ok(true)).await.unwrap();
+    }
+
+    /// Starts a cluster on it, and takes that through its recovery.
+    async fn restore(&self, shards: u16, flags: &str) -> Dev {
+        let line = format!("restore {} --dev --replicas 1 --dir restored {flags}", self.words());
+        self.run(&line).await.says(0, "tollgate recover file://");
+        let dev = Dev::start_with(shards, 1, |config| config.dir = self.path("restored")).await;
+        dev.run(&format!("recover {}", self.words())).await.says(0, "0 refused");
+        dev.run("set --reset recovering").await.says(0, "");
+        dev
+    }
+
+    /// The objects of shard 0 of this kind, in order.
+    fn objects(&self, kind: &str) -> Vec<PathBuf> {
+        let is_wanted = |it: &PathBuf| {
+            it.iter().any(|it| it == kind) && it.to_string_lossy().contains("shard-0-")
+        };
+        files_in(&self.path("store")).into_iter().filter(is_wanted).collect()
+    }
+}
+
+fn now_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64
+}
+
+/// A time that is after all that has happened, and before all that will.
+async fn moment() -> u64 {
+    sleep(Duration::from_millis(20)).await;
+    let at_ms = now_ms();
+    sleep(Duration::from_millis(20)).await;
+    at_ms
+}
+
+async fn status_of(dev: &Dev, transfer: &Transfer) -> Option<Status> {
+    match dev.client.lookup(transfer.id.clone(), None, Tier::Safe).await {
+        Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
+        found => Some(found.unwrap().status),
+    }
+}
+
+/// Opens wallets on the next shard and pays each at once. Gives each payment, and when it was told `completed`.
+async fn pay_newcomers(dev: &Dev, shard: u16, stop: &AtomicBool) -> Vec<(Transfer, u64)> {
+    let (payer, mut paid) = (dev.wallet(shard, 1_000_000).await, Vec::new());
+    let pay = async {
+        loop {
+            let payee = dev.wallet((shard + 1) % dev.client.shard_count(), 0).await;
+            let (outcome, _) = dev.pay(payer, payee, 1, Tier::Safe).await;
+            assert_eq!(outcome.status, Status::Completed);
+            paid.push((outcome.transfer, now_ms()));
+        }
+    };
+    tokio::select! {
+        () = pay => {}
+        _ = until(async || stop.load(Relaxed), |it| *it) => {}
+    }
+    paid
+}
+
+#[tokio::test]
+async fn after_every_disk_is_lost_under_load_only_the_last_seconds_are_and_no_outcome_changes() {
+    let (store, stop) = (Store::new(), AtomicBool::new(false));
+    let dev = Dev::start_with(3, 3, |config| config.machines = Some(3)).await;
+    let earlier = Load::start(&dev.client).await.finish().await;
+    let disaster = async {
+        store.attach(&dev).await;
+        dev.fault(Action::KillLeader, 0).await.unwrap();
+        sleep(Duration::from_secs(7)).await;
+        let is_current = async || (now_ms(), dev.run("store status").await.code);
+        let (current_ms, _) = until(is_current, |it| it.1 == Some(0)).await;
+        join_all(dev.cluster().nodes().take(3).map(|it| dev.kill(it))).await;
+        stop.store(true, Relaxed);
+        current_ms
+    };
+    let payers = join_all([0, 0, 1, 1, 2, 2].map(|it| pay_newcomers(&dev, it, &stop)));
+    let (current_ms, paid) = tokio::join!(disaster, payers);
+    drop(dev);
+
+    let whole_ms = store.fetch("").await.says(0, "").json()["at_ms"].as_u64().unwrap();
+    assert!(whole_ms + StoreStatus::LAG_MS_MAX >= current_ms, "{whole_ms} for {current_ms}");
+    let dev = store.restore(3, "").await;
+    earlier.check(&dev.client).await;
+    for (transfer, told_ms) in paid.concat() {
+        let status = status_of(&dev, &transfer).await;
+        let is_lost = status.is_none() && told_ms > whole_ms;
+        assert!(is_lost || status == Some(Status::Completed), "{transfer:?} is {status:?}");
+    }
+    dev.run("store status").await.says(3, "No store is attached");
+}
+
+#[tokio::test]
+async fn the_store_has_the_same_history_through_failovers_and_new_books() {
+    let store = Store::new();
+    let dev = Dev::start_with(2, 3, |config| config.settings.snapshot_bytes = 2_000).await;
+    store.attach(&dev).await;
+    let load = Load::start(&dev.client).await;
+    for shard in [0, 1] {
+        dev.fault(Action::KillLeader, shard).await.unwrap();
+        load.advance(500).await;
+    }
+    until(async || store.objects("books").len(), |&it| it >= 3).await;
+    load.finish().await;
+    store.catches_up_with(&dev).await;
+
+    // These ops look at earlier events, so a replay needs those too.
+    let (buyer, shop) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    dev.run(&format!("transfer --from {buyer} --to {shop} --amount 50 --key sale"))
+        .await
+        .says(0, "");
+    for key in ["first", "second"] {
+        let refund = format!("--from {shop} --to {buyer} --amount 9 --refund-of {buyer}:sale");
+        dev.run(&format!("transfer {refund} --key {key}")).await.says(0, "completed");
+    }
+    store.catches_up_with(&dev).await;
+    let has = |path: &PathBuf| String::from_utf8_lossy(&fs::read(path).unwrap()).contains("second");
+    assert_eq!(files_in(&store.path("store")).into_iter().find(has), None);
+}
+
+#[tokio::test]
+async fn a_store_follows_a_retention() {
+    let store = Store::new();
+    let forgetful = |config: &mut Config| {
+        (config.settings.retention_hours, config.settings.snapshot_bytes) = (Some(0.001), 2_000);
+    };
+    let dev = Dev::start_with(1, 1, forgetful).await;
+    let (from, to) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    dev.pay_until_forgotten((from, to), from).await;
+    store.attach(&dev).await;
+    let other = dev.wallet(0, 5).await;
+    sleep(Duration::from_secs(6)).await;
+    let (last, _) = dev.pay(other, to, 5, Tier::Safe).await;
+    let finals = dev.finals([from, to, other]).await;
+    dev.stop().await;
+
+    let dev = store.restore(1, "").await;
+    assert_eq!(dev.finals([from, to, other]).await, finals);
+    assert_eq!(status_of(&dev, &last.transfer).await, Some(Status::Completed));
+}
+
+#[tokio::test]
+async fn an_earlier_moment_lacks_what_came_later_and_its_escrow_ends_as_it_did() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let too_early = moment().await;
+    store.attach(&dev).await;
+    let (payer, payee, latecomer) =
+        (dev.wallet(0, 100).await, dev.wallet(0, 0).await, dev.unopened(1));
+    let (before, _) = dev.pay(payer, payee, 1, Tier::Safe).await;
+    // The payee is opened after the moment, and before the money gets there.
+    let slow = FaultRequest { hold_ms: Some(1_000), ..FaultRequest::new(Action::SlowDisk, 1) };
+    dev.fault_with(slow).await.unwrap();
+    let busy = dev.wallet(1, 0);
+    let open = async {
+        sleep(Duration::from_millis(300)).await;
+        dev.client.open([latecomer]).await.unwrap()
+    };
+    let pay = async {
+        sleep(Duration::from_millis(600)).await;
+        (dev.pay(payer, latecomer, 20, Tier::Fast).await.1, moment().await)
+    };
+    let (_, _, (escrowed, at_ms)) = tokio::join!(busy, open, pay);
+    let escrowed = escrowed.settled().await.unwrap();
+    let (after, _) = dev.pay(payer, payee, 4, Tier::Safe).await;
+    dev.fault(Action::Heal, 1).await.unwrap();
+    store.catches_up_with(&dev).await;
+    drop(dev);
+
+    store.fetch(&format!("--at {too_early}")).await.says(1, "from that time or before");
+    store.fetch("--at 2200-01-01").await.says(2, "yet to come");
+    let dev = store.restore(2, &format!("--at {at_ms}")).await;
+    assert_eq!(status_of(&dev, &before.transfer).await, Some(Status::Completed));
+    assert_eq!(status_of(&dev, &escrowed.transfer).await, Some(escrowed.status));
+    assert_eq!(status_of(&dev, &after.transfer).await, None);
+    assert_eq!(dev.finals([payee]).await, [1]);
+}
+
+#[tokio::test]
+async fn a_store_brings_an_older_backup_up_to_date() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (payer, backup) = (dev.wallet(0, 100).await, store.path("backup"));
+    store.attach(&dev).await;
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    let payee = dev.wallet(1, 0).await;
+    let told = Load::start(&dev.client).await.finish().await;
+    dev.pay(payer, payee, 30, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+
+    let dev = crate::backup::replace(dev, &backup).await;
+    dev.run("store status").await.says(3, "No store is attached");
+    dev.run(&format!("recover {}", store.words())).await.says(0, "0 refused");
+    dev.run("set --reset recovering").await.says(0, "");
+    assert_eq!(dev.finals([payer, payee]).await, [70, 30]);
+    told.check(&dev.client).await;
+}
+
+#[tokio::test]
+async fn a_missing_or_damaged_object_is_named_and_so_is_a_wrong_key() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    store.attach(&dev).await;
+    let (from, to) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    let mut times = Vec::new();
+    while store.objects("log").len() < 7 {
+        dev.pay(from, to, 1, Tier::Safe).await;
+        times.push(moment().await);
+    }
+    dev.stop().await;
+
+    let logs = store.objects("log");
+    let others = ["books", "events"].map(|it| store.objects(it).remove(0));
+    for path in others.iter().chain([&logs[5]]) {
+        let (sound, name) = (fs::read(path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let name = &name[name.len().saturating_sub(29)..];
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [flipped, Vec::new(), fs::read(&logs[0]).unwrap()] {
+            fs::write(path, damaged).unwrap();
+            store.fetch("").await.says(1, &format!("{name} is damaged"));
+        }
+        fs::remove_file(path).unwrap();
+        store.fetch("").await.says(1, &format!("{name} is missing"));
+        fs::write(path, sound).unwrap();
+    }
+    fs::write(&logs[5], "").unwrap();
+    store.fetch(&format!("--at {}", times[0])).await.says(0, "");
+
+    let url = format!("file://{}", store.path("store").display());
+    store.run(&format!("restore {url} --dev")).await.says(1, "pass --store-key");
+    fs::write(store.path("key"), "another key, which is long enough").unwrap();
+    store.fetch("").await.says(1, "another key");
+    store.run(&format!("restore {url}/nowhere --dev")).await.says(1, "there is no folder");
+}
+
+/// Makes every write below `dir` fail, until the result is called.
+fn block(dir: &Path) -> impl FnOnce() + use<> {
+    let (dir, aside) = (dir.to_owned(), dir.with_extension("aside"));
+    fs::rename(&dir, &aside).and_then(|()| fs::write(&dir, "")).unwrap();
+    move || fs::remove_file(&dir).and_then(|()| fs::rename(aside, dir)).unwrap()
+}
+
+#[tokio::test]
+async fn payments_go_on_while_the_store_fails_and_it_catches_up_after_a_gap() {
+    let (store, dev) = (Store::new(), Dev::start(2, 3).await);
+    let load = Load::start(&dev.client).await;
+    store.attach(&dev).await;
+    let mend = block(&store.path("store"));
+    // No follower keeps this much of the log, so the next leader cannot close the gap.
+    let lags = async |ms: u64| {
+        let lag = async || dev.run("store status --json").await.json()["lag_ms"].as_u64().unwrap();
+        until(lag, |&it| it > ms).await
+    };
+    lags(7_000).await;
+    let in_gap_ms = now_ms();
+    lags(17_000).await;
+    dev.run("store status").await.says(3, "cannot write");
+    dev.run("status").await.says(0, "The store lags by");
+    let metrics = reqwest::get(dev.url() + "/metrics").await.unwrap().text().await.unwrap();
+    assert!(
+        metrics.lines().any(|it| it.starts_with("tollgate_store_failing{") && it.ends_with(" 1.0")),
+        "{metrics}"
+    );
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    load.advance(200).await;
+    mend();
+    load.finish().await;
+    store.catches_up_with(&dev).await;
+    store.fetch(&format!("--at {in_gap_ms}")).await.says(1, "the last whole moment before is");
+}
+
+#[tokio::test]
+async fn a_store_that_has_been_emptied_is_filled_again() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    let (from, to) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    fs::rename(store.path("store"), store.path("gone")).unwrap();
+    let refill = async || {
+        dev.client.submit(payment(from, to, 1), Tier::Safe, false).settled().await.unwrap();
+        store.objects("books").len()
+    };
+    until(refill, |&it| it > 0).await;
+    store.catches_up_with(&dev).await;
+
+    dev.run("store detach").await.says(0, "No store");
+    dev.run("store status").await.says(3, "No store is attached");
+}
+
+#[tokio::test]
+async fn of_two_histories_the_operator_chooses() {
+    let store = Store::new();
+    let start = async |name| {
+        let trusting =
+            |config: &mut Config| (config.dir, config.settings.strict) = (store.path(name), false);
+        Dev::start_with(1, 1, trusting).await
+    };
+    let dev = start("original").await;
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    dev.stop().await;
+    copy_folder(&store.path("original"), &store.path("clone"));
+    for (name, amount) in [("original", 1), ("clone", 2)] {
+        let trust = async {
+            loop {
+                store.run(&format!("trust-disk --dir {name} --yes")).await;
+            }
+        };
+        let dev = tokio::select! { dev = start(name) => dev, () = trust => unreachable!() };
+        dev.pay(from, to, amount, Tier::Safe).await;
+        store.attach(&dev).await;
+        dev.stop().await;
+    }
+
+    let refusal = store.fetch("").await;
+    let branches = refusal.says(1, "two histories").stderr.split("--branch ").skip(1);
+    let mut balances = Vec::new();
+    for branch in branches.filter_map(|it| it.split(' ').next()) {
+        store.fetch(&format!("--branch {branch}")).await.says(0, "");
+        store.run(&format!("export {branch} --from fetched")).await.says(0, "");
+        balances.push(
+            crate::backup::rows(&store.path(branch).join("balances.csv"))[1]["final"].clone(),
+        );
+    }
+    balances.sort();
+    assert_eq!(balances, ["1", "2"]);
+}

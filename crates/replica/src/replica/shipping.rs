@@ -1,0 +1,35 @@
+//! What a server needs of a replica in order to ship its shard to an object store.
+
+use tollgate_ledger::Archive;
+use tollgate_wire::{StoreStatus, StoreTarget};
+
+use super::Replica;
+use crate::LogTail;
+
+impl<A: Archive> Replica<A> {
+    /// The store that its shard ships to.
+    pub fn store(&self) -> Option<StoreTarget> {
+        match self.books().store() {
+            Some(text) => StoreTarget::from_stored(text),
+            None => self.cluster().settings.store.clone(),
+        }
+    }
+
+    /// The entries that it has last applied, if there is a store.
+    pub fn log_tail(&mut self) -> &mut LogTail {
+        self.log_tail.drop_unless_at(self.applied);
+        &mut self.log_tail
+    }
+
+    /// Tells it what its status is to say of the store.
+    pub fn set_store_status(&mut self, status: Option<StoreStatus>) {
+        self.store_status = status;
+    }
+
+    /// Its server may not have looked yet since it began to lead, or since the store was attached.
+    pub(super) fn store_status(&self) -> Option<StoreStatus> {
+        let StoreTarget { url, .. } = self.store()?;
+        let known = self.store_status.clone().filter(|it| it.url == url);
+        known.or(Some(StoreStatus { url, ..StoreStatus::default() }))
+    }
+}

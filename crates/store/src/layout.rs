@@ -1,0 +1,230 @@
+//! The names of the objects, and their headers. Changing anything here changes the store's format.
+//!
+//! ```text
+//! CLUSTER.KEY/shard-3-of-64/
+//!     log/NUMBER-TERM-NONCE/000012/012345   one leader's log, in folders of a thousand objects
+//!     books/INDEX-TERM-NONCE/0              a base's pages, in parts
+//!     events/AFTER-HASH-LAST-HASH           a segment of the history
+//! ```
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tollgate_consensus::Position;
+use tollgate_ledger::{Commit, Event, ShardId};
+
+use crate::bucket::Bucket;
+
+const LOGS_PER_FOLDER: u64 = 1_000;
+/// Stands for the key of a cluster that has none.
+pub const PLAIN: &str = "plain";
+
+/// Tells keys apart. With a new key a cluster begins a new folder, so one key opens all that a restore needs.
+pub fn key_name(public_key: Option<[u8; 32]>) -> String {
+    public_key.map_or(PLAIN.into(), |it| blake3::hash(&it).to_hex()[..8].into())
+}
+
+pub fn cluster_folder(cluster: &str, key_name: &str) -> String {
+    format!("{cluster}.{key_name}")
+}
+
+/// The cluster and the key's name.
+pub fn parse_cluster_folder(name: &str) -> Option<(&str, &str)> {
+    let is_key = |it: &str| it == PLAIN || it.len() == 8 && u32::from_str_radix(it, 16).is_ok();
+    name.rsplit_once('.').filter(|(_, key)| is_key(key))
+}
+
+pub fn shard_folder(shard: ShardId, shards: u16) -> String {
+    format!("shard-{shard}-of-{shards}")
+}
+
+/// The number of shards.
+pub fn parse_shard_folder(name: &str) -> Option<u16> {
+    name.strip_prefix("shard-")?.split_once("-of-")?.1.parse().ok()
+}
+
+/// The folder that one leader writes its log to. Its number is above all that the leader has found there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Writer {
+    pub number: u64,
+    pub term: u64,
+    pub nonce: u64,
+}
+
+impl Writer {
+    pub fn name(self) -> String {
+        format!("{:06}-{}-{:016x}", self.number, self.term, self.nonce)
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let [number, term, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        let nonce = u64::from_str_radix(nonce, 16).ok()?;
+        Some(Self { number: number.parse().ok()?, term: term.parse().ok()?, nonce })
+    }
+
+    /// All of a shard's, in order.
+    pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
+        let mut all =
+            Vec::from_iter(shard.list("log").await?.iter().filter_map(|it| Self::parse(it)));
+        all.sort_unstable();
+        Ok(all)
+    }
+
+    /// Its last object, if it has any.
+    pub async fn last(self, shard: &Bucket) -> Result<Option<LogName>> {
+        let numbers = async |folder: String| {
+            let names = shard.list(&folder).await?;
+            let mut all = Vec::from_iter(names.iter().filter_map(|it| it.parse::<u64>().ok()));
+            all.sort_unstable();
+            anyhow::Ok(all)
+        };
+        for folder in numbers(format!("log/{}", self.name())).await?.into_iter().rev() {
+            if let Some(number) = numbers(format!("log/{}/{folder:06}", self.name())).await?.pop() {
+                return Ok(Some(LogName { writer: self, number }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Names an object of the log. Each writer numbers its own from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogName {
+    pub writer: Writer,
+    pub number: u64,
+}
+
+impl LogName {
+    pub fn path(self) -> String {
+        let Self { writer, number } = self;
+        format!("log/{}/{:06}/{number:09}", writer.name(), number / LOGS_PER_FOLDER)
+    }
+
+    /// Another of the same writer.
+    pub fn at(self, number: u64) -> Self {
+        Self { number, ..self }
+    }
+}
+
+/// The header of an object of the log, whose body is the bytes of a [`Slice`](tollgate_replica::Slice).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogHeader {
+    /// The object before. Unless there is a gap, that has the entry `after`, and may have later ones too.
+    pub previous: Option<LogName>,
+    /// The entry before its first, and its last.
+    pub after: Position,
+    pub last: Position,
+    /// The shard's time at those two.
+    pub after_ms: u64,
+    pub last_ms: u64,
+    /// By shard, the commits that the books record at `after`.
+    pub witnessed: Vec<Commit>,
+    /// Whether nothing has committed for a while since `last`.
+    pub is_idle: bool,
+    /// An index that its writer has reached as the leader. No earlier leader can have committed that one.
+    pub led_index: u64,
+    pub footing: Footing,
+}
+
+/// What an object of the log rests on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Footing {
+    /// The last two bases since the last gap, oldest first. With none, it cannot be restored.
+    pub bases: Vec<Base>,
+    /// The last object before that gap which can.
+    pub before_gap: Option<LogName>,
+    /// How much log there is since the last base.
+    pub objects: u64,
+    pub bytes: u64,
+}
+
+/// Books that are whole in the store, as are all events that they remember.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Base {
+    /// The last entry that they include.
+    pub position: Position,
+    /// No object before this one has a later entry.
+    pub log: LogName,
+    pub parts: u32,
+    pub bytes: u64,
+    pub last_event: EventId,
+}
+
+impl Base {
+    pub fn part(&self, number: u32) -> String {
+        let Position { term, index, nonce } = self.position;
+        format!("books/{index:012}-{term}-{nonce:016x}/{number}")
+    }
+}
+
+/// An event's number and its hash, which tells it from the event of another history that has that number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EventId {
+    pub number: u64,
+    pub hash: u64,
+}
+
+impl EventId {
+    pub fn of(number: u64, event: &Event) -> Self {
+        let mut bytes = Vec::new();
+        event.encode(&mut bytes);
+        let hash = *blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes");
+        Self { number, hash: u64::from_le_bytes(hash) }
+    }
+
+    /// The last event that has been forgotten, or none if the number is 0.
+    pub fn forgotten(number: u64) -> Self {
+        Self { number, hash: 0 }
+    }
+}
+
+/// Names consecutive events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Segment {
+    pub last: EventId,
+    pub after: EventId,
+}
+
+impl Segment {
+    pub fn path(self) -> String {
+        let [after, last] =
+            [self.after, self.last].map(|it| format!("{:012}-{:016x}", it.number, it.hash));
+        format!("events/{after}-{last}")
+    }
+
+    fn parse(name: &str) -> Option<Self> {
+        let id = |number: &str, hash| {
+            Some(EventId {
+                number: number.parse().ok()?,
+                hash: u64::from_str_radix(hash, 16).ok()?,
+            })
+        };
+        let [a, b, c, d] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        Some(Self { after: id(a, b)?, last: id(c, d)? })
+            .filter(|it| it.after.number < it.last.number)
+    }
+
+    /// All of a shard's, in the order of their last events.
+    pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
+        let names = shard.list("events").await?;
+        let mut all = Vec::from_iter(names.iter().filter_map(|it| Self::parse(it)));
+        all.sort_unstable();
+        Ok(all)
+    }
+
+    /// By its last event, each of these from which others lead back to all that is not `forgotten`.
+    pub fn rooted(all: &[Self], forgotten: u64) -> HashMap<EventId, Self> {
+        let mut rooted = HashMap::new();
+        for segment in all.iter().filter(|it| it.last.number > forgotten) {
+            if segment.after.number <= forgotten || rooted.contains_key(&segment.after) {
+                rooted.insert(segment.last, *segment);
+            }
+        }
+        rooted
+    }
+}
+
+/// The header of a part of a base, or of a segment. Their names say all that there is to say so far.
+#[derive(Serialize, Deserialize)]
+pub struct Bare {}

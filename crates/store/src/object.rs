@@ -1,0 +1,113 @@
+//! What every object is made of: a format, a header in JSON, a body that may be encrypted, and a hash.
+//!
+//! The header is in the clear, since a new leader must find out where its predecessor has stopped. The hash
+//! covers the object's name, so one that has been put in another's place counts as damaged.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Key, bucket::Bucket, key};
+
+const MAGIC: &[u8; 8] = b"TOLLGATE";
+const FORMAT: u8 = 1;
+
+/// An object whose hash has been checked.
+pub struct Object<H> {
+    pub header: H,
+    name: String,
+    /// All that comes before the body.
+    front: Bytes,
+    body: Bytes,
+}
+
+/// The bytes of the object with this `name` in `bucket`.
+pub fn seal(
+    bucket: &Bucket,
+    name: &str,
+    header: &impl Serialize,
+    mut body: Vec<u8>,
+    public_key: Option<[u8; 32]>,
+) -> Bytes {
+    let header = serde_json::to_vec(header).expect("a header is JSON");
+    let length = (header.len() as u32).to_le_bytes();
+    let mut bytes = [&MAGIC[..], &[FORMAT], &length, &header].concat();
+    public_key.inspect(|&it| key::encrypt(it, &bytes, &mut body));
+    bytes.reserve_exact(body.len() + blake3::OUT_LEN);
+    bytes.append(&mut body);
+    let hash = hash(&bucket.full_name(name), &bytes);
+    bytes.extend(hash);
+    bytes.into()
+}
+
+fn hash(name: &str, bytes: &[u8]) -> [u8; 32] {
+    blake3::Hasher::new_keyed(blake3::hash(name.as_bytes()).as_bytes())
+        .update(bytes)
+        .finalize()
+        .into()
+}
+
+/// An object that is missing or damaged. Unlike other errors, it will not pass.
+#[derive(Debug)]
+pub struct Unsound {
+    pub name: String,
+    pub how: &'static str,
+}
+
+impl std::fmt::Display for Unsound {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the store's object {} is {}", self.name, self.how)
+    }
+}
+
+impl<H: DeserializeOwned> Object<H> {
+    pub async fn read(bucket: &Bucket, name: &str) -> Result<Self> {
+        let (bytes, name) = (bucket.get(name).await?, bucket.full_name(name));
+        let unsound = |how| Unsound { name: name.clone(), how };
+        let bytes = bytes.with_context(|| unsound("missing"))?;
+        let damaged = || unsound("damaged");
+        let (sealed, _) = (bytes.split_last_chunk::<32>())
+            .filter(|(sealed, sum)| hash(&name, sealed) == **sum)
+            .with_context(damaged)?;
+        let (&[format, a, b, c, d], rest) =
+            sealed.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).with_context(damaged)?;
+        ensure!(
+            format == FORMAT,
+            "the store's object {name} has format {format}, and this program reads format {FORMAT}; \
+             run the release that wrote it"
+        );
+        let length = u32::from_le_bytes([a, b, c, d]) as usize;
+        let (header, body) = rest.split_at_checked(length).with_context(damaged)?;
+        let header = serde_json::from_slice(header).ok().with_context(damaged)?;
+        let (front, body) = (bytes.slice(..sealed.len() - body.len()), bytes.slice_ref(body));
+        Ok(Self { header, name, front, body })
+    }
+
+    /// Its body, given the key if its cluster has one.
+    pub fn open(&self, key: Option<&Key>) -> Result<Bytes> {
+        let Some(key) = key else { return Ok(self.body.clone()) };
+        key.decrypt(&self.front, &self.body).map(Bytes::from).with_context(|| self.damaged())
+    }
+
+    /// The error for a body that makes no sense.
+    pub fn damaged(&self) -> Unsound {
+        Unsound { name: self.name.clone(), how: "damaged" }
+    }
+}
+
+/// Appends an item to a body that is a list of them.
+pub fn push_item(body: &mut Vec<u8>, item: &[u8]) {
+    tollgate_ledger::encode(&item.len(), body);
+    body.extend_from_slice(item);
+}
+
+/// The items of such a body, unless it is malformed.
+pub fn items(mut body: &[u8]) -> Option<Vec<&[u8]>> {
+    let mut items = Vec::new();
+    while !body.is_empty() {
+        let (item, rest) = postcard::take_from_bytes(body).ok()?;
+        items.push(item);
+        body = rest;
+    }
+    Some(items)
+}

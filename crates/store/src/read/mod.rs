@@ -1,0 +1,205 @@
+//! Reading a store back: finding one cluster's folder, and in it a moment at which all shards agree.
+
+mod place;
+mod replay;
+mod shard;
+
+use std::{collections::BTreeSet, path::Path};
+
+use anyhow::{Context, Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_ledger::ShardId;
+
+pub use self::replay::Replayed;
+use self::{
+    place::Place,
+    shard::{End, Shard},
+};
+use crate::{Key, Url, block_on, bucket::Bucket, layout};
+
+/// A shard whose log ends this much before the newest holds the others back only as far as they rest on it.
+const STALE_MS: u64 = 2_000;
+/// What was under way at a restore's moment has ended this much later, so the store has its end too.
+const UNDER_WAY_MS: u64 = 250;
+const SHARDS_AT_ONCE: usize = 16;
+
+/// Which of the things in a store is meant.
+#[derive(Clone, Default)]
+pub struct Choice {
+    pub key: Option<Key>,
+    /// A cluster's ID, if the store has several.
+    pub cluster: Option<String>,
+    /// Its number of shards, if it has been resharded and the last is not meant.
+    pub shards: Option<u16>,
+    /// The folders of the logs to follow, for shards that have two histories.
+    pub branches: Vec<String>,
+}
+
+/// The moment to restore, in Unix time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wanted {
+    Latest,
+    /// This one, unless the store ends before.
+    At(u64),
+    /// The [one](Moment::at_ms) that an earlier search has found.
+    Again(u64),
+}
+
+/// One cluster's backup in a store. Its methods wait, so they must not be called from an async task.
+pub struct Source {
+    /// The cluster's ID.
+    pub cluster: String,
+    /// Whether the store also has this cluster under another key.
+    pub has_other_key: bool,
+    /// Whether it also has it with another number of shards.
+    pub was_resharded: bool,
+    shards: Vec<Shard>,
+    branches: Vec<String>,
+}
+
+/// A place in each shard's log.
+pub struct Moment {
+    /// It has nothing that is later.
+    pub at_ms: u64,
+    /// It has all that is this old, as far as the store tells.
+    pub whole_ms: u64,
+    /// The time of the newest entry in the store.
+    pub newest_ms: u64,
+    places: Vec<Place>,
+}
+
+impl Moment {
+    /// The last entry that it has of each shard.
+    pub fn positions(&self) -> Vec<tollgate_consensus::Position> {
+        self.places.iter().map(Place::position).collect()
+    }
+}
+
+impl Source {
+    pub fn open(url: &Url, Choice { key, cluster, shards, branches }: Choice) -> Result<Self> {
+        let bucket = Bucket::open(url)?;
+        let names = block_on(bucket.list(""))?;
+        let all = Vec::from_iter(names.iter().filter_map(|it| layout::parse_cluster_folder(it)));
+        let ids = BTreeSet::from_iter(all.iter().map(|it| it.0));
+        let cluster = match (cluster, &Vec::from_iter(ids.iter().copied())[..]) {
+            (_, []) => bail!("there is no cluster's backup in {url}"),
+            (Some(id), _) if ids.contains(&*id) => id,
+            (Some(id), all) => bail!("{url} has no cluster {id}, only {}", all.join(", ")),
+            (None, [only]) => (*only).into(),
+            (None, all) => bail!(
+                "{url} has several clusters; choose with --of. From the oldest, they are {}",
+                all.join(", ")
+            ),
+        };
+        let keys = Vec::from_iter(all.iter().filter(|it| it.0 == cluster).map(|it| it.1));
+        let key = key.filter(|_| keys != [layout::PLAIN]);
+        let key_name = layout::key_name(key.as_ref().map(Key::public));
+        match (keys.contains(&&*key_name), &key) {
+            (true, _) => {}
+            (false, Some(_)) => bail!("{url} was encrypted for another key than this --store-key"),
+            (false, None) => bail!("{url} is encrypted; pass --store-key FILE"),
+        }
+        let bucket = bucket.within(&layout::cluster_folder(&cluster, &key_name));
+        let names = block_on(bucket.list(""))?;
+        let counts =
+            BTreeSet::from_iter(names.iter().filter_map(|it| layout::parse_shard_folder(it)));
+        let count = counts.iter().copied().rfind(|&it| shards.is_none_or(|wanted| it == wanted));
+        let count = count
+            .with_context(|| format!("{url} has cluster {cluster} only with {counts:?} shards"))?;
+        let shard = |it| Shard {
+            bucket: bucket.within(&layout::shard_folder(it, count)),
+            key: key.clone(),
+        };
+        let shards = (0..count).map(shard).collect();
+        Ok(Self {
+            cluster,
+            has_other_key: keys.len() > 1,
+            was_resharded: counts.len() > 1,
+            shards,
+            branches,
+        })
+    }
+
+    pub fn shard_count(&self) -> u16 {
+        self.shards.len() as u16
+    }
+
+    /// Finds the latest moment that is no later than the wanted one, and at which no shard rests on a commit
+    /// that another lacks.
+    pub fn moment(&self, wanted: Wanted) -> Result<Moment> {
+        block_on(async {
+            let until_ms = match wanted {
+                Wanted::Latest => u64::MAX,
+                Wanted::At(ms) | Wanted::Again(ms) => ms,
+            };
+            let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
+            let (newest_ms, settled_ms) = times(&ends);
+            if let Wanted::Again(at_ms) = wanted {
+                return self.cut(&ends, at_ms).await;
+            }
+            let settled = self.cut(&ends, until_ms.min(settled_ms)).await;
+            if until_ms <= settled_ms
+                || settled.as_ref().is_ok_and(|it| it.at_ms - it.whole_ms < STALE_MS)
+            {
+                return settled;
+            }
+            // Some shard's first books may be younger than that.
+            match (settled, self.cut(&ends, until_ms.min(newest_ms)).await) {
+                (Ok(settled), Ok(newest)) if newest.whole_ms > settled.whole_ms => Ok(newest),
+                (Err(_), Ok(newest)) => Ok(newest),
+                (settled, _) => settled,
+            }
+        })
+    }
+
+    /// Each shard's last place that can be replayed, whatever the others have. Its `whole_ms` is the time
+    /// from which on a transfer may be in one shard's log, and not yet in another's.
+    pub fn ends(&self) -> Result<Moment> {
+        block_on(async {
+            let ends = self.each(|_, shard| shard.end(&self.branches, u64::MAX)).await?;
+            let (newest_ms, whole_ms) = times(&ends);
+            let places = self.each(|it, shard| Place::at(shard, &ends[it], u64::MAX)).await?;
+            Ok(Moment { at_ms: newest_ms, whole_ms, newest_ms, places })
+        })
+    }
+
+    /// One shard's books and events at `moment`. It keeps the events in `scratch`, which must be an empty folder.
+    pub fn replay(&self, moment: &Moment, shard: ShardId, scratch: &Path) -> Result<Replayed> {
+        let place = &moment.places[usize::from(shard)];
+        block_on(replay::run(&self.shards[usize::from(shard)], place, scratch))
+    }
+
+    async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Moment> {
+        let mut places = self.each(|it, shard| Place::at(shard, &ends[it], at_ms)).await?;
+        loop {
+            let limits = Vec::from_iter(places.iter().map(Place::commit));
+            let pulls =
+                places.iter_mut().zip(&self.shards).map(|(it, shard)| it.pull_back(shard, &limits));
+            stream::iter(pulls).buffered(SHARDS_AT_ONCE).try_collect::<()>().await?;
+            if places.iter().map(Place::commit).eq(limits) {
+                break;
+            }
+        }
+        let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
+        Ok(Moment { at_ms, whole_ms, newest_ms: times(ends).0, places })
+    }
+
+    async fn each<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
+        work: impl Fn(usize, &'a Shard) -> F,
+    ) -> Result<Vec<T>> {
+        let all = self.shards.iter().enumerate().map(|(number, shard)| work(number, shard));
+        stream::iter(all).buffered(SHARDS_AT_ONCE).try_collect().await
+    }
+}
+
+/// The time of the newest entry, and the latest that every busy shard has shipped well beyond.
+///
+/// Cutting all shards at one time keeps the order of things that no receipt connects, such as a wallet's opening
+/// and the first payment to it.
+fn times(ends: &[End]) -> (u64, u64) {
+    let newest_ms = ends.iter().map(|it| it.header.last_ms).max().unwrap_or(0);
+    let busy = ends.iter().filter(|it| !it.header.is_idle).map(|it| it.header.last_ms);
+    let slowest_ms = busy.filter(|it| newest_ms - it <= STALE_MS).min();
+    (newest_ms, slowest_ms.map_or(newest_ms, |it| it.saturating_sub(UNDER_WAY_MS)))
+}

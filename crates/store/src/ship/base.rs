@@ -1,0 +1,151 @@
+//! The task that ships one base: the events that the store lacks, and then the books.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    task::yield_now,
+    time::sleep,
+};
+use tollgate_ledger::PAGES;
+
+use super::{
+    log::Job,
+    queue::{Frozen, Shared},
+};
+use crate::{
+    bucket::Bucket,
+    layout::{Bare, Base, EventId, Segment},
+    object,
+};
+
+/// A part of the books or a segment of events ends at this size.
+const OBJECT_BYTES: usize = 8 << 20;
+/// The books are frozen only once the store lacks about one segment at most, since a frozen copy takes memory.
+const EVENTS_AHEAD_MAX: u64 = 200_000;
+const READ_EVENTS: u64 = 4_096;
+const PAUSE_MIN: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(8);
+
+/// How many of a server's shards may fill an object, or have frozen books, at one time.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+struct Task<'a> {
+    job: &'a Job,
+    shared: &'a Shared,
+    bucket: Bucket,
+}
+
+/// Tries until it has shipped one, or the shipment has ended.
+pub async fn ship(job: Arc<Job>, shared: Arc<Shared>) -> Option<Base> {
+    let mut pause = PAUSE_MIN;
+    while !shared.lock().has_ended {
+        let attempt =
+            async { Task { job: &job, shared: &shared, bucket: job.open().await? }.run().await };
+        let result = attempt.await;
+        let error = result.as_ref().err().map(|it| format!("{it:#}"));
+        let earlier = mem::replace(&mut shared.lock().base_error, error.clone());
+        match (result, earlier) {
+            (Ok(base), _) => return Some(base),
+            (Err(_), None) => tracing::warn!(job.folder, error, "cannot ship the books"),
+            (Err(_), Some(_)) => {}
+        }
+        sleep(pause).await;
+        pause = PAUSE_MAX.min(2 * pause);
+    }
+    None
+}
+
+impl Task<'_> {
+    async fn run(&self) -> Result<Base> {
+        let known = self.shared.lock().stored_event;
+        let mut stored = match known {
+            Some(stored) => stored,
+            None => self.find_stored_event().await?,
+        };
+        while let (last, forgotten) = self.events()
+            && last - stored.number > EVENTS_AHEAD_MAX
+        {
+            let _turn = TURNS.acquire().await?;
+            stored = self.ship_segment(stored, last, forgotten).await?;
+        }
+        let _turn = TURNS.acquire().await?;
+        let (asker, answer) = oneshot::channel();
+        let log = {
+            let mut state = self.shared.lock();
+            state.wants_books = Some(asker).filter(|_| !state.has_ended);
+            state.next.expect("the log has begun")
+        };
+        let Frozen { position, books } = answer.await.ok().context("it no longer leads")?;
+        while stored.number < books.last_event() {
+            stored =
+                self.ship_segment(stored, books.last_event(), books.horizon().forgotten()).await?;
+        }
+        let mut base = Base { position, log, parts: 0, bytes: 0, last_event: stored };
+        let mut body = Vec::new();
+        for number in 0..PAGES {
+            object::push_item(&mut body, &books.page(number));
+            if body.len() >= OBJECT_BYTES || number + 1 == PAGES {
+                base.bytes += body.len() as u64;
+                self.put(&base.part(base.parts), mem::take(&mut body)).await?;
+                base.parts += 1;
+            }
+        }
+        Ok(base)
+    }
+
+    /// The numbers of the books' last event, and of the last that they have forgotten.
+    fn events(&self) -> (u64, u64) {
+        let state = self.shared.lock();
+        (state.last_event, state.forgotten)
+    }
+
+    /// The last event through which the store has this shard's own history, with none missing.
+    async fn find_stored_event(&self) -> Result<EventId> {
+        let (all, (last, forgotten)) = (Segment::list(&self.bucket).await?, self.events());
+        let rooted = Segment::rooted(&all, forgotten);
+        let ends = all.iter().rev().map(|it| it.last);
+        for end in ends.filter(|it| it.number <= last && rooted.contains_key(it)) {
+            let ours = self.job.events.read(end.number..end.number + 1)?.pop();
+            if ours.is_some_and(|it| EventId::of(end.number, &it) == end) {
+                return Ok(end);
+            }
+        }
+        Ok(EventId::forgotten(forgotten))
+    }
+
+    /// Ships some of the events that follow `after`, through number `last` at most, and gives the last of them.
+    async fn ship_segment(&self, after: EventId, last: u64, forgotten: u64) -> Result<EventId> {
+        let (mut segment, mut body, mut bytes) =
+            (Segment { after, last: after }, Vec::new(), Vec::new());
+        while segment.last.number < last && body.len() < OBJECT_BYTES {
+            let first = segment.last.number + 1;
+            let events = self.job.events.read(first..(first + READ_EVENTS).min(last + 1))?;
+            let Some(newest) = events.last() else {
+                ensure!(
+                    first <= forgotten,
+                    "event {first} was forgotten before it could be shipped"
+                );
+                return Ok(EventId::forgotten(forgotten));
+            };
+            segment.last = EventId::of(segment.last.number + events.len() as u64, newest);
+            for event in &events {
+                bytes.clear();
+                event.encode(&mut bytes);
+                object::push_item(&mut body, &bytes);
+            }
+            yield_now().await;
+        }
+        self.put(&segment.path(), body).await?;
+        // After a gap the store is looked at anew, since it may have been emptied.
+        let mut state = self.shared.lock();
+        state.stored_event = state.is_restorable.then_some(segment.last);
+        Ok(segment.last)
+    }
+
+    async fn put(&self, name: &str, body: Vec<u8>) -> Result<()> {
+        let bytes = object::seal(&self.bucket, name, &Bare {}, body, self.job.target.key_bytes());
+        self.bucket.put(name, bytes).await
+    }
+}

@@ -1,0 +1,247 @@
+//! The task that writes one leader's log, one object at a time, and decides when a base is due.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use tokio::{
+    task::{JoinSet, spawn_blocking},
+    time::{Instant, sleep},
+};
+use tollgate_consensus::Position;
+use tollgate_storage::EventReader;
+use tollgate_wire::{StoreTarget, clock};
+
+use super::{
+    base,
+    queue::{Item, Shared},
+};
+use crate::{
+    bucket::Bucket,
+    layout::{Base, Footing, LogHeader, LogName, Writer},
+    object::{self, Object, Unsound},
+};
+
+/// A call that hangs is soon made again, and a store that is merely slow then gets more time.
+const PATIENCE_MIN: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_secs(32);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a leader that has been replaced goes on trying.
+const LINGER: Duration = Duration::from_secs(30);
+/// A leader that finds a later term in the store takes itself for deposed, unless it leads for this many pauses more.
+const PAUSES_IN_DOUBT: u32 = 10;
+/// A restore reads about this many objects of a shard's log at most.
+const OBJECTS_PER_BASE_MAX: u64 = 1_800;
+/// How often it looks whether the store still has its base.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Job {
+    pub target: StoreTarget,
+    /// The shard's folder in the store.
+    pub folder: String,
+    /// An entry of the leader's own term.
+    pub led: Position,
+    /// A base is due after this much log, or as much as the last base had if that is more.
+    pub base_after_bytes: u64,
+    pub events: EventReader,
+}
+
+impl Job {
+    /// Each runtime needs its own, since a connection belongs to the one that has opened it.
+    pub async fn open(&self) -> Result<Bucket> {
+        let url = self.target.url.parse()?;
+        Ok(spawn_blocking(move || Bucket::open(&url)).await??.within(&self.folder))
+    }
+}
+
+/// The end of the log in the store.
+struct Chain {
+    next: LogName,
+    /// The last object, and its last entry.
+    last: Option<(LogName, Position)>,
+    footing: Footing,
+    /// The log has no gap from this index on.
+    whole_from: u64,
+    /// A base that has been shipped, and waits for the log to reach it.
+    new_base: Option<Base>,
+}
+
+pub async fn run(job: Job, shared: Arc<Shared>) {
+    let linger = async {
+        shared.ended.notified().await;
+        sleep(LINGER).await;
+    };
+    tokio::select! {
+        () = ship(job.into(), &shared) => {}
+        () = linger => {}
+    }
+}
+
+async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
+    let bucket = insist(&job, shared, |_| job.open()).await;
+    let found = insist(&job, shared, |it| Chain::find(bucket.with_patience(it), job.led));
+    let (mut chain, is_outranked) = found.await;
+    // Only a shard that has lost commits goes on in an earlier term, and a restore takes it for that.
+    for _ in (0..PAUSES_IN_DOUBT).filter(|_| is_outranked) {
+        sleep(RETRY_PAUSE).await;
+        if shared.lock().has_ended {
+            return;
+        }
+    }
+    shared.lock().stored_event = chain.footing.bases.last().map(|it| it.last_event);
+    let (mut bases, mut check_at) = (JoinSet::new(), Instant::now());
+    loop {
+        shared.lock().next = Some(chain.next);
+        chain.new_base = bases.try_join_next().and_then(Result::ok).flatten().or(chain.new_base);
+        let has_ended = shared.lock().has_ended;
+        let (items, is_continued) = shared.take(chain.last.map(|it| it.1));
+        if items.is_empty() {
+            if has_ended {
+                return;
+            }
+            tokio::select! {
+                () = shared.changed.notified() => {}
+                Some(base) = bases.join_next() => chain.new_base = base.ok().flatten(),
+            }
+            chain.new_base.inspect(|_| shared.push_mark());
+            continue;
+        }
+        let is_emptied = Instant::now() >= check_at && {
+            check_at = Instant::now() + CHECK_INTERVAL;
+            chain.lacks_base(&bucket).await
+        };
+        if is_emptied {
+            (bases, chain.new_base) = (JoinSet::new(), None);
+        }
+        if !is_continued || is_emptied {
+            chain.note_gap(&job, items[0].slice.after);
+            let mut state = shared.lock();
+            (state.is_restorable, state.stored_event) = (false, None);
+        }
+        let was_restorable = !chain.footing.bases.is_empty();
+        let (name, header) = (chain.next.path(), chain.extend(&items, job.led));
+        let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
+        let bytes = object::seal(&bucket, &name, &header, body, job.target.key_bytes());
+        drop(items);
+        let put = |it| {
+            let (bucket, name, bytes) = (bucket.with_patience(it), &name, bytes.clone());
+            async move { bucket.put(name, bytes).await }
+        };
+        insist(&job, shared, put).await;
+
+        let mut state = shared.lock();
+        state.is_restorable = !chain.footing.bases.is_empty();
+        state.based_at = if was_restorable { state.based_at } else { Some(clock::now()) };
+        state.behind_since = state.behind_since.filter(|_| !state.is_restorable);
+        if !has_ended && bases.is_empty() && chain.needs_base(job.base_after_bytes) {
+            state.next = Some(chain.next);
+            bases.spawn_on(base::ship(job.clone(), shared.clone()), crate::bulk_runtime().handle());
+        }
+        drop(state);
+        chain.new_base.inspect(|_| shared.push_mark());
+    }
+}
+
+/// Tries until it works, and shows the error meanwhile. Each attempt is given its deadline.
+async fn insist<T, F: Future<Output = Result<T>>>(
+    job: &Job,
+    shared: &Shared,
+    mut attempt: impl FnMut(Duration) -> F,
+) -> T {
+    let mut patience = PATIENCE_MIN;
+    loop {
+        let (began, result) = (Instant::now(), attempt(patience).await);
+        let error = result.as_ref().err().map(|it| format!("{it:#}"));
+        let earlier = std::mem::replace(&mut shared.lock().log_error, error.clone());
+        match (earlier, error) {
+            (None, Some(error)) => tracing::warn!(job.folder, error, "cannot ship the log"),
+            (Some(_), None) => tracing::info!(job.folder, "the store takes the log again"),
+            _ => {}
+        }
+        match result {
+            Ok(done) => return done,
+            Err(_) if began.elapsed() >= patience => patience = PATIENCE_MAX.min(2 * patience),
+            Err(_) => sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+impl Chain {
+    /// Finds where the last leader has stopped. Also says whether any has had a term as high as that of `led`.
+    async fn find(bucket: Bucket, led: Position) -> Result<(Self, bool)> {
+        let writers = Writer::list(&bucket).await?;
+        let number = writers.last().map_or(0, |it| it.number + 1);
+        let writer = Writer { number, term: led.term, nonce: led.nonce };
+        let next = LogName { writer, number: 0 };
+        let mut chain =
+            Self { next, last: None, footing: Footing::default(), whole_from: 0, new_base: None };
+        for earlier in writers.iter().rev() {
+            let Some(name) = earlier.last(&bucket).await? else { continue };
+            match Object::<LogHeader>::read(&bucket, &name.path()).await {
+                Ok(Object { header, .. }) => {
+                    (chain.last, chain.footing) = (Some((name, header.last)), header.footing);
+                }
+                Err(error) if error.is::<Unsound>() => tracing::warn!("{error}"),
+                Err(error) => return Err(error),
+            }
+            break;
+        }
+        let outranks =
+            |it: &Writer| it.term > led.term || it.term == led.term && it.nonce != led.nonce;
+        Ok((chain, writers.iter().any(outranks)))
+    }
+
+    /// Whether the store says that its last base is not there, as it does once somebody has emptied it.
+    async fn lacks_base(&mut self, bucket: &Bucket) -> bool {
+        let Some(base) = self.footing.bases.last() else { return false };
+        let is_missing =
+            matches!(bucket.with_patience(PATIENCE_MIN).has(&base.part(0)).await, Ok(false));
+        if is_missing {
+            tracing::warn!("the store's object {} is missing", bucket.full_name(&base.part(0)));
+            self.footing = Footing::default();
+        }
+        is_missing
+    }
+
+    /// The log goes on after this entry, which the store lacks.
+    fn note_gap(&mut self, job: &Job, after: Position) {
+        let Footing { bases, before_gap, .. } = std::mem::take(&mut self.footing);
+        let restorable = self.last.filter(|_| !bases.is_empty()).map(|it| it.0);
+        if restorable.is_some() {
+            tracing::warn!(job.folder, "the log in the store has a gap, so it needs new books");
+        }
+        (self.footing.before_gap, self.whole_from) = (restorable.or(before_gap), after.index);
+    }
+
+    /// Gives the header of the next object, which has these slices, and moves on.
+    fn extend(&mut self, items: &[Item], led: Position) -> LogHeader {
+        let (first, last) = (&items[0].slice, &items[items.len() - 1]);
+        let footing = &mut self.footing;
+        let reached = self.new_base.take_if(|it| it.position.index <= last.slice.last.index);
+        if let Some(base) = reached.filter(|it| it.position.index >= self.whole_from) {
+            footing.bases = footing.bases.pop().into_iter().chain([base]).collect();
+            (footing.objects, footing.bytes) = (0, 0);
+        }
+        footing.objects += 1;
+        footing.bytes += items.iter().map(|it| it.slice.bytes.len() as u64).sum::<u64>();
+        let previous = self.last.replace((self.next, last.slice.last)).map(|it| it.0);
+        self.next.number += 1;
+        LogHeader {
+            previous,
+            after: first.after,
+            last: last.slice.last,
+            after_ms: first.after_ms,
+            last_ms: last.slice.last_ms,
+            witnessed: first.witnessed.clone(),
+            is_idle: last.is_idle,
+            led_index: led.index,
+            footing: footing.clone(),
+        }
+    }
+
+    fn needs_base(&self, after_bytes: u64) -> bool {
+        let Footing { bases, objects, bytes, .. } = &self.footing;
+        let is_old =
+            |it: &Base| *objects >= OBJECTS_PER_BASE_MAX || *bytes >= after_bytes.max(it.bytes);
+        self.new_base.is_none() && bases.last().is_none_or(is_old)
+    }
+}

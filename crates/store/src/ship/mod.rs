@@ -1,0 +1,183 @@
+//! An event loop's side of shipping. It fills each leader's [`queue`], from which a task writes the [`log`].
+
+mod base;
+mod log;
+mod queue;
+
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::task::JoinHandle;
+use tollgate_consensus::Position;
+use tollgate_replica::{Replica, Slice};
+use tollgate_storage::DiskArchive;
+use tollgate_wire::{Node, StoreTarget};
+
+use self::queue::{Frozen, Item, Shared};
+use crate::layout;
+
+/// How often a loop looks at its replicas.
+const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often a busy shard writes an object.
+const SHIP_INTERVAL: Duration = Duration::from_secs(1);
+/// The queues of a loop may have this share of its server's memory, but each gets enough for a few seconds.
+const MEMORY_SHARES: u64 = 32;
+const QUEUE_BYTES_MIN: usize = 1 << 20;
+/// How long a server that stops waits for its last objects.
+const FINISH_MAX: Duration = Duration::from_secs(2);
+
+/// Ships the shards that one event loop leads.
+pub struct Shipments {
+    queue_bytes: usize,
+    looked_at: Instant,
+    active: BTreeMap<Node, Shipment>,
+    /// The tasks of those that have ended, which may still have something to write.
+    ending: Vec<JoinHandle<()>>,
+}
+
+/// What one leader ships to one store.
+struct Shipment {
+    target: StoreTarget,
+    /// The last entry that has been queued, which is of that leader's term.
+    queued: Position,
+    queued_at: Instant,
+    is_idle: bool,
+    shared: Arc<Shared>,
+    task: JoinHandle<()>,
+}
+
+impl Shipments {
+    pub fn new(now: Instant, memory_bytes: u64) -> Self {
+        let queue_bytes = (memory_bytes / MEMORY_SHARES) as usize;
+        Self { queue_bytes, looked_at: now, active: BTreeMap::new(), ending: Vec::new() }
+    }
+
+    /// Whether it is time for [`Self::poll`].
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.looked_at + LOOK_INTERVAL
+    }
+
+    /// Looks at all of the loop's replicas. It waits for nothing.
+    pub fn poll<'a>(
+        &mut self,
+        now: Instant,
+        replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
+    ) {
+        self.look(now, replicas, Replica::is_leader);
+    }
+
+    /// Ships what is left, unless the store keeps the server from stopping for too long.
+    pub fn finish<'a>(
+        &mut self,
+        now: Instant,
+        replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
+    ) {
+        self.look(now, replicas, |_| false);
+        if !self.ending.is_empty() {
+            let all = futures::future::join_all(self.ending.drain(..));
+            _ = crate::block_on(async { tokio::time::timeout(FINISH_MAX, all).await });
+        }
+    }
+
+    fn look<'a>(
+        &mut self,
+        now: Instant,
+        replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
+        ships: fn(&Replica<DiskArchive>) -> bool,
+    ) {
+        self.looked_at = now;
+        self.ending.retain(|it| !it.is_finished());
+        let room = (self.queue_bytes / self.active.len().max(1)).max(QUEUE_BYTES_MIN);
+        let mut earlier = mem::take(&mut self.active);
+        for replica in replicas {
+            let target = if ships(replica) { replica.store() } else { None };
+            let mut shipment = earlier.remove(&replica.node());
+            let is_same_term = |it: &Shipment| it.queued.has_leader_of(replica.applied());
+            let goes_on = shipment.as_ref().is_some_and(is_same_term);
+            if let Some(mut over) =
+                shipment.take_if(|it| !goes_on || target.as_ref() != Some(&it.target))
+            {
+                // A later leader's entries are that one's to ship.
+                if goes_on {
+                    over.queue(now, replica, room, true);
+                }
+                self.end(over);
+                replica.set_store_status(None);
+            }
+            let Some(target) = target else { continue };
+            let mut shipment = shipment.unwrap_or_else(|| Shipment::begin(now, replica, target));
+            shipment.poll(now, replica, room);
+            self.active.insert(replica.node(), shipment);
+        }
+        earlier.into_values().for_each(|stopped| self.end(stopped));
+    }
+
+    fn end(&mut self, shipment: Shipment) {
+        shipment.shared.end();
+        self.ending.push(shipment.task);
+    }
+}
+
+impl Shipment {
+    fn begin(now: Instant, replica: &mut Replica<DiskArchive>, target: StoreTarget) -> Self {
+        let (books, cluster, led) = (replica.books(), replica.cluster(), replica.applied());
+        let key_name = layout::key_name(target.key_bytes());
+        let job = log::Job {
+            target: target.clone(),
+            folder: format!(
+                "{}/{}",
+                layout::cluster_folder(&cluster.id, &key_name),
+                layout::shard_folder(books.shard(), books.shards())
+            ),
+            led,
+            base_after_bytes: cluster.settings.snapshot_bytes,
+            events: replica.archive().handle().reader(),
+        };
+        let shared = Arc::new(Shared::new(now, Item::empty(now, replica, false), replica.books()));
+        // The last leader may not have shipped these.
+        let inherited = replica.log_tail().after(0).map(|slice| Item::of(now, slice));
+        shared.push(inherited.collect(), Item::empty(now, replica, false), usize::MAX);
+        shared.push_mark();
+        let task = crate::runtime().spawn(log::run(job, shared.clone()));
+        Self { target, queued: led, queued_at: now, is_idle: false, shared, task }
+    }
+
+    fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>, room: usize) {
+        let wants_books = self.shared.note_books(replica.books());
+        if wants_books.is_some() || now >= self.queued_at + SHIP_INTERVAL {
+            let is_idle = wants_books.is_none() && self.queued == replica.applied();
+            self.queue(now, replica, room, is_idle);
+        }
+        if let Some(asker) = wants_books {
+            _ = asker.send(Frozen { position: replica.applied(), books: replica.books().clone() });
+        }
+        replica.set_store_status(Some(self.shared.status(now, &self.target)));
+    }
+
+    /// A shard that becomes idle says so once, and then writes nothing.
+    fn queue(
+        &mut self,
+        now: Instant,
+        replica: &mut Replica<DiskArchive>,
+        room: usize,
+        is_idle: bool,
+    ) {
+        let since = mem::replace(&mut self.queued_at, now);
+        let has_entries = self.queued != replica.applied();
+        if !has_entries && (self.is_idle || !is_idle) {
+            return;
+        }
+        let slices = Vec::<Arc<Slice>>::from_iter(replica.log_tail().after(self.queued.index));
+        let is_reached = slices.last().is_some_and(|it| it.last == replica.applied());
+        let items = slices.into_iter().map(|slice| Item::of(since, slice)).collect();
+        self.shared.push(items, Item::empty(now, replica, is_idle), room);
+        if is_idle || !is_reached {
+            self.shared.push_mark();
+        }
+        (self.queued, self.is_idle) = (replica.applied(), is_idle);
+    }
+}

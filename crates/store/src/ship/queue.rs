@@ -1,0 +1,180 @@
+//! What an event loop and a shipment's tasks share. Nobody holds its lock while waiting.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use tokio::sync::{Notify, oneshot};
+use tollgate_consensus::Position;
+use tollgate_ledger::{Archive, Books};
+use tollgate_replica::{Replica, Slice};
+use tollgate_wire::{StoreStatus, StoreTarget};
+
+use crate::layout::{EventId, LogName};
+
+/// An object of the log takes no further slice beyond this size.
+const OBJECT_BYTES: usize = 8 << 20;
+/// A first base is of use only once the other shards have shipped the commits that it rests on.
+const SETTLING: Duration = Duration::from_millis(1_500);
+/// What a slice takes beside its entries, for each shard of its cluster and in all.
+const WITNESS_BYTES: usize = 16;
+const SLICE_BYTES: usize = 256;
+
+/// A slice that waits to be shipped.
+#[derive(Clone)]
+pub struct Item {
+    pub slice: Arc<Slice>,
+    pub is_idle: bool,
+    /// None of its entries is older.
+    since: Instant,
+}
+
+impl Item {
+    pub fn of(since: Instant, slice: Arc<Slice>) -> Self {
+        Self { slice, is_idle: false, since }
+    }
+
+    /// One with no entries, at the end of what this replica has applied.
+    pub fn empty(now: Instant, replica: &Replica<impl Archive>, is_idle: bool) -> Self {
+        Self { slice: Slice::empty(replica.applied(), replica.books()).into(), is_idle, since: now }
+    }
+
+    fn bytes(&self) -> usize {
+        self.slice.bytes.len() + self.slice.witnessed.len() * WITNESS_BYTES + SLICE_BYTES
+    }
+}
+
+/// The books as they were after one entry, which has been queued.
+pub struct Frozen {
+    pub position: Position,
+    pub books: Books,
+}
+
+pub struct Shared {
+    state: Mutex<State>,
+    /// There is something in the queue, or the shipment has ended.
+    pub changed: Notify,
+    pub ended: Notify,
+}
+
+pub struct State {
+    queue: VecDeque<Item>,
+    queued_bytes: usize,
+    /// An empty item at the end of all that has been queued.
+    mark: Item,
+    pub has_ended: bool,
+    /// The number of the books' last event, and of the last that they have forgotten.
+    pub last_event: u64,
+    pub forgotten: u64,
+    pub wants_books: Option<oneshot::Sender<Frozen>>,
+    /// The object of the log that is being written, or comes next.
+    pub next: Option<LogName>,
+    /// The history in the store is known to be whole through this event.
+    pub stored_event: Option<EventId>,
+    pub is_restorable: bool,
+    /// When the first base since the last gap was named in the log.
+    pub based_at: Option<Instant>,
+    /// How old the oldest commit is that has left the queue, and cannot be restored yet.
+    pub behind_since: Option<Instant>,
+    pub log_error: Option<String>,
+    pub base_error: Option<String>,
+}
+
+impl Shared {
+    pub fn new(now: Instant, mark: Item, books: &Books) -> Self {
+        let state = State {
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+            mark,
+            has_ended: false,
+            last_event: books.last_event(),
+            forgotten: books.horizon().forgotten(),
+            wants_books: None,
+            next: None,
+            stored_event: None,
+            is_restorable: false,
+            based_at: None,
+            behind_since: Some(now),
+            log_error: None,
+            base_error: None,
+        };
+        Self { state: Mutex::new(state), changed: Notify::new(), ended: Notify::new() }
+    }
+
+    /// A task that has panicked must not take an event loop with it.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    /// Queues `items`, which end at `mark`. Older ones are dropped as far as they have no `room`.
+    pub fn push(&self, items: Vec<Item>, mark: Item, room: usize) {
+        let mut state = self.lock();
+        while state.queued_bytes > room && state.pop().is_some() {}
+        state.queued_bytes += items.iter().map(Item::bytes).sum::<usize>();
+        state.queue.extend(items);
+        state.mark = mark;
+        self.changed.notify_one();
+    }
+
+    /// Has an object written, even if there are no entries for it.
+    pub fn push_mark(&self) {
+        let mut state = self.lock();
+        let mark = Item { since: tollgate_wire::clock::now(), ..state.mark.clone() };
+        state.queued_bytes += mark.bytes();
+        state.queue.push_back(mark);
+        self.changed.notify_one();
+    }
+
+    /// Takes the slices of the next object, and says whether they continue a log that ends at `last`.
+    pub fn take(&self, last: Option<Position>) -> (Vec<Item>, bool) {
+        let mut state = self.lock();
+        let next = last.and_then(|last| state.queue.iter().position(|it| it.slice.continues(last)));
+        (0..next.unwrap_or(0)).for_each(|_| _ = state.pop());
+        let (mut items, mut bytes) = (Vec::<Item>::new(), 0);
+        while let Some(item) = state.queue.front()
+            && items.last().is_none_or(|it| it.slice.last == item.slice.after)
+            && bytes < OBJECT_BYTES
+        {
+            bytes += item.bytes();
+            items.extend(state.pop());
+        }
+        (items, next.is_some())
+    }
+
+    pub fn end(&self) {
+        let mut state = self.lock();
+        (state.has_ended, state.wants_books) = (true, None);
+        self.changed.notify_one();
+        self.ended.notify_one();
+    }
+
+    /// Tells the tasks how far the books are, and gives the one that is waiting for them.
+    pub fn note_books(&self, books: &Books) -> Option<oneshot::Sender<Frozen>> {
+        let mut state = self.lock();
+        (state.last_event, state.forgotten) = (books.last_event(), books.horizon().forgotten());
+        state.wants_books.take()
+    }
+
+    pub fn status(&self, now: Instant, target: &StoreTarget) -> StoreStatus {
+        let state = self.lock();
+        let since = state.behind_since.or(state.queue.front().map(|it| it.since));
+        StoreStatus {
+            url: target.url.clone(),
+            is_restorable: state.is_restorable
+                && state.based_at.is_none_or(|at| now >= at + SETTLING),
+            lag_ms: since.map_or(0, |it| now.saturating_duration_since(it).as_millis() as u64),
+            error: state.log_error.clone().or_else(|| state.base_error.clone()),
+        }
+    }
+}
+
+impl State {
+    fn pop(&mut self) -> Option<Item> {
+        let item = self.queue.pop_front()?;
+        self.queued_bytes -= item.bytes();
+        self.behind_since.get_or_insert(item.since);
+        Some(item)
+    }
+}

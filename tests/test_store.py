@@ -1,0 +1,159 @@
+"""Continuous backup to a real S3 server, which hangs and refuses, and a restore from it."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+
+import httpx
+import pytest
+from conftest import BINARY
+from released.cluster import wait_until
+from released.fleet import Fleet, paying_over_http
+
+from tollgate import new_key
+
+SERVICES = ["master", "volume", "filer", "s3"]
+
+
+class Seaweed:
+    """SeaweedFS on loopback, with the bucket `ledger` and one user."""
+
+    def __init__(self, folder):
+        self.folder, self.process = folder, None
+        folder.mkdir()
+        with ExitStack() as stack:
+            names = [f"{it}.port{kind}" for it in SERVICES for kind in ["", ".grpc"]]
+            free = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in names]
+            self.ports = {name: it.getsockname()[1] for name, it in zip(names, free, strict=True)}
+        self.url = f"s3://ledger/prod?endpoint={self.address('s3')}"
+
+    def address(self, service):
+        return f"http://127.0.0.1:{self.ports[f'{service}.port']}"
+
+    def allow(self, secret):
+        """Starts it, or restarts it, with this as the user's secret key."""
+        self.stop(signal.SIGTERM)
+        credentials = [{"accessKey": "tester", "secretKey": secret}]
+        user = {"name": "tester", "credentials": credentials, "actions": ["Read", "Write", "List"]}
+        (self.folder / "users.json").write_text(json.dumps({"identities": [user]}))
+        self._start()
+
+    def stop(self, how):
+        if self.process:
+            self.process.send_signal(how)
+            self.process.wait()
+
+    def _start(self):
+        flags = [f"-{name}={port}" for name, port in self.ports.items()]
+        flags += ["-ip=127.0.0.1", "-dir=.", "-master.telemetry=false", "-volume.minFreeSpace=0"]
+        flags += [
+            "-s3",
+            "-s3.config=users.json",
+            "-s3.port.iceberg=0",
+            "-master.electionTimeout=1s",
+        ]
+        flags += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-volume.max=32"]
+        flags += ["-volume.preStopSeconds=0"]
+        # It would take credentials from the environment too.
+        env = {"PATH": os.environ["PATH"], "HOME": str(self.folder)}
+        with (self.folder / "weed.log").open("w") as log:
+            self.process = subprocess.Popen(
+                ["weed", "server", *flags], cwd=self.folder, env=env, stdout=log, stderr=log
+            )
+
+        def has_bucket():
+            with suppress(httpx.TransportError), httpx.Client(trust_env=False) as http:
+                http.get(self.address("s3"))
+                folder = f"{self.address('filer')}/buckets/ledger"
+                return http.put(f"{folder}/first", content=b"x").is_success
+
+        wait_until("SeaweedFS serves", has_bucket)
+
+
+@pytest.fixture
+def s3(tmp_path, monkeypatch):
+    for name in [it for it in os.environ if it.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    for name, value in {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "right"}.items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("no_proxy", "*")
+    server = Seaweed(tmp_path / "seaweed")
+    try:
+        server.allow("right")
+        yield server
+    finally:
+        server.stop(signal.SIGKILL)
+
+
+def await_status(fleet, code, text):
+    def says():
+        done = fleet._try("store", "status")
+        return done.returncode == code and text in done.stdout
+
+    wait_until(f"the store's status says {text}", says)
+
+
+def lose_every_disk(fleet):
+    fleet.power_off()
+    for name in ["secrets", *fleet.machines]:
+        shutil.rmtree(fleet.folder / name)
+    (fleet.folder / "cluster.toml").unlink()
+
+
+def test_a_store_that_hangs_or_refuses_loses_nothing_and_a_cluster_is_restored_from_it(
+    s3, tmp_path, monkeypatch
+):
+    key = "--store-key=store.key"
+    with Fleet(BINARY, tmp_path) as fleet:
+        fleet.init("--shards=3", "--set=snapshot_bytes=20000", f"--store={s3.url}", key)
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        with paying_over_http(fleet):
+            await_status(fleet, 0, "current")
+            s3.process.send_signal(signal.SIGSTOP)
+            await_status(fleet, 3, "no answer in")
+            fleet.bench(2)
+            s3.process.send_signal(signal.SIGCONT)
+            await_status(fleet, 0, "current")
+            s3.allow("another")
+            await_status(fleet, 3, "refuses the credentials")
+            fleet.bench(2)
+            s3.allow("right")
+            await_status(fleet, 0, "current")
+        with fleet.client() as ledger:
+            ledger.open_wallets([1, 2])
+            ledger.issue(key=new_key(), to=1, amount=50)
+            last = {"key": new_key(), "payer": 1, "payee": 2, "amount": 20, "tier": "safe"}
+            ledger.transfer(**last)
+        fleet.run("export", "before")
+        time.sleep(5)
+        await_status(fleet, 0, "current")
+        lose_every_disk(fleet)
+
+        # The new cluster ships to the same store, which then has two.
+        fleet.init(f"--restore={s3.url}", f"--store={s3.url}", key)
+        for name in fleet.machines:
+            fleet.run("restore", s3.url, key, f"--machine={name}", f"--dir={name}")
+        fleet.up()
+        fleet.wait_until_healthy()
+        await_status(fleet, 0, "current")
+        assert fleet.report("recover", s3.url, key)["refused"] == []
+        fleet.run("set", "--reset", "recovering")
+        with fleet.client() as ledger:
+            assert ledger.transfer(**last).status == "completed"
+        fleet.run("export", "after")
+        for name in ["balances.csv", "history.csv"]:
+            after, before = ((tmp_path / it / name).read_text() for it in ["after", "before"])
+            assert after == before
+
+        fetch = ["store", "fetch", s3.url, "fetched", key]
+        assert "several clusters" in fleet.refusal(1, *fetch)
+        assert fleet.report(*fetch, f"--of={fleet.file['id']}")["balanced"]
+        assert "--store-key" in fleet.refusal(1, "store", "attach", s3.url)
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+        assert "refuses the credentials" in fleet.refusal(1, *fetch)
