@@ -82,9 +82,11 @@ class Dev:
 
 
 @contextmanager
-def dev_cluster(*flags: str) -> Iterator[Dev]:
+def dev_cluster(*flags: str, kept: Path | None = None) -> Iterator[Dev]:
+    """It runs in the folder `kept`, or else in a temporary one."""
     settings = [f"--set={setting}" for setting in SETTINGS]
-    with tempfile.TemporaryDirectory(prefix="tollgate-") as dir:
+    with tempfile.TemporaryDirectory(prefix="tollgate-") as temporary:
+        dir = kept or temporary
         command = [BINARY, "dev", "--port=0", f"--dir={dir}", *settings, *flags]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
