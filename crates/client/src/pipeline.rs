@@ -276,7 +276,8 @@ impl Pipeline {
         }
         if !self.pool.is_for(&self.cluster) {
             self.pool = Pool::new(&self.dialer, &self.cluster, self.options.write_gap);
-            return self.make_shards(now);
+            self.make_shards(now);
+            return self.shards.iter_mut().for_each(|shard| shard.as_mut().await_first_leader(now));
         }
         for node in before.nodes() {
             // A follower may have led us to a holder that `before` did not name.

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 
 /// How long a shard may go without a leader that answers. It outlasts a failover several times over.
 pub(super) const OPEN_AFTER: Duration = Duration::from_secs(2);
+/// After a doubling, how long the new shard has to find its first leader. Its servers are loading it.
+const FIRST_LEADER_WAIT: Duration = Duration::from_secs(10);
 /// How long a leader may be quiet before it is pinged.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
 /// That ping leaves on the last tick before, so that the pings of a client's shards share packets.
@@ -35,6 +37,8 @@ pub(super) struct Breaker {
     /// When the ticks began, which is the same for all of a client's shards.
     origin: Instant,
     has_heard_leader: bool,
+    /// It does not open before this, unless it has heard a leader.
+    patient_until: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +55,13 @@ impl Breaker {
             next_probe: now + PROBE_AFTER,
             origin: now,
             has_heard_leader: false,
+            patient_until: now,
         }
+    }
+
+    /// Notes that its shard has just been made by a doubling.
+    pub fn await_first_leader(&mut self, now: Instant) {
+        self.patient_until = now + FIRST_LEADER_WAIT;
     }
 
     pub fn is_open(&self) -> bool {
@@ -71,7 +81,7 @@ impl Breaker {
         let since_tick = (now - self.origin).as_micros() as u64 % TICK.as_micros() as u64;
         self.next_probe = now + PROBE_AFTER - Duration::from_micros(since_tick);
         self.state = State::Closed;
-        self.has_heard_leader = true;
+        (self.has_heard_leader, self.patient_until) = (true, self.origin);
     }
 
     /// Whom to ping now, if anyone.
@@ -98,6 +108,7 @@ impl Breaker {
     /// before the first leader, since it may later be that of an earlier outage.
     pub fn poll_open(&mut self, now: Instant, is_reported_down: impl Fn() -> bool) -> bool {
         match self.state {
+            _ if now < self.patient_until => false,
             State::Closed | State::Probing { .. }
                 if !self.has_heard_leader && is_reported_down() =>
             {
@@ -115,7 +126,9 @@ impl Breaker {
 
     pub fn next_wake(&self) -> Instant {
         match self.state {
-            State::Probing { since } => self.next_probe.min(opens_at(since)),
+            State::Probing { since } => {
+                self.next_probe.min(opens_at(since).max(self.patient_until))
+            }
             State::Closed | State::Open { .. } => self.next_probe,
         }
     }

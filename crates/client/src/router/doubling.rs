@@ -46,6 +46,11 @@ impl Router {
         }
     }
 
+    /// Keeps its circuit breaker closed for a while, since its shard has just been made by a doubling.
+    pub fn await_first_leader(&mut self, now: Instant) {
+        self.breaker.iter_mut().for_each(|breaker| breaker.await_first_leader(now));
+    }
+
     /// Takes an order that has no place, since it was made for fewer shards.
     pub fn refuse_outdated(&mut self, now: Instant, tag: Tag, order: Order) {
         self.fail_as_outdated(&Job::new(tag, 0, order, now));

@@ -969,3 +969,14 @@ fn a_doubling_passes_on_tickets_and_doubts_and_fails_what_would_get_half_an_answ
     upper.answer(&resent, Status::Completed);
     assert_eq!(upper.progress.len(), 1);
 }
+
+#[test]
+fn a_shard_that_a_doubling_has_just_made_gets_longer_to_find_a_leader() {
+    let mut stage = Stage { opinions: [None; 5], ..Stage::new(100) };
+    stage.router = Router::new(0, 5, 100).with_circuit_breaker(stage.now);
+    stage.router.await_first_leader(stage.now);
+    stage.wait(9_000);
+    assert!(stage.router.is_reachable());
+    stage.wait(1_100);
+    assert!(!stage.router.is_reachable());
+}

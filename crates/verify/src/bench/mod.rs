@@ -73,16 +73,17 @@ async fn connect(args: &Args) -> Result<(LoadContext, Recording)> {
     let write_gap = Duration::from_micros(args.write_gap_us);
     let options = Options { deadline: args.deadline, write_gap, ..args.remote.options()? };
     let client = args.remote.connect_with(options.clone()).await?;
-    let cluster = client.cluster();
+    ensure!(args.gateways.is_empty() || args.via == Via::Http, "--gateways needs --via http");
+    ensure!(!args.http2 || args.via == Via::Http, "--http2 needs --via http");
+    // Asking also finds any shards that an old cluster file lacks.
+    let settings = settings_in_force(&client).await;
+    let (cluster, client) = (client.cluster(), client.into_current());
     if let Some(shard) = args.apart.iter().find(|&&shard| shard >= cluster.shard_count()) {
         bail!("--apart names shard {shard}, and the last is {}", cluster.shard_count() - 1);
     }
-    ensure!(args.gateways.is_empty() || args.via == Via::Http, "--gateways needs --via http");
-    ensure!(!args.http2 || args.via == Via::Http, "--http2 needs --via http");
     // A replay is in memory already, so its history can be too.
     let (path, checks) = (args.history.as_deref(), args.replay.is_some());
     let (recorder, recording) = Recorder::start_keeping(path, checks, args.is_part_of_replay())?;
-    let settings = settings_in_force(&client).await;
     recorder.record(|| Record::Header(Header::new(cluster.shard_count(), &settings, false)));
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
     let (follows_hints, tick_us) = (!args.ignore_hints, args.tick_us);

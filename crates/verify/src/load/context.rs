@@ -89,7 +89,7 @@ impl LoadContext {
             runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
                 let client =
                     Client::new((*context.client.cluster()).clone(), context.options.clone())?;
-                work(Self { client, ..context }).await
+                work(Self { client: context.client.through(&client), ..context }).await
             })
         };
         thread::Builder::new().name(name.into()).spawn(move || done.send(run()).ok())?;

@@ -37,14 +37,15 @@ pub struct Native {
 
 impl Native {
     pub fn new(context: &LoadContext, needs_other_client: bool) -> Result<Self> {
-        let pipeline = || Pipeline::new((*context.client.cluster()).clone(), &context.options);
+        let cluster = context.client.cluster();
+        let pipeline = || Pipeline::new((*cluster).clone(), &context.options);
         let mut pipelines = vec![pipeline()?];
         if needs_other_client {
             pipelines.push(pipeline()?.without_hurrying());
         }
         Ok(Self {
             pipelines,
-            map: context.shard_map(),
+            map: cluster.shard_map(),
             token: context.options.token.clone().map(Arc::new),
             deadline: context.options.deadline,
             clock: context.clock,
