@@ -42,7 +42,7 @@ impl Doubling {
             statuses.iter().filter_map(|it| it.1.as_ref().err()).find(|it| it.is_about_token())
         {
             return Err(error.clone().into());
-        } else if let Err(obstacle) = check(&cluster, &statuses, goal) {
+        } else if let Err(obstacle) = check(&cluster, &statuses, (shards, goal)) {
             return Ok(Err(Obstacle(obstacle.to_string())));
         }
         let near = Some(cluster.shards[0].seats[0].port);
@@ -72,8 +72,9 @@ impl Doubling {
 fn check(
     cluster: &Cluster,
     statuses: &[(Node, Result<ReplicaStatus, Error>)],
-    goal: u16,
+    (shards, goal): (u16, u16),
 ) -> Result<()> {
+    ensure!(cluster.shard_count() == shards, "they have just been doubled");
     for (node, status) in statuses {
         let Ok(status) = status else {
             bail!("replica {node} does not answer; bring it back, or replace its machine")

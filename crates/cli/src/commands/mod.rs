@@ -21,6 +21,7 @@ mod place;
 mod ready;
 mod recover;
 mod relocate;
+mod reshard;
 mod restore;
 mod server;
 mod set;
@@ -114,6 +115,11 @@ pub enum Command {
     Recover(recover::Args),
     /// Write balances, history and escrow at one checkpoint as CSV
     Export(export::Args),
+    /// Double the shards while clients go on
+    ///
+    /// Payments wait for a moment, and none fails. Every replica must be up. If this is interrupted, the cluster
+    /// ends wholly doubled or as it was, and it is safe to run again.
+    Reshard(reshard::Args),
     /// Add machines, and spread the replicas and leaders over all of them
     Expand(relocate::ExpandArgs),
     /// Spread the replicas of some machines over the rest, and take those machines out
@@ -199,6 +205,7 @@ impl Command {
             Self::Restore(args) => restore::run(args),
             Self::Recover(args) => light(recover::run(args)),
             Self::Export(args) => light(export::run(args)),
+            Self::Reshard(args) => light(reshard::run(args)),
             Self::Expand(args) => light(relocate::expand(args)),
             Self::Shrink(args) => light(relocate::shrink(args)),
             Self::Move(args) => light(relocate::run_move(args)),

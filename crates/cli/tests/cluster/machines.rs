@@ -13,6 +13,7 @@ mod interruptions;
 mod lost;
 mod refusals;
 mod removal;
+mod resharding;
 mod reunion;
 mod rotation;
 mod stragglers;

@@ -1,0 +1,243 @@
+"""Whoever reads or pays over HTTP, and the backups, while `tollgate reshard` doubles the shards."""
+
+import csv
+import json
+import os
+import random
+import subprocess
+import threading
+from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
+from itertools import takewhile
+from types import SimpleNamespace
+
+import httpx
+import pytest
+from conftest import BINARY, PATIENCE_S, dev_cluster
+from test_webhook import SECRET, Receiver, crash, serving, until
+
+from tollgate import Row, new_key, wallet_number
+
+WALLETS = range(1, 17)
+FUNDS = 1_000_000
+# An issue of this amount to each wallet ends the story.
+LAST = 777_777
+CLUSTER = ("--shards=2", "--replicas=3", "--machines=3")
+
+
+def name(event):
+    return event["shard"], event["number"]
+
+
+def is_change(event):
+    return event.get("number") is not None and bool(event.get("debit") or event.get("credit"))
+
+
+def read(dev, wallets=WALLETS, begun=None, **options):
+    """The events that change balances, until the last of each of `wallets`."""
+    events, awaited = [], set(wallets)
+    with dev.client() as ledger, closing(ledger.events(**options)) as stream:
+        for event in stream:
+            if begun:
+                begun.set()
+            if is_change(event.json):
+                events.append(event)
+                if event.amount == LAST:
+                    awaited.discard(event.payee)
+            if not awaited:
+                return events
+
+
+def by_wallet(events):
+    names = defaultdict(list)
+    for event in filter(is_change, events):
+        for wallet in {event["debit"], event["credit"]} - {None}:
+            names[wallet].append(name(event))
+    return names
+
+
+@contextmanager
+def running(dev, *words, **options):
+    env = os.environ | {"TOLLGATE_URL": dev.url, "TOLLGATE_WEBHOOK_SECRET": SECRET}
+    process = subprocess.Popen([BINARY, *words], env=env, cwd=dev.dir, **options)
+    try:
+        yield process
+    finally:
+        crash(process)
+
+
+def keep_paying(dev, payer, stop, told):
+    """It sends nothing twice, so any failure shows."""
+    with httpx.Client(base_url=dev.url, timeout=PATIENCE_S) as http:
+        while not stop.wait(0.02):
+            payee = random.choice([it for it in WALLETS if it != payer])
+            tier = random.choice(["instant", "fast", "safe"])
+            body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": tier}
+            told.append(http.post("/v1/transfers", json=body).raise_for_status().json())
+            http.get("/v1/wallets", params={"ids": "1,2,3,4,5,6,7,8"}).raise_for_status()
+
+
+@pytest.fixture(scope="module")
+def story():
+    """Two shards become four, and then eight, under payments and readers of every kind."""
+    with dev_cluster(*CLUSTER) as dev, dev.client() as ledger, ThreadPoolExecutor(16) as pool:
+        it = SimpleNamespace(dev=dev, ledger=ledger, told=[], live={})
+        ledger.open_wallets(WALLETS)
+        filters = {"all": (WALLETS, {}), "shard": (WALLETS[::2], {"shard": 1})}
+        for title, (wallets, options) in (filters | {"wallet": ([7], {"wallet": 7})}).items():
+            begun = threading.Event()
+            it.live[title] = pool.submit(read, dev, wallets, begun, **options)
+            assert begun.wait(PATIENCE_S)
+        it.cursor = httpx.get(f"{dev.url}/v1/status").json()["cursor"]
+        for wallet in WALLETS:
+            ledger.issue(key=new_key(), to=wallet, amount=FUNDS)
+        it.hold = ledger.authorize(key="cart", payer=7, amount=50, expires_in_ms=3_600_000)
+        it.paid = ledger.transfer(key="order", payer=3, payee=7, amount=10, tier="instant")
+        it.rows = [Row(payer=7, payee=payee, amount=5) for payee in (1, 2, 3)]
+        ledger.pay_run("salaries", it.rows, owner=7)
+        it.early = list(ledger.history(7))
+        dev.run(BINARY, "backup", "before")
+
+        stop = threading.Event()
+        with (
+            serving(Receiver()) as it.receiver,
+            running(dev, "webhook", it.receiver.url, "--dir=hook", "--from-start", "--batch=50"),
+            (dev.dir / "watched").open("w") as watched,
+            running(dev, "watch", "--from-start", "--json", stdout=watched),
+        ):
+            try:
+                payers = [pool.submit(keep_paying, dev, w, stop, it.told) for w in (2, 3, 6, 7)]
+                for shards in ("4", "8", "8"):
+                    goal = len(it.told) + 40
+                    until(lambda goal=goal: len(it.told) > goal or any(p.done() for p in payers))
+                    assert f"has {shards} shards" in dev.run(BINARY, "reshard", "--shards", shards)
+            finally:
+                stop.set()
+                it.ends = [ledger.lookup(told["id"], wait="safe") for told in list(it.told)]
+                dev.run(BINARY, "backup", "after")
+                for wallet in WALLETS:
+                    ledger.issue(key=new_key(), to=wallet, amount=LAST)
+            it.failures = [payer.exception() for payer in payers]
+            has_all = lambda text: text.count(f'"amount":{LAST}') >= len(WALLETS)  # noqa: E731
+            until(lambda: has_all((dev.dir / "watched").read_text()))
+            until(lambda: has_all("".join(body.decode() for _, body in it.receiver.accepted)))
+        histories = {w: [e.json for e in ledger.history(w)][::-1] for w in WALLETS}
+        it.truth = {w: by_wallet(events)[w] for w, events in histories.items()}
+        yield it
+
+
+def assert_whole(story, events, wallets=WALLETS):
+    """Each wallet's events came once, in order, and under the names that its history has."""
+    seen = by_wallet(events)
+    assert {w: seen[w] for w in wallets} == {w: story.truth[w] for w in wallets}
+
+
+def test_no_payment_or_read_fails_or_is_reverted(story):
+    assert story.failures == [None] * 4
+    assert {end.status for end in story.ends} == {"completed"}
+    assert story.ledger.audit()["balanced"]
+
+
+def test_open_streams_go_on(story):
+    for title, wallets in [("all", WALLETS), ("shard", WALLETS[::2]), ("wallet", [7])]:
+        assert_whole(story, [it.json for it in story.live[title].result(PATIENCE_S)], wallets)
+
+
+def test_a_webhook_and_a_watch_go_on(story):
+    assert_whole(story, story.receiver.events())
+    assert_whole(story, map(json.loads, (story.dev.dir / "watched").read_text().splitlines()))
+
+
+def test_an_event_keeps_its_id_for_a_webhook_that_begins_later(story):
+    ids = {name(it): it["event_id"] for it in story.receiver.events() if is_change(it)}
+    with serving(Receiver()) as late:
+        with running(story.dev, "webhook", late.url, "--dir=late", "--from-start", "--batch=7"):
+            until(lambda: sum(it.get("amount") == LAST for it in late.events()) >= len(WALLETS))
+        assert ids.items() <= {name(it): it["event_id"] for it in late.events()}.items()
+        assert_whole(story, late.events())
+
+
+def test_a_cursor_from_any_moment_misses_and_repeats_nothing(story):
+    dev = story.dev
+    for cursor in ("start", story.cursor):
+        assert_whole(story, [it.json for it in read(dev, cursor=cursor)])
+    for title, wallets, options in [
+        ("all", WALLETS, {}),
+        ("all", [7], {"wallet": 7}),
+        ("shard", WALLETS[::2], {"shard": 1}),
+        ("wallet", [7], {"wallet": 7}),
+    ]:
+        events = list(takewhile(lambda it: it.amount != LAST, story.live[title].result()))
+        for cut in range(1, len(events), len(events) // 6):
+            rest = read(dev, wallets, cursor=events[cut - 1].cursor, **options)
+            assert_whole(story, [it.json for it in events[:cut] + rest], wallets)
+
+
+def test_readers_of_single_shards_share_the_old_events(story):
+    parts = [read(story.dev, [s or 8, (s or 8) + 8], shard=s, cursor="start") for s in range(8)]
+    names = Counter(name(it.json) for part in parts for it in part)
+    assert names.keys() >= {it for each in story.truth.values() for it in each}
+    assert max(names.values()) == 1
+
+
+def test_keys_tickets_holds_refunds_and_runs_survive(story):
+    ledger = story.ledger
+    assert [it.json for it in ledger.history(7)][-len(story.early) :] == [
+        it.json for it in story.early
+    ]
+    before = ledger.wallet(7).final
+    assert ledger.transfer(key="order", payer=3, payee=7, amount=10).status != "tentative"
+    assert ledger.settle(story.paid).status == "completed"
+    ledger.pay_run("salaries", story.rows, owner=7)
+    assert ledger.wallet(7).final == before
+    assert ledger.hold(story.hold.id).remaining == 50
+
+
+def test_backups_and_exports_have_each_event_once(story, tmp_path):
+    dev = story.dev
+    with running(dev, "backup", "more", "--base=before", stderr=subprocess.PIPE) as refused:
+        assert b"without --base" in refused.communicate()[1]
+    dev.run(BINARY, "backup", "latest", "--base=after")
+    dev.run(BINARY, "export", "whole", "--from=latest")
+    dev.run(BINARY, "export", "period", "--until=2090-01-01")
+    for folder in (dev.dir / "whole", dev.dir / "period"):
+        events = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
+        seen = by_wallet(events)
+        assert {w: sorted(seen[w]) for w in WALLETS} == {w: sorted(story.truth[w]) for w in WALLETS}
+        sums = Counter()
+        for row in csv.DictReader((folder / "history.csv").read_text().splitlines()):
+            sums[int(row["wallet"])] += int(row["change"])
+        assert {w: sums[w] for w in WALLETS} == {w: story.ledger.wallet(w).final for w in WALLETS}
+
+
+def test_a_later_backup_recovers_from_a_stream_that_spans_the_doublings(story, tmp_path):
+    dev, flags = story.dev, ["--dev", "--replicas=1", "--machines=1", f"--dir={tmp_path}"]
+    dev.run(BINARY, "restore", "after", *flags)
+    with dev_cluster(kept=tmp_path) as restored, restored.client() as ledger:
+        restored.run(BINARY, "recover", dev.dir / "watched")
+        restored.run(BINARY, "set", "--reset", "recovering")
+        finals = lambda it: [it.wallet(w).final for w in WALLETS]  # noqa: E731
+        assert finals(ledger) == finals(story.ledger)
+        seen = by_wallet(it.json for it in read(restored, cursor="start"))
+        assert {w: seen[w][:-1] for w in WALLETS} == {w: story.truth[w][:-1] for w in WALLETS}
+
+
+def test_a_dev_cluster_takes_faults_and_resumes_once_it_is_doubled(tmp_path):
+    for start in range(2):
+        with dev_cluster(*CLUSTER, kept=tmp_path) as dev, dev.client() as ledger:
+            dev.run(BINARY, "reshard")
+            dev.fault("kill-leader", 3)
+            ledger.open_wallets([3])
+            ledger.issue(key=new_key(), to=3, amount=1)
+            dev.fault("heal", 3)
+            dev.wait_until_whole()
+            assert (len(ledger.status()["shards"]), ledger.wallet(3).final) == (4, start + 1)
+
+
+def test_an_owners_wallets_are_of_one_family_and_nobody_elses():
+    pairs = [(0, 0), (7, 0), (7, 255), (3847, 0)]
+    assert [wallet_number(*it) for it in pairs] == [3840, 3847, 983047, 986887]
+    for wrong in [(-1, 0), (1, 256), (2**57, 0)]:
+        with pytest.raises(ValueError, match="owner"):
+            wallet_number(*wrong)
