@@ -254,7 +254,8 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
         new.up()
         new.wait_until_healthy()
         ledger = new.client()
-        new.refusal(3, "recover", source)
+        # A CSV file does not say when the hold expires.
+        new.refusal(3, "recover", source, "--guess")
         assert finals(ledger, one, two, three, shop) == [70, 10, 0, 20]
         assert new.report("recover", "lost")["refused"] == []
         new.run("set", "--reset", "recovering")
