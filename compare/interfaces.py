@@ -21,6 +21,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from harness import HERE, Result, Tollgate, arguments, show, words
@@ -28,6 +29,7 @@ from harness import HERE, Result, Tollgate, arguments, show, words
 from tollgate import new_key
 
 SHARDS, PAYERS, FUNDS, LANES, PAGE = 4, 500, 10**9, 16, 20
+FAMILIES = 3_840
 DEV_WALLETS = dict.fromkeys(range(1_000_000_001, 1_000_000_005), 10_000)
 STATUSES = {"instant": ("tentative", "debited", "completed"), "fast": ("debited", "completed")}
 # A call's arguments, and some fields of each object in its answer. A tuple gives alternatives.
@@ -161,6 +163,22 @@ class Run:
         self.repeat("batch of 10", "batch", lambda: batch(books.pay() for _ in range(10)))
         self.play("batch, large", "batch", [batch(books.pay() for _ in books.wallets)])
 
+    def groups(self) -> None:
+        """Each is a payer's loan to a new wallet of its family, and what that then buys."""
+        books, above = self.books, (10 * self.args.accounts // FAMILIES + 1) * FAMILIES
+        borrowers = [id + above for id in books.wallets[:PAYERS]]
+        self.play("", "open", [({"ids": borrowers}, [{"created_count": PAYERS}])])
+
+        def group(count: int, tier: str) -> Call:
+            payer = books.payer()
+            loan = {"from": payer, "to": payer + above, "amount": 99 * count, "tier": tier}
+            purchases = (books.pay(**{"from": payer + above}, tier=tier) for _ in range(1, count))
+            return batch([books.move(loan), *purchases])
+
+        for count, tier in itertools.product((2, 16), ("fast", "safe")):
+            self.repeat(f"group of {count}, {tier}", "group", partial(group, count, tier))
+        self.repeat(f"group of 2, {LANES} at once", "group", partial(group, 2, "safe"), LANES)
+
     def holds(self) -> None:
         books = self.books
         holds = self.repeat("hold", "authorize", lambda: books.authorize(books.payer(), 99))
@@ -243,7 +261,7 @@ def measure(args: argparse.Namespace, command: list[object]) -> dict[str, float]
         subprocess.Popen(words(command), env=cluster.env, **pipes) as player,
     ):
         run = Run(args, player)
-        for part in (run.wallets, run.payments, run.holds, run.reads):
+        for part in (run.wallets, run.payments, run.groups, run.holds, run.reads):
             part()
         return run.figures
 

@@ -33,8 +33,9 @@ def keywords(call: Result) -> Result:
 
 def prepare(ledger: Client | AsyncClient, op: str, call: Result) -> Callable[[], Any]:
     match op:
-        case "batch":
-            return partial(ledger.batch, [Payment(**keywords(row)) for row in call["transfers"]])
+        case "batch" | "group":
+            rows = [Payment(**keywords(row)) for row in call["transfers"]]
+            return partial(getattr(ledger, op), rows)
         case "issue":
             return partial(ledger.issue, **call)
         case "lookup":
@@ -132,6 +133,9 @@ def command(binary: str, op: str, call: Result) -> list[Result]:
                 return lines(
                     "transfer", "--csv", file.name, "--key", call["transfers"][0]["key"], "--again"
                 )
+        case "group":
+            members = ("{from}:{key},{to},{amount}".format_map(it) for it in call["transfers"])
+            return lines("group", *members, "--tier", call["transfers"][0]["tier"])
         case "export":
             with tempfile.TemporaryDirectory() as dir:
                 lines("export", dir)

@@ -31,6 +31,7 @@ const operations: Record<string, (call: Call) => Promise<unknown>> = {
   redeem: (call) => ledger.redeem(call),
   transfer: (call) => ledger.transfer(call),
   batch: ({ transfers }) => ledger.batch(transfers),
+  group: ({ transfers }) => ledger.group(transfers),
   lookup: ({ id }) => ledger.lookup(String(id), { wait: "safe" }),
   authorize: (call) => ledger.authorize(call),
   hold: ({ id }) => ledger.hold(String(id)),

@@ -34,6 +34,10 @@ impl Gateway {
             "issue" => vec![post("issues")],
             "redeem" => vec![post("redemptions")],
             "transfer" => vec![post("transfers")],
+            "group" => {
+                let group = json!({"atomic": true, "transfers": call["transfers"]});
+                vec![(Method::POST, "transfers/batch".into(), group.to_string())]
+            }
             "authorize" => vec![post("holds")],
             "audit" => vec![post("checkpoints")],
             "void" => vec![(Method::POST, format!("holds/{id}/void"), String::new())],

@@ -13,7 +13,7 @@ use tollgate_ledger::{
     Amount, Asset, Capture, Fact, Key, Kind, Leg, PartId, Period, Reference, Tier, Transfer,
     TransferId, WalletId,
 };
-use tollgate_wire::{Cursor, FeedItem, Order, StatementQuery};
+use tollgate_wire::{Cursor, FeedItem, Member, Order, StatementQuery};
 
 use crate::Answer;
 
@@ -53,6 +53,11 @@ impl Call {
     }
 
     async fn submit(self, client: &Client) -> Result<tollgate_client::Outcome> {
+        let Member { transfer, tier, .. } = self.into_member();
+        Ok(client.submit(transfer, tier, true).acknowledged().await?)
+    }
+
+    fn into_member(self) -> Member {
         let (id, asset) = (self.new_id(), self.asset());
         let transfer = match (self.from, self.to) {
             _ if !self.legs.is_empty() => Transfer::split(id, self.legs),
@@ -65,8 +70,7 @@ impl Call {
             .with_reference(self.reference.map(|it| it.0))
             .with_capture(self.hold.map(|it| Capture { hold: it.0.key, keep: self.keep }))
             .with_refund_of(self.refund_of.map(|it| it.0));
-        let tier = self.tier.map_or(Tier::Safe, |it| it.0);
-        Ok(client.submit(transfer, tier, true).acknowledged().await?)
+        Member::new(transfer, self.tier.map_or(Tier::Safe, |it| it.0))
     }
 }
 
@@ -96,6 +100,10 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
             let outcomes: Vec<_> =
                 unconstrained(rows.buffered(IN_FLIGHT_MAX).try_collect()).await?;
             each(outcomes, api::Outcome::from)
+        }
+        "group" => {
+            let members = call.transfers.into_iter().map(Call::into_member).collect();
+            each(client.group(members).await?, api::Outcome::from)
         }
         "lookup" => each([client.lookup(id()?, None, Tier::Safe).await?], api::Outcome::from),
         "authorize" => {
