@@ -258,7 +258,8 @@ fn pack_witnesses(ops: impl ExactSizeIterator<Item = Op>) -> Vec<Op> {
     }
     for op in &mut packed {
         if let Op::WitnessAll(commits) = op {
-            commits.sort_unstable_by_key(|&(shard, _)| shard);
+            // This sort merges the runs that are in order already.
+            commits.sort_by_key(|&(shard, _)| shard);
             commits.dedup_by(|(shard, commit), (kept_shard, kept)| {
                 if shard == kept_shard {
                     *kept = *commit.max(kept);

@@ -5,6 +5,8 @@
 //! its index without leading zeros. Numbers are little-endian. The list needs no earlier frame to
 //! be read, since a base for each link would take memory for every three shards.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use tollgate_ledger::{Commit, ShardId, Term};
 
@@ -25,6 +27,14 @@ pub(crate) struct Commits(Vec<u8>);
 impl Commits {
     /// They are shortest in the order of their shards.
     pub fn pack(commits: impl Iterator<Item = (ShardId, Commit)>) -> Option<Self> {
+        Self::pack_noting(commits, |_, _| {})
+    }
+
+    /// Packs them, and tells `note` where the index of each shard lies.
+    fn pack_noting(
+        commits: impl Iterator<Item = (ShardId, Commit)>,
+        mut note: impl FnMut(ShardId, Range<usize>),
+    ) -> Option<Self> {
         let count_max = commits.size_hint().1.unwrap_or(0);
         let mut bytes = Vec::with_capacity(count_max * COMMIT_BYTES_USUAL + COMMIT_BYTES_MAX);
         let (mut next_shard, mut last_term) = (0, 0);
@@ -40,8 +50,10 @@ impl Commits {
                 tollgate_ledger::encode(&(term ^ last_term), &mut bytes);
             }
             // Writing all eight takes one instruction.
+            let start = bytes.len();
             bytes.extend(index.to_le_bytes());
-            bytes.truncate(bytes.len() - usize::from(INDEX_BYTES - last_byte));
+            bytes.truncate(start + 1 + usize::from(last_byte));
+            note(shard, start..bytes.len());
             (next_shard, last_term) = (shard.wrapping_add(1), term);
         }
         (!bytes.is_empty()).then_some(Self(bytes))
@@ -52,7 +64,43 @@ impl Commits {
     }
 }
 
+/// The commits of all shards, kept packed while their indexes rise, so that a frame needs only a copy.
+pub(super) struct Packed {
+    commits: Commits,
+    /// By shard: where its index begins in those bytes, and how many it has. One that is not listed has none.
+    places: Vec<(u16, u8)>,
+}
+
+impl Packed {
+    pub fn new(shards: u16, commits: impl Iterator<Item = (ShardId, Commit)>) -> Option<Self> {
+        let mut places = vec![(0, 0); shards.into()];
+        let commits = Commits::pack_noting(commits, |shard, place| {
+            if let Ok(start) = place.start.try_into() {
+                places[usize::from(shard)] = (start, place.len() as u8);
+            }
+        })?;
+        Some(Self { commits, places })
+    }
+
+    /// Gives a shard another index in the same term, and says whether there was room for that.
+    #[inline]
+    pub fn set_index(&mut self, shard: ShardId, index: u64) -> bool {
+        let (start, length) = self.places[usize::from(shard)];
+        let place = &mut self.commits.0[start.into()..][..length.into()];
+        let rest = place.iter_mut().fold(index, |rest, byte| {
+            *byte = rest as u8;
+            rest >> 8
+        });
+        length > 0 && rest == 0
+    }
+
+    pub fn commits(&self) -> Commits {
+        self.commits.clone()
+    }
+}
+
 /// Gives none if the bytes end within a commit.
+#[inline(always)]
 fn unpack(mut bytes: &[u8], mut take: impl FnMut(ShardId, Commit)) -> Option<()> {
     let (mut shard, mut term): (ShardId, Term) = (0, 0);
     while let Some(&head) = bytes.split_off_first() {
@@ -64,8 +112,14 @@ fn unpack(mut bytes: &[u8], mut take: impl FnMut(ShardId, Commit)) -> Option<()>
             (term_bits, bytes) = postcard::take_from_bytes(bytes).ok()?;
         }
         term ^= term_bits;
-        let index = bytes.split_off(..=usize::from(head & INDEX_BYTES))?;
-        take(shard, (term, index.iter().rfold(0, |index, &byte| index << 8 | u64::from(byte))));
+        let last_byte = head & INDEX_BYTES;
+        let index = match bytes.first_chunk() {
+            Some(word) => u64::from_le_bytes(*word) & u64::MAX >> (8 * (INDEX_BYTES - last_byte)),
+            None => (bytes.iter().take(1 + usize::from(last_byte)))
+                .rfold(0, |index, &byte| index << 8 | u64::from(byte)),
+        };
+        bytes.split_off(..=usize::from(last_byte))?;
+        take(shard, (term, index));
         shard = shard.wrapping_add(1);
     }
     Some(())

@@ -1,20 +1,24 @@
 //! The commits of third shards, which money takes along when it is passed on. It is a vector clock,
 //! of which each link carries the part that has changed since its last receipts.
 //!
-//! On a busy shard that is most of it. So the vector is kept here in compact rows, and a frame
-//! touches neither the other peers nor the books' channels.
+//! On a busy shard that is most of it. So the whole vector is kept packed, and such a frame gets a copy.
+//! Its receiver passes over what it knows already.
 
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
 use tollgate_ledger::{Books, Commit, Op, ShardId};
 
-use super::{commits::Commits, message::WitnessItem, record::Record};
+use super::{
+    commits::{Commits, Packed},
+    message::WitnessItem,
+    record::Record,
+};
 
 /// Counts the changes of the vector in this term, from 1. A new link has carried version 0.
 pub(super) type Version = u64;
 
-/// All rows are looked at only if there has been a change for every so many of them.
+/// All rows are sent only if there has been a change for every so many of them.
 const ROWS_PER_CHANGE: usize = 4;
 
 /// The most lineages in a frame. Every link begins with them, so a large cluster cannot afford them all.
@@ -34,6 +38,8 @@ pub(super) struct Sources {
     own: ShardId,
     /// By shard: what the books record.
     rows: Vec<Row>,
+    /// Those rows, unless a term has changed or an index has grown longer since a frame last needed them.
+    packed: Option<Packed>,
     /// By shard: the latest commit that we have taken on a third shard's word, in the books yet or not.
     relayed: Vec<Commit>,
     version: Version,
@@ -60,6 +66,7 @@ impl Sources {
         Self {
             own: books.shard(),
             rows: (0..books.shards()).map(row).collect(),
+            packed: None,
             relayed: vec![(0, 0); books.shards().into()],
             version: 1,
             elected_at: 1,
@@ -72,13 +79,14 @@ impl Sources {
         if let Op::Lineage(shard, _) = op {
             self.note_change(*shard, true);
         }
-        for (shard, commit) in op.witnessed() {
+        op.witnessed().for_each(|(shard, commit)| {
             let recorded = &mut self.rows[usize::from(shard)].commit;
             if commit > *recorded {
                 let is_new_term = std::mem::replace(recorded, commit).0 < commit.0;
+                self.packed.take_if(|it| is_new_term || !it.set_index(shard, commit.1));
                 self.note_change(shard, is_new_term);
             }
-        }
+        });
     }
 
     fn note_change(&mut self, shard: ShardId, is_election: bool) {
@@ -93,7 +101,12 @@ impl Sources {
     }
 
     /// The items that bring the link to shard `to` up to date, from the version that it has `told`.
-    pub fn tell(&self, books: &Books, to: ShardId, told: &mut Version) -> [Option<WitnessItem>; 2] {
+    pub fn tell(
+        &mut self,
+        books: &Books,
+        to: ShardId,
+        told: &mut Version,
+    ) -> [Option<WitnessItem>; 2] {
         let since = std::mem::replace(told, self.version);
         let changes = (self.version - since) as usize;
         if changes == 0 || planted::bug("no-sources") {
@@ -104,8 +117,14 @@ impl Sources {
             shards.sort_unstable();
             shards.dedup();
             self.items(books, to, since, shards.iter().copied())
-        } else {
+        } else if self.elected_at > since {
             self.items(books, to, since, 0..books.shards())
+        } else {
+            if self.packed.is_none() {
+                let commits = (0..).zip(self.rows.iter().map(|row| row.commit));
+                self.packed = Packed::new(books.shards(), commits.filter(|(_, it)| it.0 > 0));
+            }
+            [None, self.packed.as_ref().map(|it| WitnessItem::Advances(it.commits()))]
         }
     }
 
@@ -135,6 +154,7 @@ impl Sources {
     }
 
     /// Takes a commit of `shard` on a third shard's word. Says whether it is news, and so must be logged.
+    #[inline]
     pub fn take(&mut self, shard: ShardId, commit: Commit) -> bool {
         match self.relayed.get_mut(usize::from(shard)) {
             Some(relayed) if commit > *relayed && shard != self.own => {
@@ -147,13 +167,16 @@ impl Sources {
 
     /// The op that records those of these commits which are news.
     pub fn take_all(&mut self, commits: &Commits) -> Option<Op> {
-        let mut news = SmallVec::<[_; 64]>::new();
+        let mut news = Vec::new();
         commits.for_each(|shard, commit| {
             if self.take(shard, commit) {
+                if news.is_empty() {
+                    news.reserve(self.rows.len() - usize::from(shard));
+                }
                 news.push((shard, commit));
             }
         });
-        Op::witnessing(news.to_vec())
+        Op::witnessing(news)
     }
 
     pub fn relayed(&self, shard: ShardId) -> Commit {
