@@ -192,7 +192,7 @@ mod tests {
 
     /// Link `n` carries receipts after every `n` changes, so some find them all in `recent`.
     #[test]
-    fn each_link_carries_just_what_has_changed_since_its_last_receipts() {
+    fn each_link_carries_all_that_has_changed_since_its_last_receipts() {
         const SHARDS: u16 = 40;
         let (mut books, mut archive) = (Books::new(0, SHARDS), MemoryArchive::default());
         let mut sources = Sources::new(&books);
@@ -215,7 +215,9 @@ mod tests {
                             known[usize::from(*shard)] = (it.commit, it.leader);
                         }),
                         WitnessItem::Advances(commits) => commits.for_each(|shard, commit| {
-                            assert!(commit > known[usize::from(shard)].0);
+                            let (before, leader) = known[usize::from(shard)];
+                            assert!(shard == to || (commit >= before && commit.0 == leader.0));
+                            assert!(to > SHARDS / ROWS_PER_CHANGE as u16 || commit > before);
                             known[usize::from(shard)].0 = commit;
                         }),
                         WitnessItem::Lineage(_)
