@@ -9,8 +9,8 @@ use std::str;
 use serde::Serialize;
 
 use crate::{
-    Acceptance, Amount, Attempt, Batch, Event, Fact, Head, Key, Kind, Op, Receipt, Step, TokenId,
-    Transfer, TransferId, WalletId, encode, names::Spelling,
+    Acceptance, Amount, Attempt, Batch, Commit, Event, Fact, Head, Key, Kind, Op, Receipt, Report,
+    ShardId, Step, TokenId, Transfer, TransferId, WalletId, encode, names::Spelling,
 };
 
 const OP_BYTES_USUAL: usize = 48;
@@ -25,10 +25,16 @@ const MORE_BY_LENGTH: [u64; 8] =
 /// Enough for a [`Writer`] of one payment with the longest key and numbers, and of 70 other bytes.
 pub const PAYMENT_ROOM: usize = 176;
 
+/// Enough for a [`Writer`] of one shard's commit.
+const COMMIT_ROOM: usize = 32;
+
 /// The numbers of variants in their forms.
 mod tag {
     pub const POST: u8 = 0;
     pub const CREDIT: u8 = 3;
+    pub const SETTLE: u8 = 4;
+    pub const WITNESS: u8 = 12;
+    pub const WITNESS_ALL: u8 = 19;
 
     pub const DURABLE: u8 = 0;
     pub const INSTANT: u8 = 1;
@@ -56,7 +62,11 @@ impl Batch {
         let mut bytes = Vec::with_capacity((self.ops.len() + 1) * OP_BYTES_USUAL + PAYMENT_ROOM);
         encode(&(self.at_ms, self.ops.len()), &mut bytes);
         for op in &self.ops {
-            append::<PAYMENT_ROOM>(op, &mut bytes, |writer| writer.op(op));
+            if let Op::WitnessAll(commits) = op {
+                append_commits(commits, &mut bytes);
+            } else {
+                append::<PAYMENT_ROOM>(op, &mut bytes, |writer| writer.op(op));
+            }
         }
         // The log keeps them in memory, and counts only their length.
         bytes.shrink_to_fit();
@@ -108,6 +118,14 @@ pub fn append<const ROOM: usize>(
     buffer.truncate(start + written.unwrap_or(0));
     if written.is_none() {
         encode_rare(value, buffer);
+    }
+}
+
+/// Appends an [`Op::WitnessAll`], which has no bound on its length.
+fn append_commits(commits: &[(ShardId, Commit)], buffer: &mut Vec<u8>) {
+    encode(&(tag::WITNESS_ALL, commits.len()), buffer);
+    for each @ &(shard, commit) in commits {
+        append::<COMMIT_ROOM>(each, buffer, |writer| writer.commit(shard, commit).end());
     }
 }
 
@@ -170,6 +188,13 @@ impl Writer<'_> {
                     None => self.none().none(),
                 }
             }
+            Op::Settle(peer, Report { through, last_return }) => {
+                self.tag(tag::SETTLE).number((*peer).into()).number(through.sequence);
+                self.bytes(through.hash.to_le_bytes()).number(*last_return)
+            }
+            Op::Witness(shard, term, index) => {
+                self.tag(tag::WITNESS).commit(*shard, (*term, *index))
+            }
             _ => return None,
         }
         .end()
@@ -214,6 +239,11 @@ impl Writer<'_> {
             }
         }
         Some(self.tag(tag::PAYMENT).number(payee.get()).number(amount.0))
+    }
+
+    #[inline(always)]
+    fn commit(&mut self, shard: ShardId, (term, index): Commit) -> &mut Self {
+        self.number(shard.into()).number(term).number(index)
     }
 
     #[inline(always)]
@@ -302,9 +332,7 @@ impl Reader<'_> {
             }
             tag::CREDIT => {
                 let (source, term) = (self.short_number()?, self.number()?);
-                let head =
-                    Head { sequence: self.number()?, hash: u64::from_le_bytes(self.array()?) };
-                let transfer = self.transfer()?;
+                let (head, transfer) = (self.head()?, self.transfer()?);
                 let attempt = match self.tag()? {
                     tag::NONE => None,
                     tag::SOME => Some(self.attempt()?),
@@ -321,9 +349,35 @@ impl Reader<'_> {
                 };
                 ops.push(Op::Credit { source, term, receipt });
             }
+            tag::SETTLE => {
+                let (peer, through) = (self.short_number()?, self.head()?);
+                ops.push(Op::Settle(peer, Report { through, last_return: self.number()? }));
+            }
+            tag::WITNESS => {
+                let (shard, (term, index)) = self.commit()?;
+                ops.push(Op::Witness(shard, term, index));
+            }
+            tag::WITNESS_ALL => {
+                let count = usize::from(self.short_number()?);
+                let mut commits = Vec::with_capacity(count.min(self.0.len()));
+                for _ in 0..count {
+                    commits.push(self.commit()?);
+                }
+                ops.push(Op::WitnessAll(commits));
+            }
             _ => return None,
         }
         Some(())
+    }
+
+    #[inline(always)]
+    fn head(&mut self) -> Option<Head> {
+        Some(Head { sequence: self.number()?, hash: u64::from_le_bytes(self.array()?) })
+    }
+
+    #[inline(always)]
+    fn commit(&mut self) -> Option<(ShardId, Commit)> {
+        Some((self.short_number()?, (self.number()?, self.number()?)))
     }
 
     #[inline(always)]
