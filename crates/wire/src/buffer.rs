@@ -93,6 +93,12 @@ impl Buffer {
         taken
     }
 
+    /// Gives what has not been consumed.
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        self.bytes.drain(..self.consumed);
+        self.bytes
+    }
+
     /// Drops the first `count` bytes.
     pub fn consume(&mut self, count: usize) {
         self.consumed += count;

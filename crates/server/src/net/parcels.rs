@@ -19,12 +19,13 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_wire::Node;
+use tollgate_wire::{Node, frame};
 
 use super::{Id, Message, Network, connection::Party, directory::PeerId, peers::PeerFrame};
 
 /// How many turns' parcels may wait for a loop that is held up. Any more take their sender's connection.
 const BUNDLES_MAX: usize = 4_096;
+const BUNDLE_BYTES_USUAL: usize = 1_024;
 
 #[derive(Serialize, Deserialize)]
 pub struct Parcel<M> {
@@ -35,28 +36,55 @@ pub struct Parcel<M> {
     message: M,
 }
 
-/// One loop's ways to and from all the loops of its server, by index.
-pub struct Siblings<M> {
-    inbox: Receiver<Vec<Parcel<M>>>,
-    inboxes: Vec<SyncSender<Vec<Parcel<M>>>>,
-    /// The parcels of this turn.
-    bundles: Vec<Vec<Parcel<M>>>,
+/// The parcels of one turn for one sibling. Their sender encodes them, since it has them in its cache, and
+/// memory that one thread allocates and another frees is slow for both.
+#[derive(Default)]
+struct Bundle {
+    frames: Vec<u8>,
+    /// The sender and receiver of each, and where its frame ends.
+    labels: Vec<(Node, Node, usize)>,
 }
 
-impl<M> Siblings<M> {
+impl Bundle {
+    fn push(&mut self, from: Node, to: Node, write: impl FnOnce(&mut Vec<u8>)) {
+        if self.labels.is_empty() {
+            self.frames.reserve(BUNDLE_BYTES_USUAL);
+        }
+        write(&mut self.frames);
+        self.labels.push((from, to, self.frames.len()));
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Node, Node, &[u8])> {
+        let mut start = 0;
+        let labels = self.labels.iter();
+        labels.map(move |&(from, to, end)| {
+            (from, to, &self.frames[mem::replace(&mut start, end)..end])
+        })
+    }
+}
+
+/// One loop's ways to and from all the loops of its server, by index.
+pub struct Siblings {
+    inbox: Receiver<Bundle>,
+    inboxes: Vec<SyncSender<Bundle>>,
+    /// The parcels of this turn.
+    bundles: Vec<Bundle>,
+}
+
+impl Siblings {
     /// Gives one for each of so many loops.
     pub fn of_loops(count: u8) -> impl Iterator<Item = Self> {
         let (inboxes, receivers): (Vec<_>, Vec<_>) =
             (0..count).map(|_| mpsc::sync_channel(BUNDLES_MAX)).unzip();
         receivers.into_iter().map(move |inbox| {
-            let bundles = inboxes.iter().map(|_| Vec::new()).collect();
+            let bundles = inboxes.iter().map(|_| Bundle::default()).collect();
             Self { inbox, inboxes: inboxes.clone(), bundles }
         })
     }
 }
 
 impl<M: Message> Network<M> {
-    pub fn set_siblings(&mut self, siblings: Siblings<M>) {
+    pub fn set_siblings(&mut self, siblings: Siblings) {
         self.siblings = Some(siblings);
     }
 
@@ -66,8 +94,9 @@ impl<M: Message> Network<M> {
         let is_carried = carrier != self.own.event_loop && self.greeted_way_to(now, to).is_some();
         match self.siblings.as_mut().filter(|_| is_carried) {
             Some(siblings) => {
-                let start = self.own.start_of(from);
-                siblings.bundles[carrier.index()].push(Parcel { from, start, to, message });
+                let parcel = Parcel { from, start: self.own.start_of(from), to, message: &message };
+                let write = |bytes: &mut _| frame::encode(&PeerFrame::Parcel(parcel), bytes);
+                siblings.bundles[carrier.index()].push(from, to, write);
             }
             None => self.send(now, from, to, &message),
         }
@@ -77,15 +106,16 @@ impl<M: Message> Network<M> {
     /// the loops that get any.
     pub fn exchange_parcels(&mut self, now: Instant, mut wake: impl FnMut(usize)) {
         let Some(mut siblings) = self.siblings.take() else { return };
-        for parcel in siblings.inbox.try_iter().flatten() {
-            let sender =
-                self.own.event_loop.for_shard(parcel.from.shard, self.cluster.shard_count());
-            if !self.carry(now, &parcel) && sender != self.own.event_loop {
-                siblings.bundles[sender.index()].push(parcel);
+        for bundle in siblings.inbox.try_iter() {
+            for (from, to, frame) in bundle.iter() {
+                let sender = self.own.event_loop.for_shard(from.shard, self.cluster.shard_count());
+                if !self.carry(now, (from, to, frame)) && sender != self.own.event_loop {
+                    siblings.bundles[sender.index()].push(from, to, |it| it.extend(frame));
+                }
             }
         }
-        for (index, bundle) in siblings.bundles.iter_mut().enumerate().filter(|it| !it.1.is_empty())
-        {
+        let bundles = siblings.bundles.iter_mut().enumerate();
+        for (index, bundle) in bundles.filter(|(_, it)| !it.labels.is_empty()) {
             match siblings.inboxes[index].try_send(mem::take(bundle)) {
                 Ok(()) => wake(index),
                 Err(TrySendError::Full(bundle) | TrySendError::Disconnected(bundle)) => {
@@ -97,13 +127,9 @@ impl<M: Message> Network<M> {
     }
 
     /// Queues a parcel on this loop's own connection, and says whether it has one.
-    fn carry(
-        &mut self,
-        now: Instant,
-        &Parcel { from, start, to, ref message }: &Parcel<M>,
-    ) -> bool {
+    fn carry(&mut self, now: Instant, (from, to, frame): (Node, Node, &[u8])) -> bool {
         let Some(id) = self.greeted_way_to(now, to) else { return false };
-        self.queue(now, id, from, &PeerFrame::Parcel(Parcel { from, start, to, message }));
+        self.queue(now, id, from, |it| it.extend(frame));
         true
     }
 
