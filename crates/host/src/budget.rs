@@ -21,6 +21,9 @@ use tollgate_wire::Node;
 /// How many replicas may have their books frozen for a snapshot.
 pub const FROZEN_MAX: usize = 8;
 
+/// Charges for bytes change in steps of about this part of a replica's share.
+const GRAINS_PER_SHARE: usize = 32;
+
 /// The sizes of a server's pools.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pools {
@@ -80,6 +83,12 @@ impl Sum {
             self.0.fetch_add(new.wrapping_sub(old), Relaxed);
         }
     }
+}
+
+/// `bytes`, rounded down to a small part of a replica's `share`. A busy leader's would otherwise change in
+/// every turn, and every turn of the server's other loops would miss the sums in its cache.
+fn rounded(bytes: usize, share: usize) -> usize {
+    bytes & !((share / GRAINS_PER_SHARE).next_power_of_two() - 1)
 }
 
 impl Budget {
@@ -144,9 +153,12 @@ impl Budget {
 
     /// Replaces a replica's charge. Gives the replicas that may now fetch and could not before,
     /// or the other way round.
-    pub fn charge(&self, node: Node, charge: &mut Charge, usage: Usage) -> Vec<Node> {
-        let borrowed_log_bytes =
-            usage.log_bytes.saturating_sub(share(self.pools.log_bytes, self.replicas.get()));
+    pub fn charge(&self, node: Node, charge: &mut Charge, mut usage: Usage) -> Vec<Node> {
+        let Pools { log_bytes, request_bytes, .. } = self.pools;
+        let replicas = self.replicas.get();
+        let borrowed_log_bytes = usage.log_bytes.saturating_sub(share(log_bytes, replicas));
+        let borrowed_log_bytes = rounded(borrowed_log_bytes, share(log_bytes, replicas));
+        usage.request_bytes = rounded(usage.request_bytes, share(request_bytes, replicas));
         let old = std::mem::replace(charge, Charge { usage, borrowed_log_bytes });
         self.borrowed_log_bytes.replace(old.borrowed_log_bytes, borrowed_log_bytes);
         self.request_bytes.replace(old.usage.request_bytes, usage.request_bytes);
