@@ -51,12 +51,19 @@ impl Slack {
     pub fn sharing(&self, now: Instant, leaders: u32) -> Sharing {
         let thrift = (leaders / LEADERS_PER_THRIFT).clamp(1, THRIFT_MAX);
         // A frame that needs no packet still takes time.
-        let keeps_up = !self.is_saturated(now);
+        let (keeps_up, is_busy) = (!self.is_saturated(now), self.is_busy(now));
+        // Several leaders on a busy host gain more from fewer frames than an onward spend loses.
+        let links = if is_busy && leaders > 1 { 0 } else { self.budgeted_links };
         Sharing {
-            shares_packets: keeps_up && leaders > 1,
-            offer_budgets: if keeps_up { leaders.max(self.budgeted_links).max(1) } else { 1 },
-            thrift: if now < self.busy_until { thrift } else { 1 },
+            shares_packets: keeps_up && (leaders > 1 || self.budgeted_links > 0),
+            is_busy,
+            offer_budgets: if keeps_up { leaders.max(links).max(1) } else { 1 },
+            thrift: if is_busy { thrift } else { 1 },
         }
+    }
+
+    pub fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
     }
 
     pub fn is_saturated(&self, now: Instant) -> bool {
@@ -91,6 +98,16 @@ mod tests {
         slack.note_poll(now, true);
         slack.note_poll(now + BEHIND_MAX, true);
         assert_eq!(slack.sharing(now + BEHIND_MAX, 1).offer_budgets, 1);
+    }
+
+    #[test]
+    fn a_busy_host_leaves_those_budgets_only_to_a_lone_leader() {
+        let now = Instant::now();
+        let mut slack = Slack::new(now);
+        slack.set_layout(64, Some(5));
+        slack.note_poll(now, true);
+        let budgets = |at| [1, 4].map(|leaders| slack.sharing(at, leaders).offer_budgets);
+        assert_eq!([now, now + BUSY_FOR].map(budgets), [[63, 4], [63, 63]]);
     }
 
     #[test]

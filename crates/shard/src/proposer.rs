@@ -29,7 +29,8 @@ const STALL_MAX: Duration = Duration::from_millis(250);
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
 /// Where rounds share packets with those of other leaders, they keep so many thirds of the gap between
-/// two, and so many if a payer is waiting. See `journal/shorter-waits.md`.
+/// two, and so many if a payer is waiting. A busy host adds a third to both. See `journal/shorter-waits.md`
+/// and `journal/cost-of-a-transfer.md`.
 const SHARED_GAP_THIRDS: u32 = 2;
 const PAYER_GAP_THIRDS: u32 = 1;
 
@@ -56,6 +57,7 @@ pub(crate) struct Proposer {
     awaited: bool,
     is_payer_waiting: bool,
     shares_packets: bool,
+    is_host_busy: bool,
     /// Consensus takes no proposals during a handover.
     blocked: bool,
 }
@@ -80,6 +82,7 @@ impl Proposer {
             awaited: false,
             is_payer_waiting: false,
             shares_packets: false,
+            is_host_busy: false,
             blocked: false,
         }
     }
@@ -87,6 +90,7 @@ impl Proposer {
     pub fn set_sharing(&mut self, sharing: Sharing) {
         self.thrift = sharing.thrift.min(self.thrift_max);
         self.shares_packets = sharing.shares_packets;
+        self.is_host_busy = sharing.is_busy;
     }
 
     /// Queues ops that nobody is waiting for.
@@ -207,10 +211,11 @@ impl Proposer {
         } else if self.in_flight.is_empty() {
             Some(self.last_at)
         } else {
+            let more = u32::from(self.is_host_busy);
             let gap = match (self.shares_packets, self.is_payer_waiting) {
                 (false, _) => self.gap_min,
-                (true, false) => self.gap_min * SHARED_GAP_THIRDS / 3,
-                (true, true) => self.gap_min * PAYER_GAP_THIRDS / 3,
+                (true, false) => self.gap_min * (SHARED_GAP_THIRDS + more) / 3,
+                (true, true) => self.gap_min * (PAYER_GAP_THIRDS + more) / 3,
             };
             // Rounds that leave together come back together, so they are spread over the wait.
             Some(self.last_at + gap.max(self.latency / self.in_flight_max as u32))
@@ -310,6 +315,19 @@ mod tests {
         };
         assert_eq!([false, true].map(|it| gap_us(it, Proposer::mark_payer_waiting)), [1_600, 533]);
         assert_eq!([false, true].map(|it| gap_us(it, Proposer::mark_urgent)), [1_600, 1_066]);
+    }
+
+    #[test]
+    fn a_busy_host_has_fewer_rounds() {
+        let now = tollgate_wire::clock::now();
+        let mut proposer = Proposer::new(now, &Settings::default());
+        proposer.set_sharing(Sharing { shares_packets: true, is_busy: true, ..Sharing::ALONE });
+        proposer.in_flight.push_back((1, now));
+        proposer.push_urgent(Op::Forget(1));
+        let gap_us = |proposer: &Proposer| (proposer.next_wake().unwrap() - now).as_micros();
+        assert_eq!(gap_us(&proposer), 1_600);
+        proposer.mark_payer_waiting();
+        assert_eq!(gap_us(&proposer), 1_066);
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 #[derive(Clone, Copy)]
 pub struct Sharing {
-    /// Whether its frames share connections with other leaders', on a host that keeps up.
+    /// Whether its messages share connections with other shards', on a host that keeps up.
     pub shares_packets: bool,
+    /// Whether replicas have lately had to wait for their turns there.
+    pub is_busy: bool,
     /// So many frames with offers are charged as one.
     pub offer_budgets: u32,
     /// The rounds and frames that no client waits for are this many times rarer.
@@ -12,5 +14,6 @@ pub struct Sharing {
 
 impl Sharing {
     /// The pace that the settings give.
-    pub const ALONE: Self = Self { shares_packets: false, offer_budgets: 1, thrift: 1 };
+    pub const ALONE: Self =
+        Self { shares_packets: false, is_busy: false, offer_budgets: 1, thrift: 1 };
 }
