@@ -326,6 +326,7 @@ impl EventLoop {
         self.take_input(false)?;
         let host = &mut self.host;
         self.network.get().set_long_strides(host.takes_long_strides(now));
+        self.network.get().set_busy(host.is_busy(now));
         let received = self.network.get().receive(now, host.waiting_calls());
         deliver(host, received);
         if self.is_flat_out() {

@@ -1,4 +1,5 @@
 //! Spaces the small writes of a connection to a distant machine, by [its round trip](tcp::write_gap).
+//! A busy loop spaces its answers to nearer clients too, since those are most of its writes.
 //!
 //! A write that follows a pause is never delayed, so a caller who waits for each answer loses nothing.
 
@@ -8,6 +9,9 @@ use tollgate_wire::{Buffer, tcp};
 
 /// On a shorter path, the gap would be too short to save packets.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(6);
+/// A busy loop's answers are this part of the round trip apart, within a limit.
+const SPARING_GAPS_PER_TRIP: u32 = 4;
+const SPARING_GAP_MAX: Duration = Duration::from_micros(500);
 /// So much is written at once, since it fills packets by itself.
 const BULK_BYTES: u64 = 32 << 10;
 const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
@@ -15,6 +19,8 @@ const MEASURE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Spacing {
     gap: Option<Duration>,
+    round_trip: Duration,
+    is_sparing: bool,
     measure_at: Option<Instant>,
     /// Where in the stream the last write ended, and when the next may be.
     written: u64,
@@ -27,14 +33,21 @@ impl Spacing {
         if self.measure_at.is_none_or(|at| now >= at) {
             self.measure_at = Some(now + MEASURE_INTERVAL);
             let round_trip = round_trip();
+            self.round_trip = round_trip;
             self.gap = (round_trip >= ROUND_TRIP_MIN).then(|| tcp::write_gap(round_trip) / sockets);
         }
+    }
+
+    /// Says whether its loop is short of time for these writes.
+    pub fn set_sparing(&mut self, is_sparing: bool) {
+        self.is_sparing = is_sparing;
     }
 
     /// Until when what is new in `output` must wait. If it need not, it counts as written.
     pub fn hold(&mut self, now: Instant, output: &Buffer) -> Option<Instant> {
         let end = output.offset() + output.len() as u64;
-        let gap = self.gap.filter(|_| end > self.written)?;
+        let sparing_gap = || (self.round_trip / SPARING_GAPS_PER_TRIP).min(SPARING_GAP_MAX);
+        let gap = self.gap.max(self.is_sparing.then(sparing_gap)).filter(|_| end > self.written)?;
         if self.next_at > Some(now) && end - self.written < BULK_BYTES {
             return self.next_at;
         }
@@ -58,6 +71,23 @@ mod tests {
             spacing.hold(now, &output).is_none()
         };
         (0..300).filter(is_written).count()
+    }
+
+    #[test]
+    fn a_busy_loop_spaces_its_answers_by_much_less_than_the_round_trip() {
+        let gap_us = |round_trip_us| {
+            let (now, mut spacing, mut output) =
+                (tollgate_wire::clock::now(), Spacing::default(), Buffer::default());
+            spacing.measure(now, 2, || Duration::from_micros(round_trip_us));
+            spacing.set_sparing(true);
+            let [first, second] = [(); 2].map(|()| {
+                output.extend(b"answer");
+                spacing.hold(now, &output)
+            });
+            assert_eq!(first, None);
+            (second.unwrap() - now).as_micros()
+        };
+        assert_eq!([100, 2_000, 5_000, 30_000].map(gap_us), [25, 500, 500, 1_000]);
     }
 
     #[test]
