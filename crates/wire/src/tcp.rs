@@ -88,6 +88,15 @@ pub fn round_trip(socket: &impl AsFd) -> Option<Duration> {
     None
 }
 
+/// Makes each peek at a socket begin where the last one ended, and says whether this kernel can.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn skip_peeked(socket: impl AsFd) -> bool {
+    #[cfg(target_os = "linux")]
+    return linux::skip_peeked(&SockRef::from(&socket));
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// How far apart one socket's small writes should be, on a path with this round trip.
 pub fn write_gap(round_trip: Duration) -> Duration {
     (round_trip / WRITES_PER_ROUND_TRIP).min(WRITE_GAP_MAX)
@@ -112,6 +121,8 @@ mod linux {
     const TCP_RTO_MAX_MS: c_int = 44;
     const TCP_RTO_MIN_US: c_int = 45;
     const TCP_DELACK_MAX_US: c_int = 46;
+    // From asm-generic/socket.h.
+    const SO_PEEK_OFF: c_int = 42;
 
     /// The kernel refuses less than two of its ticks, which are 1 to 10 ms long.
     const SHORT_TIMERS_US: [c_int; 2] = [5_000, 20_000];
@@ -155,14 +166,20 @@ mod linux {
         is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
     }
 
+    pub(super) fn skip_peeked(socket: &Socket) -> bool {
+        set_at(socket, libc::SOL_SOCKET, SO_PEEK_OFF, 0)
+    }
+
+    fn set(socket: &Socket, option: c_int, value: c_int) -> bool {
+        set_at(socket, libc::IPPROTO_TCP, option, value)
+    }
+
     /// Whether the kernel took it.
     #[allow(unsafe_code, reason = "no library sets these options")]
-    fn set(socket: &Socket, option: c_int, value: c_int) -> bool {
+    fn set_at(socket: &Socket, level: c_int, option: c_int, value: c_int) -> bool {
         let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
         // SAFETY: the descriptor is open, and the kernel only reads `length` bytes of `value`.
-        unsafe {
-            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, length) == 0
-        }
+        unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, length) == 0 }
     }
 }
 

@@ -4,6 +4,8 @@
 //! unacknowledged. So small reads only peek, and a later read takes their bytes along with its own.
 //! The kernel's timer still acknowledges what no write has. See `journal/fewer-packets.md`.
 //!
+//! Linux 6.9 and later can begin a peek where the last one ended. Otherwise each copies all those bytes again.
+//!
 //! Bytes that stay in a socket could close its window, and then no later read would come. So they are
 //! few, and are taken after a short time in any case.
 
@@ -15,6 +17,7 @@ use std::{
 };
 
 use rustix::net::{RecvFlags, recv};
+use tollgate_wire::tcp;
 
 use super::{Message, Network};
 
@@ -29,9 +32,16 @@ pub struct PeekingReader {
     /// How many of the bytes in the socket have been handed out already.
     peeked: usize,
     peeks_left: u8,
+    /// Whether the kernel's peeks pass over those bytes.
+    skips_peeked: bool,
 }
 
 impl PeekingReader {
+    /// For a socket that has not been read yet.
+    pub fn new(socket: impl AsFd) -> Self {
+        Self { skips_peeked: tcp::skip_peeked(socket), ..Self::default() }
+    }
+
     /// Reads once, and says where in `scratch` the new bytes are, which may be none. If that range ends
     /// with `scratch`, the socket may have more. Gives `None` at the end of the stream.
     pub fn read(
@@ -41,7 +51,8 @@ impl PeekingReader {
     ) -> io::Result<Option<Range<usize>>> {
         let peeks = self.peeks_left > 0 && scratch.len() > PEEKED_BYTES_MAX;
         let flags = if peeks { RecvFlags::PEEK } else { RecvFlags::empty() };
-        let (count, _) = recv(&socket, &mut *scratch, flags)?;
+        let skipped = if peeks && self.skips_peeked { self.peeked } else { 0 };
+        let count = skipped + recv(&socket, &mut scratch[skipped..], flags)?.0;
         // The end of the stream shows only once the socket is empty.
         if peeks && (count == self.peeked || count >= PEEKED_BYTES_MAX) {
             self.peeks_left = 0;
@@ -108,6 +119,32 @@ mod tests {
         reader.discard(&receiver);
         drop(receiver);
         assert_eq!(sender.read(scratch).unwrap(), 0);
+    }
+
+    /// Each read follows a write, and the last finds none.
+    #[test]
+    fn peeks_that_skip_what_they_have_seen_give_every_byte_once() {
+        let ((mut sender, receiver), scratch) = (connection(), &mut [0; 2 * PEEKED_BYTES_MAX]);
+        let (mut reader, mut sent, mut heard) =
+            (PeekingReader::new(&receiver), Vec::new(), Vec::new());
+        for step in 0..200 {
+            let count = if step % 41 == 40 { 9_000 } else { 1 + step * step % 700 };
+            sent.extend((sent.len()..).take(count).map(|at| (at % 251) as u8));
+            sender.write_all(&sent[sent.len() - count..]).unwrap();
+            while heard.len() < sent.len() {
+                let room = &mut scratch[..if step % 13 == 0 { 300 } else { 2 * PEEKED_BYTES_MAX }];
+                let new = reader.read(&receiver, room).unwrap().unwrap();
+                heard.extend_from_slice(&room[new]);
+            }
+            if step % 29 == 0 {
+                reader.discard(&receiver);
+            }
+        }
+        drop(sender);
+        while let Some(new) = reader.read(&receiver, scratch).unwrap() {
+            heard.extend_from_slice(&scratch[new]);
+        }
+        assert_eq!(heard, sent);
     }
 
     proptest! {
