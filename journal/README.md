@@ -80,6 +80,7 @@ in the repository.
 | [waiting-for-a-core](waiting-for-a-core.md) | The disk's stalls were waits for a core; dividing the cores, and comparing switches second by second |
 | [the-disks-core](the-disks-core.md) | Late episodes of 200 ms were one thread on the core that takes the disk's interrupts; loops are no longer pinned |
 | [leader-per-loop](leader-per-loop.md) | The shards fit the cores, and followers apply in idle moments; why loops are not pinned |
+| [cost-of-a-transfer](cost-of-a-transfer.md) | A busy loop sends fewer rounds, offers and answers; a flat profile, and why third shards' commits stay in each shard's log |
 | [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [fewer-packets](fewer-packets.md) | A small machine has fewer loops, distant writes are spaced, and acknowledgments wait for a write |

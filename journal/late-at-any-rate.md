@@ -37,5 +37,5 @@ Five servers had TLS, real syncs, a round trip of 2 ms, 4 million wallets and a 
 
 - **15 shards now hold `national` at 100,000/s** in every run. The instant tier went from 97.3% to 100%, as bug 489 suggested. That costs about 6% more segments and 2% more CPU.
 - **At 64 shards, neither the driver nor the larger budget shows in the CPU.** Segments are the same within the noise, but for perhaps a tenth more at 200,000/s. The loops are nearly always busy from 100,000/s, so there a cost shows as lateness and not as CPU.
-- **`national` at 100,000/s on 64 shards got worse.** Neither build holds it. But fast payments were 81%, 83% and 85% on time, against 95% in both fair old runs, and their p99 was 17 to 20 ms against 12. We did not find the cause. The larger budget is a suspect, since these loops may be short of time without counting as saturated. The next experiment is the new build with `FEW_SERVERS` at 0.
+- **`national` at 100,000/s on 64 shards got worse.** Neither build holds it. But fast payments were 81%, 83% and 85% on time, against 95% in both fair old runs, and their p99 was 17 to 20 ms against 12. We did not find the cause. The larger budget is a suspect, since these loops may be short of time without counting as saturated. [A later experiment](cost-of-a-transfer.md) bore that out.
 - `wallet` held 100,000/s in three new runs and no old one. We do not credit the fixes with that, since the old build has held it before in two runs of three.
