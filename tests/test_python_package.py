@@ -35,3 +35,5 @@ def test_an_installed_package_runs_the_readme(dev, tmp_path, monkeypatch, source
     assert dev.run(python, "-c", blocking.replace("order-", source)).split()[-1] == "completed"
     assert dev.run(python, "-c", asynchronous.replace("tip", source)).strip() == "{'completed'}"
     assert list(tmp_path.glob("venv/lib/*/site-packages/tollgate/py.typed"))
+    (licence,) = tmp_path.glob("venv/lib/*/site-packages/tollgate-*/licenses/LICENSE")
+    assert licence.read_text() == (ROOT / "LICENSE").read_text()

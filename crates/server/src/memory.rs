@@ -127,6 +127,7 @@ mod tests {
             default_mib("0::/a/b", &[("a/b/memory.max", "max"), ("a/memory.max", two_gib)]),
             1536
         );
+        assert_eq!(default_mib("0::/", &[("memory.max", "max"), ("memory.high", two_gib)]), 1536);
         let version_1 = "5:cpu:/docker/a\n4:memory:/docker/a\n0::/";
         assert_eq!(default_mib(version_1, &[("memory/memory.limit_in_bytes", two_gib)]), 1536);
     }
