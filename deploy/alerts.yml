@@ -24,7 +24,10 @@ groups:
         annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} has refused a committed operation"}
 
       - alert: TollgateShardLeaderless
-        expr: max by (shard) (tollgate_leader or 0 * tollgate_replica_up) == 0
+        # A leader whose gateway is not scraped has no series, so its followers' word counts.
+        expr: >-
+          max by (shard) (tollgate_leader or 0 * tollgate_replica_up) == 0 unless on (shard)
+          (count_values by (shard) ("seat", tollgate_leader_seat < 255) unless on (shard, seat) tollgate_replica_up)
         for: 30s
         labels: {severity: page}
         annotations:

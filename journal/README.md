@@ -643,6 +643,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [492](bugs/bug-492-activation-only-in-the-log.md) | `lost_after_ms` did nothing after a power cut just after finalizing |
 | [487](bugs/bug-487-decline-after-ended-transfer.md) | A decline waited for a transfer that had ended |
 | [488](bugs/bug-488-resend-in-flight.md) | An instant resend took two round trips |
+| [482 to 485](bugs/bug-482-485-fit-with-other-systems.md) | Webhooks, alerts, names, volumes and limits that did not fit other systems |
 | [489](bugs/bug-489-offers-paced-by-leaders.md) | With one leader on a loop, onward spends waited |
 | [493](bugs/bug-493-backup-during-a-recovery.md) | A backup from the middle of a recovery does not take the remaining events |
 | [494](bugs/bug-494-new-token-after-a-power-cut.md) | A new token sees running replicas as down after a power cut |

@@ -23,6 +23,26 @@ tests:
       - {expr: *pages, eval_time: 10m, exp_samples: []}
       - {expr: *pages, eval_time: 12m, exp_samples: [{value: 1, labels: '{alertname="TollgateSilent"}'}]}
       - {expr: *pages, eval_time: 23m, exp_samples: []}
+  # The leader's gateway is not scraped from the 6th minute. At the 11th the leader dies, and has no successor.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_replica_up{shard="0",seat="0"}', values: 1x5 stale}
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 1x5 stale}
+      - {series: 'tollgate_replica_up{shard="0",seat="1"}', values: 1x15}
+      - {series: 'tollgate_leader{shard="0",seat="1"}', values: 0x15}
+      - {series: 'tollgate_leader_seat{shard="0",seat="1"}', values: 0x10 255x5}
+    promql_expr_test:
+      - {expr: *pages, eval_time: 10m, exp_samples: []}
+      - {expr: *pages, eval_time: 12m, exp_samples: &leaderless [{value: 1, labels: '{alertname="TollgateShardLeaderless"}'}]}
+  # A replica has won an election and is followed, but does not serve.
+  - interval: 1m
+    input_series:
+      - {series: 'tollgate_replica_up{shard="0",seat="0"}', values: 1x5}
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 0x5}
+      - {series: 'tollgate_replica_up{shard="0",seat="1"}', values: 1x5}
+      - {series: 'tollgate_leader_seat{shard="0",seat="1"}', values: 0x5}
+    promql_expr_test:
+      - {expr: *pages, eval_time: 2m, exp_samples: *leaderless}
   # A follower's disk hangs from the start. So does the leader's from the 11th minute to the 20th, and then one fills.
   - interval: 1m
     input_series:

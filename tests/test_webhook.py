@@ -209,6 +209,31 @@ def test_gone_ends_it_and_a_restart_goes_on_from_that_event(dev, receiver, start
     assert webhook.wait(PATIENCE_S) == 0
 
 
+def test_a_batch_that_is_too_large_is_halved_and_so_are_later_ones(dev, receiver, start):
+    payer, payee = dev.wallet(0, 1000), dev.wallet(0)
+    pay(dev, payer, payee, *range(1, 41))
+    receiver.answer = lambda payload: (413 if len(payload["data"]) > 6 else 200, {})
+    start(receiver.url, f"--wallet={payer}", "--types=any_debit", "--from-start", "--batch=20")
+    until(lambda: 40 in receiver.amounts())
+    assert receiver.amounts() == list(range(1, 41))
+    assert len(receiver.attempts) - len(receiver.accepted) == 2
+
+
+def test_it_says_why_it_cannot_reach_another_cluster_at_the_same_address(receiver, start, tmp_path):
+    with Fleet(BINARY, tmp_path) as fleet:
+        fleet.init("--shards=1", names="a")
+        fleet.up("--found")
+        fleet.wait_until_healthy()
+        token = fleet.run("token", "create", "hook", "--scopes=read").strip()
+        access = {"TOLLGATE_CA": "secrets/ca.pem", "TOLLGATE_TOKEN": token}
+        webhook = start(receiver.url, TOLLGATE_URL=f"https://{SUBNET}.1:18400", **access)
+    (tmp_path / "next").mkdir()
+    with Fleet(BINARY, tmp_path / "next") as fleet:
+        fleet.init("--shards=1", names="a")
+        fleet.up("--found")
+        until(lambda: re.search("no replica of the cluster answers.*certificate", webhook.said()))
+
+
 def test_https_is_checked_and_both_secrets_of_a_windows_file_sign(dev, start, tmp_path):
     authority, context, server = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Receiver()
     authority.issue_cert("127.0.0.1").configure_cert(context)

@@ -13,8 +13,8 @@ const CONNECT_TIMEOUT_MS = 3000;
 /** Longer than a gateway waits for a shard, and than the gap between a stream's heartbeats. */
 export const SILENCE_MAX_MS = 15_000;
 
-/** A wrong name, certificate or protocol, which waiting does not mend. */
-const LASTING_FAULT = /^(ENOTFOUND|ERR_SSL_|ERR_TLS_|HPE_|UNABLE_TO_)|CERT|HTTPParserError/;
+/** A wrong certificate or protocol, which waiting does not mend. */
+const LASTING_FAULT = /^(ERR_SSL_|ERR_TLS_|HPE_|UNABLE_TO_)|CERT|HTTPParserError/;
 
 export interface Request<T> {
   method: "GET" | "POST" | "PATCH" | "DELETE";

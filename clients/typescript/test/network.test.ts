@@ -126,6 +126,20 @@ test("a name's second address is tried if its first drops packets", async (t) =>
   assert.equal((await client.wallet(1)).final, 7n);
 });
 
+test("a name that does not resolve for a while is tried again", async (t) => {
+  const { port } = new URL(await serve((_, response) => response.end(WALLET)));
+  let failures = 3;
+  t.mock.method(
+    dns,
+    "lookup",
+    (_name: string, _options: unknown, done: (...args: unknown[]) => void) => {
+      const unknown = Object.assign(new Error("no such name"), { code: "ENOTFOUND" });
+      done(failures-- > 0 ? unknown : null, [{ address: "127.0.0.1", family: 4 }]);
+    },
+  );
+  assert.equal((await connect({ url: `http://gateway.test:${port}` }).wallet(1)).final, 7n);
+});
+
 test("a hint is followed only to a given gateway, and only while that answers", async () => {
   let asked = 0;
   const silent = await serve(() => asked++);

@@ -105,7 +105,11 @@ fn claim(
 fn create_and_list(dir: &Path) -> Result<Vec<String>> {
     let list =
         |()| dir.read_dir()?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect();
-    durable::create_folder(dir, 0o777).and_then(list).with_context(|| unwritable(dir))
+    let listed = durable::create_folder(dir, 0o777).and_then(list);
+    let mut names: Vec<String> = listed.with_context(|| unwritable(dir))?;
+    // A new volume has this at its top.
+    names.retain(|name| name != "lost+found");
+    Ok(names)
 }
 
 fn remove(dir: &Path, mut names: Vec<String>) -> io::Result<()> {

@@ -93,11 +93,15 @@ impl Doomed {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no library takes leases")]
 fn is_open_only_as(file: &File) -> bool {
+    /// Linux's `F_SETSIG`, which `libc` does not have for every target.
+    const SET_SIGNAL: libc::c_int = 10;
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
     // SAFETY: the descriptor is open, and the call is given no memory.
-    let set_lease =
-        |kind: libc::c_int| unsafe { libc::fcntl(descriptor, libc::F_SETLEASE, kind) == 0 };
-    set_lease(libc::F_WRLCK) && set_lease(libc::F_UNLCK)
+    let set = |what, to: libc::c_int| unsafe { libc::fcntl(descriptor, what, to) == 0 };
+    // Opening a leased file signals the holder. SIGIO would end this process, and SIGURG is ignored.
+    set(SET_SIGNAL, libc::SIGURG)
+        && set(libc::F_SETLEASE, libc::F_WRLCK)
+        && set(libc::F_SETLEASE, libc::F_UNLCK)
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -120,6 +124,19 @@ mod tests {
         fs::remove_file(&path).unwrap();
         doomed.shorten().unwrap();
         doomed.file.metadata().unwrap().len()
+    }
+
+    #[test]
+    fn opening_a_file_while_it_is_leased_does_not_end_the_process() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut was_alone = false;
+        thread::scope(|scope| {
+            let opener = scope.spawn(|| (0..20_000).for_each(|_| _ = File::open(file.path())));
+            while !opener.is_finished() {
+                was_alone |= is_open_only_as(file.as_file());
+            }
+        });
+        assert!(was_alone || is_open_only_as(file.as_file()));
     }
 
     #[test]

@@ -14,8 +14,11 @@ use std::{
     num::NonZeroU16,
     path::PathBuf,
     pin::pin,
-    sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -29,13 +32,20 @@ use tollgate_gateway::{
 };
 use tollgate_ledger::{ShardId, WalletId};
 
-use crate::{message::Composer, progress::Progress};
+use crate::{
+    message::{Composer, Message},
+    progress::Progress,
+    receiver::Delivery,
+};
 
 /// After a crash, what was delivered in about this long is delivered again.
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How often the replicas are asked where they are.
 const MOVES_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How often the log says why the cluster cannot be reached.
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What to deliver.
 pub struct Options {
@@ -89,7 +99,8 @@ pub async fn run(
     let is_restored = client.cluster().restored_from.is_some();
     let (cluster_id, is_filtered) = (client.cluster().id.clone(), selection.is_filtered(&types));
     let composer = Composer { cluster_id, is_restored, is_filtered, wallet, types, batch };
-    let webhook = Arc::new(Webhook { receiver, composer, delivered: Mutex::new(cursor) });
+    let (delivered, batch_limit) = (Mutex::new(cursor), AtomicUsize::new(usize::MAX));
+    let webhook = Arc::new(Webhook { receiver, composer, delivered, batch_limit });
     let mut shards: JoinSet<_> =
         followers.into_iter().map(|it| webhook.clone().follow(it)).collect();
     shards.spawn(follow_moves(client.clone()));
@@ -116,10 +127,19 @@ pub async fn run(
 
 /// A client learns of moves only as it asks, and no page is asked for while the receiver is down.
 async fn follow_moves(client: Client) -> Result<Vec<Follower>> {
+    let mut warn_at = Instant::now();
     loop {
         tokio::time::sleep(MOVES_INTERVAL).await;
-        if let Ok(cluster) = client.fetch_cluster().await {
-            client.learn_cluster(&cluster);
+        match client.fetch_cluster().await {
+            Ok(cluster) => client.learn_cluster(&cluster),
+            Err(error) if Instant::now() >= warn_at => {
+                warn_at = Instant::now() + WARNING_INTERVAL;
+                tracing::warn!(
+                    "no replica of the cluster answers: {error}; if it was restored, start this \
+                     again with the new token and certificate, and a new --dir"
+                );
+            }
+            Err(_) => {}
         }
     }
 }
@@ -128,11 +148,35 @@ struct Webhook {
     receiver: Receiver,
     composer: Composer,
     delivered: Mutex<StreamCursor>,
+    /// Half of the smallest batch that the receiver has found too large.
+    batch_limit: AtomicUsize,
 }
 
 impl Webhook {
     fn delivered(&self) -> MutexGuard<'_, StreamCursor> {
         self.delivered.lock().expect("nothing panics while it holds the cursor")
+    }
+
+    /// Delivers a message, in parts if it is a batch that is too large for the receiver.
+    async fn deliver(&self, shard: ShardId, message: Message) -> Result<()> {
+        let mut unsent = vec![message];
+        while let Some(message) = unsent.pop() {
+            let (count, limit) = (message.event_count(), self.batch_limit.load(Relaxed));
+            if count > limit {
+                unsent.extend(self.composer.split(message, limit).into_iter().rev());
+                continue;
+            }
+            match self.receiver.deliver(&message).await? {
+                Delivery::Taken => self.delivered().advance(shard, message.through),
+                Delivery::TooLarge => {
+                    let half = count / 2;
+                    tracing::warn!("the receiver answered 413 to {count} events; sending {half}");
+                    self.batch_limit.fetch_min(half, Relaxed);
+                    unsent.push(message);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Delivers until the shards are doubled, and then gives the followers that go on.
@@ -142,8 +186,7 @@ impl Webhook {
             let shard = follower.shard();
             let after = self.delivered().place(shard);
             for message in self.composer.compose(after, page, &follower.legend) {
-                self.receiver.deliver(&message).await?;
-                self.delivered().advance(shard, message.through);
+                self.deliver(shard, message).await?;
             }
             match update {
                 FeedUpdate::Through(cursor) => self.delivered().advance(shard, cursor),

@@ -24,6 +24,13 @@ pub struct Message {
     pub body: Bytes,
     /// The shard's cursor once this has been delivered.
     pub through: Cursor,
+    events: Vec<Selected>,
+}
+
+impl Message {
+    pub fn event_count(&self) -> usize {
+        self.events.len()
+    }
 }
 
 #[derive(Serialize)]
@@ -84,9 +91,18 @@ impl Composer {
             let (shard, data) = (place.shard, self.select(place, event.fact)?);
             Some(Selected { shard, data, at_ms: event.at_ms, mark, through: cursor })
         };
-        let events: Vec<_> = page.into_iter().filter_map(select).collect();
         let size = self.batch.map_or(1, |size| size.get().into());
-        events.chunks(size).map(|events| self.message(events)).collect()
+        self.cut(page.into_iter().filter_map(select), size)
+    }
+
+    /// A batch's events as batches of up to `size`.
+    pub fn split(&self, batch: Message, size: usize) -> Vec<Message> {
+        self.cut(batch.events.into_iter(), size)
+    }
+
+    fn cut(&self, mut events: impl Iterator<Item = Selected>, size: usize) -> Vec<Message> {
+        let next = || Some(Vec::from_iter(events.by_ref().take(size))).filter(|it| !it.is_empty());
+        std::iter::from_fn(next).map(|events| self.message(events)).collect()
     }
 
     fn select(&self, place: Place, fact: Fact) -> Option<Committed> {
@@ -97,7 +113,7 @@ impl Composer {
         })
     }
 
-    fn message(&self, events: &[Selected]) -> Message {
+    fn message(&self, events: Vec<Selected>) -> Message {
         let last = events.last().expect("no chunk is empty");
         let time = UNIX_EPOCH + Duration::from_millis(last.at_ms.min(TIME_MAX_MS));
         let timestamp = humantime::format_rfc3339_millis(time).to_string();
@@ -113,8 +129,8 @@ impl Composer {
             let r#type = last.data.name();
             serde_json::to_vec(&Payload { r#type, timestamp, filtered, data: &last.data })
         };
-        let id = self.id(events);
-        Message { id, body: body.expect("the API's types are JSON").into(), through: last.through }
+        let (id, through) = (self.id(&events), last.through);
+        Message { id, body: body.expect("the API's types are JSON").into(), through, events }
     }
 
     /// Receivers drop a message whose ID they have seen, so a number alone will not do. Other

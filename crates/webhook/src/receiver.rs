@@ -14,6 +14,13 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(3_600);
 /// How long the body of an acceptance is worth waiting for. A new connection costs about as much.
 const DRAIN_MAX: Duration = Duration::from_millis(100);
 
+/// How the attempts at one message have ended.
+pub(crate) enum Delivery {
+    Taken,
+    /// The receiver has answered 413 to a batch of several events.
+    TooLarge,
+}
+
 /// The URL that events go to.
 pub struct Receiver {
     http: reqwest::Client,
@@ -39,14 +46,21 @@ impl Receiver {
         Ok(Self { http, url, secrets })
     }
 
-    /// Returns once the receiver has answered 2xx. It fails only if the receiver wants no more.
-    pub(crate) async fn deliver(&self, message: &Message) -> Result<()> {
+    /// Returns once the receiver has answered 2xx, or wants a smaller batch. It fails only if the
+    /// receiver wants no more.
+    pub(crate) async fn deliver(&self, message: &Message) -> Result<Delivery> {
         let (id, mut backoff) = (&message.id, PAUSE_MIN);
         loop {
             let (cause, asked) = match self.attempt(message).await {
                 Ok(answer) if answer.status().is_success() => break drain(answer).await,
                 Ok(answer) if answer.status() == StatusCode::GONE => {
                     bail!("the receiver answered 410 Gone to {id}, and so wants no more events")
+                }
+                Ok(answer)
+                    if answer.status() == StatusCode::PAYLOAD_TOO_LARGE
+                        && message.event_count() > 1 =>
+                {
+                    return Ok(Delivery::TooLarge);
                 }
                 Ok(answer) => (format!("it answered {}", answer.status()), retry_after(&answer)),
                 Err(error) => (format!("{:#}", anyhow::Error::new(error.without_url())), None),
@@ -60,7 +74,7 @@ impl Receiver {
         if backoff > PAUSE_MIN {
             tracing::info!("the receiver has taken {id}");
         }
-        Ok(())
+        Ok(Delivery::Taken)
     }
 
     async fn attempt(&self, Message { id, body, .. }: &Message) -> reqwest::Result<Response> {

@@ -540,3 +540,16 @@ async fn a_backup_does_not_write_over_one_that_has_overtaken_it() {
     assert_eq!(Backup::open(dir.path()).unwrap().manifest(), quick.manifest());
     quick.verify().unwrap();
 }
+
+#[tokio::test]
+async fn a_new_volume_takes_a_backup_or_an_export_beside_its_lost_and_found() {
+    let (dev, volumes) = (Dev::start(1, 1).await, tempfile::tempdir().unwrap());
+    dev.wallet(0, 100).await;
+    let [backup, export] = ["backup", "export"].map(|name| volumes.path().join(name));
+    for volume in [&backup, &export] {
+        std::fs::create_dir_all(volume.join("lost+found")).unwrap();
+    }
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "issued 100");
+    dev.run(&format!("export {} --from {}", export.display(), backup.display())).await.says(0, "");
+    assert!(backup.join("lost+found").exists() && export.join("lost+found").exists());
+}

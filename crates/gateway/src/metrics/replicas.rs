@@ -20,6 +20,9 @@ type Table<T, V> = &'static [(&'static str, &'static str, fn(&T) -> V)];
 
 const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
     ("leader", "1 if it leads its shard", |of| of.leader.is_some().into()),
+    ("leader_seat", "The seat that it takes for the leader, or 255", |of| {
+        of.leadership.leader.unwrap_or(255).into()
+    }),
     ("rejoining", "1 until it is sure of its disk", |of| (of.role == Role::Rejoining).into()),
     ("diverged", "1 if most of its peers have other books", |of| of.diverged.into()),
     (

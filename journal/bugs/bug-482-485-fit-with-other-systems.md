@@ -1,0 +1,16 @@
+# Bugs 482 to 485: fit with other systems
+
+**Found by** independent testers and reviewers (models).
+
+| bug | what happened | now | test |
+|---|---|---|---|
+| 482 | A webhook resent a batch for ever after a 413 | It halves that batch and all later ones. The size never grows again until a restart, since each trial costs the receiver a refused request | `test_a_batch_that_is_too_large_is_halved_and_so_are_later_ones` |
+| 482 | A webhook whose cluster was replaced by a restored one said only that it waited | It logs the cause every 30 s. It does not exit, because a certificate that is refused may be one machine's, in mid-rotation | `test_it_says_why_it_cannot_reach_another_cluster_at_the_same_address` |
+| 483 | A leader whose gateway was not scraped paged `TollgateShardLeaderless` | Followers name their leader's seat, and their word counts only if that seat has no series. Counting it always would hide a leader that is elected but does not serve | `tests/alerts.yml` |
+| 484 | TypeScript gave up on a name that did not resolve for a moment | It retries until the deadline, as Python does. A mistyped name now takes that long to fail | `a name that does not resolve for a while is tried again` |
+| 485 | `backup` and `export` refused a new volume for its `lost+found` | They leave it alone | `a_new_volume_takes_a_backup_or_an_export_beside_its_lost_and_found` |
+| 485 | The packages had no licence | Each has a copy | `test_an_installed_package_runs_the_readme` |
+| 485 | The memory budget ignored `memory.high` | It takes the lower of that and `memory.max` | `the_default_budget_fits_the_limit_of_a_control_group` |
+| 485 | Opening a file while the server held a lease on it sent the server SIGIO, which ends a process | The lease signals with SIGURG, which is ignored by default | `opening_a_file_while_it_is_leased_does_not_end_the_process` |
+
+Two parts are open: a standard `EventSource` does not resume after a 503, and `tollgate-client` enables rustls's `ring`.
