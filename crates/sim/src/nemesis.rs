@@ -393,7 +393,7 @@ impl Nemesis {
     }
 
     fn damage_folder(&mut self, world: &mut World, id: HolderId, lasting: Micros) -> bool {
-        let may = may_spoil(world, &[id]);
+        let may = may_spoil(world, &world.with_future_copies(id));
         if may {
             let damages = [FolderDamage::Wipe, FolderDamage::FlipBit, FolderDamage::RestoreCopy];
             world.damage_folder(id, self.dice.pick(&damages), lasting);

@@ -115,6 +115,11 @@ pub enum Path {
     EscrowOutlastedItsId,
     SkippedForgottenEvents,
     RestoredAfterForgetting,
+    Doubled,
+    DoubledAgain,
+    DoublingCalledOff,
+    CopiedBeforeItsPause,
+    ForkInterrupted,
 }
 
 impl Path {

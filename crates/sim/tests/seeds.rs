@@ -40,6 +40,11 @@ fn every_promise_holds_while_the_cluster_is_upgraded() {
 }
 
 #[test]
+fn every_promise_holds_while_the_shards_are_doubled() {
+    passes(Mode { reshard: true, ..Mode::default() }, 0..20);
+}
+
+#[test]
 fn every_promise_holds_with_several_assets() {
     passes(Mode { assets: true, ..Mode::default() }, 0..60);
 }

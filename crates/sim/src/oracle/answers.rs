@@ -74,6 +74,7 @@ impl Oracle {
                 self.check_answer_about_group(holder, (now, asked), members, result)
             }
             (request, Err(_)) if self.is_about_lost_member(request) => Ok(()),
+            (Request::Reshard(order), result) => self.check_answer_about_doubling(order, result),
             (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
                 request,

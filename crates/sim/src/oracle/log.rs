@@ -7,6 +7,7 @@ use tollgate_ledger::Term;
 use super::{Check, ensure};
 use crate::world::HolderId;
 
+#[derive(Clone)]
 pub struct Log {
     majority: u32,
     /// From index 1.

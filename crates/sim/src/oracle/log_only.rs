@@ -33,11 +33,9 @@ impl Oracle {
         let has_caught_up = observed.skipped_to.take_if(|to| *to <= applied).is_some();
         if observed.skipped_to.is_none() {
             let written = observed.entries.last_key_value().map_or(applied, |(index, _)| *index);
-            self.logs[usize::from(holder.node.shard)].note_complete(
-                holder.node.seat,
-                applied,
-                written,
-            );
+            for shard in self.heirs(holder.node.shard, replica.cluster().shard_count()) {
+                self.logs[usize::from(shard)].note_complete(holder.node.seat, applied, written);
+            }
             if has_caught_up {
                 self.paths.hit(Path::SnapshotFetched);
             }

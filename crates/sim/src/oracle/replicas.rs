@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use tollgate_consensus::{Disk, Entry, Record, Write};
-use tollgate_ledger::{Archive, Batch, MemoryArchive, Op};
+use tollgate_ledger::{Archive, Batch, MemoryArchive, Op, ShardId};
 use tollgate_storage::Opened;
 
 use super::{Check, Oracle, ensure, speculation::Leadership};
@@ -33,7 +33,11 @@ impl Oracle {
         self.holders.get_mut(&holder.id).expect("it was seen to start")
     }
 
-    pub(super) fn check_start(&mut self, holder: &Holder, opened: &Opened<MemoryArchive>) -> Check {
+    pub(super) fn check_start(
+        &mut self,
+        (holder, shards): (&Holder, u16),
+        opened: &Opened<MemoryArchive>,
+    ) -> Check {
         let trusted = matches!(opened.disk, Disk::Founding | Disk::Intact);
         let (disk, damage) = (opened.disk, &opened.damage);
         ensure!(
@@ -50,9 +54,12 @@ impl Oracle {
         ];
         paths.into_iter().filter(|it| it.1).for_each(|(path, _)| self.paths.hit(path));
 
-        let log = &mut self.logs[usize::from(holder.node.shard)];
-        let promised = log.promised_by(holder.node.seat);
-        opened.recovered.entries().for_each(|entry| log.holds(holder.node.seat, entry));
+        let promised = self.logs[usize::from(holder.node.shard)].promised_by(holder.node.seat);
+        for shard in self.heirs(holder.node.shard, shards) {
+            let log = &mut self.logs[usize::from(shard)];
+            opened.recovered.entries().for_each(|entry| log.holds(holder.node.seat, entry));
+        }
+        let log = &self.logs[usize::from(holder.node.shard)];
         let entries = opened.recovered.entries().map(|it| (it.position.index, it.clone()));
         let applied = opened.snapshot.index;
         let skipped_to = Some(opened.recovered.start().index).filter(|&start| start > applied);
@@ -60,7 +67,7 @@ impl Oracle {
         let observed = Observed { entries, applied, skipped_to, promised, ..Observed::default() };
         self.holders.insert(holder.id, observed);
         let sound = log.position(applied) == Some(opened.snapshot)
-            && self.truth.agrees(applied, &opened.books);
+            && self.truth.agrees((holder.node.shard, applied), &opened.books);
         ensure!(sound, "agreement", "{holder} has a snapshot of books that never were");
         Ok(())
     }
@@ -107,7 +114,7 @@ impl Oracle {
                 "P4",
                 "{holder} applied {applied:?}, not {committed:?}"
             );
-            let agrees = self.truth.agrees(applied.index, replica.books());
+            let agrees = self.truth.agrees((holder.node.shard, applied.index), replica.books());
             ensure!(agrees, "agreement", "{holder} has other books than the shard at {applied:?}");
         }
         let archive = replica.archive();
@@ -161,7 +168,23 @@ impl Oracle {
         let entries = std::mem::replace(&mut observed.entries, unapplied);
         observed.applied = applied;
 
-        let shard = holder.node.shard;
+        // A decision to double adds heirs, which lack the entries after it.
+        let mut heirs = 0;
+        while let Some(shard) =
+            self.heirs(holder.node.shard, holder.replica.cluster().shard_count()).nth(heirs)
+        {
+            self.commit_entries((holder, shard), &entries, applied)?;
+            heirs += 1;
+        }
+        Ok(())
+    }
+
+    fn commit_entries(
+        &mut self,
+        (holder, shard): (Running, ShardId),
+        entries: &BTreeMap<u64, Entry>,
+        applied: u64,
+    ) -> Check {
         for index in self.logs[usize::from(shard)].last().index + 1..=applied {
             let entry = entries.get(&index);
             ensure!(entry.is_some(), "P4", "{holder} applied entry {index}, which it never wrote");
@@ -179,6 +202,11 @@ impl Oracle {
                 }
             }
             self.commit(shard, *position, &batch)?;
+            for op in &batch.ops {
+                if let Op::Reshard(step) = op {
+                    self.follow_doubling(shard, step)?;
+                }
+            }
         }
         Ok(())
     }

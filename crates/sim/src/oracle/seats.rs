@@ -39,6 +39,17 @@ impl JoinerOrder {
     }
 }
 
+impl Seats {
+    pub fn generation(&self, node: Node) -> u32 {
+        self.moves.get(&node).map_or(0, Vec::len) as u32
+    }
+
+    /// A doubling has given `copy` the holder that `original` has.
+    pub fn copy(&mut self, original: Node, copy: Node) {
+        self.moves.insert(copy, self.moves.get(&original).cloned().unwrap_or_default());
+    }
+}
+
 impl Oracle {
     /// A shard has committed a move.
     pub(super) fn check_move(&mut self, shard: ShardId, file: &[u8]) -> Check {
@@ -101,7 +112,8 @@ impl Oracle {
         before: &Cluster,
         next: &Cluster,
     ) -> Check {
-        for node in next.nodes() {
+        ensure!(next.doublings >= before.doublings, "F20", "{whose} has forgotten a doubling");
+        for node in before.nodes() {
             let [old, new] =
                 [before, next].map(|it| it.introduction(node).expect("it has that seat"));
             let [old, new] = [old, new].map(|it| (it.placement.generation, it.machine_version));

@@ -6,7 +6,7 @@ use tollgate_wire::{Order, Refusal, Reply, Statement, StatementLine, StatementQu
 use super::{Check, Oracle, Tick, answers::concerns, ensure};
 
 /// Each time that a shard's clock has reached a new height: that time, and the last event before it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Heights(Vec<(u64, u64)>);
 
 impl Heights {

@@ -48,6 +48,7 @@ pub struct Truth {
     pub journal: Vec<(ShardId, Term, u64, Op)>,
 }
 
+#[derive(Clone)]
 struct Shard {
     books: Books,
     archive: MemoryArchive,
@@ -60,7 +61,7 @@ struct Shard {
 }
 
 /// The gist of some books, far cheaper to keep and to compare.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 struct State {
     wallets: Vec<Option<Wallet>>,
     channels: Vec<(Head, Head, u64)>,
@@ -143,7 +144,18 @@ impl Truth {
     }
 
     pub fn shard_of(&self, wallet: WalletId) -> ShardId {
-        self.books(0).shard_map().shard_of(wallet)
+        (wallet.get() % self.shards.len() as u64) as ShardId
+    }
+
+    /// Gives each new shard the history of the one that it is copied from.
+    pub fn double(&mut self) {
+        self.shards.extend_from_within(..);
+    }
+
+    /// A transfer whose money has left its payer, and has not arrived anywhere.
+    pub fn unfinished(&self) -> Option<&TransferId> {
+        let is_under_way = |part: &Part| part.status == Some(Status::Debited);
+        self.fates.iter().filter(|it| it.1.parts.iter().any(is_under_way)).map(|it| it.0).min()
     }
 
     pub fn books_of(&self, wallet: WalletId) -> &Books {
@@ -195,9 +207,9 @@ impl Truth {
         legs::check_told(&mut self.fates.get_mut(id).expect("it is decided").parts, answer, ticks)
     }
 
-    /// Whether these are their shard's books as of the entry with this index.
-    pub fn agrees(&self, index: u64, books: &Books) -> bool {
-        let Shard { states, wallets, .. } = self.shard(books.shard());
+    /// Whether these are the books of `shard` as of the entry with this index.
+    pub fn agrees(&self, (shard, index): (ShardId, u64), books: &Books) -> bool {
+        let Shard { states, wallets, .. } = self.shard(shard);
         let state = states.get(index as usize).map(|(_, state)| state);
         state.is_some_and(|state| *state == State::of(books, &wallets[..state.wallets.len()]))
     }
@@ -341,20 +353,17 @@ impl Truth {
 
     fn check_sums(&self, shard: ShardId, window: u32) -> Check {
         let Shard { books, wallets, .. } = self.shard(shard);
-        for &id in wallets {
+        for &id in wallets.iter().filter(|&&id| self.shard_of(id) == shard) {
             let ours = self.balances.get(&id).copied().unwrap_or(0);
             let theirs = books.wallet(id).map(|wallet| i128::from(wallet.balance.0));
             ensure!(ours >= 0, "P8", "wallet {id} has spent more than its final funds");
             ensure!(theirs == Some(ours), "P7", "wallet {id} has {theirs:?}, and not {ours}");
         }
         let mut escrow = 0;
-        for (source, destination) in self
-            .shards
-            .iter()
-            .flat_map(|one| self.shards.iter().map(move |other| (&one.books, &other.books)))
-        {
-            let received = destination.channel(source.shard()).received.sequence;
-            let in_flight = || source.channel(destination.shard()).after(received);
+        let all = || 0..self.shards.len() as ShardId;
+        for (source, destination) in all().flat_map(|one| all().map(move |other| (one, other))) {
+            let received = self.books(destination).channel(source).received.sequence;
+            let in_flight = || self.books(source).channel(destination).after(received);
             escrow += in_flight().map(|it| i128::from(it.receipt.transfer.amount.0)).sum::<i128>();
             let sent = || in_flight().filter(|it| it.receipt.returned.is_none());
             let wholes = sent()
@@ -516,7 +525,7 @@ impl Oracle {
                 let asset = if let Op::OpenAs(_, asset) = *op { asset } else { Asset::DEFAULT };
                 self.truth.assets.open(opened, asset);
                 wallets.extend(opened);
-                let count = wallets.len() as u64;
+                let count = wallets.iter().filter(|&&id| books.remote(id).is_none()).count() as u64;
                 let fits = opened.is_empty() || count <= self.settings.wallets_max;
                 ensure!(fits, "P11", "shard {shard} has {count} wallets, which is too many");
             }
@@ -541,6 +550,11 @@ impl Oracle {
             let number = self.truth.checkpoint + 1;
             let cuts = shards.clone().map(|shard| self.truth.cut(shard, number));
             let Some(cuts) = cuts.collect::<Option<Vec<_>>>() else { return Ok(()) };
+            // No replica gives its side of a checkpoint that a doubling has interrupted.
+            if cuts.iter().any(|cut| cut.channels.len() < cuts.len()) {
+                self.truth.checkpoint = number;
+                continue;
+            }
             let totals = Totals::of(&cuts);
             ensure!(
                 totals.as_ref().is_ok_and(|it| it.is_balanced()),

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tollgate_client::{Checkpoint, Effect, Error, Outcome, Progress, router::Tag};
+use tollgate_client::{Checkpoint, Effect, Error, ErrorKind, Outcome, Progress, router::Tag};
 use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, VERSION_19, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
 use tollgate_wire::{
@@ -134,6 +134,7 @@ impl Workload {
         let Purpose::FollowUp(id, ticket) = &call.purpose else { return };
         let (id, ticket) = (id.clone(), ticket.clone().map(Box::new));
         let client = *call.client.insert(self.dice.below(world.shape.clients));
+        call.shard = world.shard_of(id.wallet);
         let request = Request::Lookup { id, ticket, wait: Tier::Safe };
         world.order((client, call.shard), tag, request, PATIENCE);
     }
@@ -327,6 +328,9 @@ impl Workload {
             }
             (Purpose::Stream(stream), Ok(Reply::Feed(feed))) => {
                 self.hear_stream(world, stream, feed)
+            }
+            (Purpose::Stream(stream), Err(Error { kind: ErrorKind::Resharded, .. })) => {
+                self.read_stream(world, stream)
             }
             (Purpose::Probe, Ok(_)) => _ = self.probes.insert(call.shard, ProbeState::Committed),
             (Purpose::Probe, Err(_)) => _ = self.probes.remove(&call.shard),

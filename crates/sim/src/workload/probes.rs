@@ -42,7 +42,9 @@ impl Workload {
     /// One of the lasting wallets of a shard.
     pub(super) fn wallet_on(&mut self, shard: ShardId) -> WalletId {
         let place = self.dice.within(0..self.mix.wallets_per_shard);
-        let first = if shard == 0 { self.shards } else { shard.into() };
+        // After a doubling, it may be on the other half.
+        let first =
+            Some(u64::from(shard) % self.shards).filter(|&it| it > 0).unwrap_or(self.shards);
         wallet(first + place * self.shards)
     }
 }

@@ -55,6 +55,8 @@ struct Connection {
     holder: HolderId,
     /// The holder that the client itself knew of when it dialled. A follower may have named another.
     known: HolderId,
+    /// Those of the cluster file that the client had then.
+    doublings: u8,
     /// Which start of the replica accepted it.
     start: Option<u32>,
     /// When the last frame arrives at the server, and at the client.
@@ -107,6 +109,21 @@ impl World {
             (0..self.shape.seats).for_each(|seat| self.hang_up(line, seat));
             self.clients.lines[line] = Line::new(shard, self.shape.seats);
         }
+    }
+
+    /// Gives every client the doubled cluster file, as a server that turned it away would.
+    pub(super) fn double_clients(&mut self) {
+        for line in 0..self.clients.lines.len() {
+            (0..self.shape.seats).for_each(|seat| self.hang_up(line, seat));
+        }
+        let old = std::mem::replace(&mut self.clients.lines, Clients::new(&self.shape).lines);
+        let (map, shards) = (self.cluster.shard_map(), usize::from(self.shape.shards));
+        for (place, Line { router, .. }) in old.into_iter().enumerate() {
+            let first = place / (shards / 2) * shards;
+            let heirs = self.clients.lines[first..first + shards].iter_mut();
+            router.bequeath(map, &mut Vec::from_iter(heirs.map(|line| &mut line.router)));
+        }
+        (0..self.clients.lines.len()).for_each(|line| self.set_router_alarm(line, self.now));
     }
 
     pub(super) fn handle_client_event(&mut self, event: ClientEvent) {
@@ -162,6 +179,7 @@ impl World {
         if !self.servers[holder.server].powered {
             connection.broken = true;
         } else if holder.is_running
+            && connection.doublings == self.servers[holder.server].cluster.doublings
             && *connection.start.get_or_insert(holder.starts) == holder.starts
         {
             match frame::decode(&mut &*frame, frame::CALL_BYTES_MAX) {
@@ -224,6 +242,7 @@ impl World {
             seat,
             holder,
             known,
+            doublings: self.cluster.doublings,
             start: None,
             last_arrival,
             broken: false,

@@ -97,7 +97,7 @@ impl World {
             else {
                 continue;
             };
-            let seat = file.placement(holder.node).expect("it has a seat");
+            let Some(seat) = file.placement(holder.node) else { continue };
             if (seat.generation, &seat.machine, seat.port)
                 == (ours.generation, &ours.machine, ours.port)
             {

@@ -139,6 +139,10 @@ impl Loops {
         &self.cluster
     }
 
+    pub fn doubled_cluster(&self) -> Option<&Arc<Cluster>> {
+        self.loops.iter().find_map(|it| it.host.doubled_cluster())
+    }
+
     pub fn replica(&self, node: Node) -> Option<&Replica<FallibleArchive>> {
         self.of(node).replica(node)
     }

@@ -10,6 +10,7 @@
 mod archive;
 mod clients;
 mod debts;
+mod doubling;
 mod effects;
 mod guard;
 mod holder;
@@ -106,6 +107,8 @@ pub enum Moment {
     Rejoin,
     Copy,
     Move,
+    /// A shard pauses, or a server starts again with twice the shards.
+    Doubling,
 }
 
 enum Event {
@@ -292,6 +295,7 @@ impl World {
             };
             let (replica, status) = (self.replica(leader)?, self.status(leader)?.leader?);
             let at_rest = replica.lots().is_empty()
+                && !replica.books().is_paused()
                 && (status.exposure_count, status.dependent, status.escrow_count) == (0, 0, 0)
                 && (status.halted.is_empty() && status.links_down.is_empty());
             (!at_rest).then(|| format!("shard {shard} is not at rest: {status:?}"))

@@ -11,8 +11,8 @@ use super::{Event, Holder, HolderId, ServerIndex, World, process::Input, server:
 use crate::paths::Path;
 
 pub(super) enum PeerEvent {
-    /// A frame from the first replica to the second.
-    Frame(HolderId, HolderId, Vec<u8>),
+    /// A frame from the first replica to the second, with the doublings in the sender's greeting.
+    Frame(HolderId, HolderId, u8, Vec<u8>),
     /// These replicas of one server can no longer be reached on the connection with it.
     Lost(Vec<HolderId>),
     /// That server tries to connect to this replica's port.
@@ -26,7 +26,9 @@ pub(super) enum PeerEvent {
 impl World {
     pub(super) fn handle_peer_event(&mut self, index: ServerIndex, event: PeerEvent) {
         match event {
-            PeerEvent::Frame(from, to, frame) => self.receive_frame(from, to, &frame),
+            PeerEvent::Frame(from, to, doublings, frame) => {
+                self.receive_frame((from, doublings), to, &frame)
+            }
             PeerEvent::Lost(peers) => peers.into_iter().for_each(|peer| self.lose(index, peer)),
             PeerEvent::Dial(from, to) => self.receive_dial(from, to),
             PeerEvent::Refused(node, generation) => {
@@ -60,8 +62,10 @@ impl World {
         }
         let mut frame = self.encode(&envelope.message);
         self.network.garble(self.now, &mut frame);
-        let event =
-            |frame| Event::Server(peer, ServerEvent::Peer(PeerEvent::Frame(from, to, frame)));
+        let doublings = self.servers[index].cluster.doublings;
+        let event = |frame| {
+            Event::Server(peer, ServerEvent::Peer(PeerEvent::Frame(from, to, doublings, frame)))
+        };
         let [first, second] = self.network.carry(self.now, index, peer);
         if let Some(at) = second {
             self.agenda.add(at, event(frame.clone()));
@@ -79,7 +83,7 @@ impl World {
         closed.iter().for_each(|&id| self.reset_sessions(id));
     }
 
-    fn receive_frame(&mut self, from: HolderId, to: HolderId, frame: &[u8]) {
+    fn receive_frame(&mut self, (from, doublings): (HolderId, u8), to: HolderId, frame: &[u8]) {
         let (index, mut sender) = (self.holders[to].server, self.holders[from].node);
         let routes = &self.servers[index].routes;
         let calls_as_joiner = self.holders[from].joining_version.is_some();
@@ -88,6 +92,14 @@ impl World {
         }
         if !self.holders[to].is_running {
             return self.receive_dial(self.holders[from].server, to);
+        }
+        let cluster = &self.servers[index].cluster;
+        if doublings != cluster.doublings {
+            if doublings < cluster.doublings {
+                let refusal = PeerEvent::TurnedAway(self.holders[to].node, cluster.clone().into());
+                self.signal(index, self.holders[from].server, refusal);
+            }
+            return;
         }
         if self.servers[index].routes.get(&sender) != Some(&from) && !self.admit(to, from) {
             return;
