@@ -34,7 +34,7 @@ fn id(number: u64) -> TransferId {
     TransferId { wallet, key }
 }
 
-fn event(number: u64) -> Event {
+pub fn event(number: u64) -> Event {
     let (of, step) = match number % 10 {
         0 => (number - 1, Step::Refunded(Reason::PayeeClosed)),
         3 => (number, Step::Credited),

@@ -5,6 +5,7 @@ mod aside;
 mod crashes;
 mod folder;
 mod forgetting;
+mod fork;
 mod increments;
 mod kills;
 mod lost_history;
