@@ -29,7 +29,7 @@ use tracing::{info, warn};
 
 use self::effects::Turn;
 use crate::{
-    Answer, Exit, Order,
+    Answer, Exit, Order, doubling,
     events::{Event, Notifier},
     lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
@@ -50,6 +50,8 @@ const SLOW_TURN: Duration = Duration::from_millis(25);
 const DRAIN_MAX: Duration = Duration::from_secs(5);
 /// How long it then waits for slow sockets to take its last answers.
 const FINISH_MAX: Duration = Duration::from_millis(500);
+/// How long it waits for them before it starts again with more shards.
+const DOUBLED_FINISH_MAX: Duration = Duration::from_millis(10);
 
 /// Nobody knows what a failed sync has kept, so only a fresh start can tell what is on the disk.
 const LOG_FAILED: &str = "cannot write the log; make room on the disk, or replace it";
@@ -66,7 +68,6 @@ pub struct EventLoop {
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
     pub is_disk_full: bool,
-    pub has_room_to_double: bool,
     pub network: Sockets<PeerMessage>,
     pub gossip: GossipFilter<Option<PeerId>>,
     pub overload: Overload,
@@ -97,11 +98,21 @@ impl Clock for SystemClock {
 impl EventLoop {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
+        if exit == Exit::Doubled {
+            self.finish_within(DOUBLED_FINISH_MAX)?;
+            // Payments are waiting for the next start, and nothing needs closing, as after a kill.
+            mem::forget(self);
+            return Ok(exit);
+        }
         self.finish().map(|()| exit)
     }
 
     fn finish(&mut self) -> Result<()> {
-        self.network.get().finish(clock::now() + FINISH_MAX)?;
+        self.finish_within(FINISH_MAX)
+    }
+
+    fn finish_within(&mut self, patience: Duration) -> Result<()> {
+        self.network.get().finish(clock::now() + patience)?;
         // A file that was read during a loan may have ended the loop before the host announced it.
         self.cluster_writer.file.add(&self.host.cluster_to_save());
         self.cluster_writer.file.flush()?;
@@ -249,7 +260,6 @@ impl EventLoop {
                     _ = answer.send(self.lifecycle.loading().collect())
                 }
                 Some(Event::DiskFull(is_full)) => self.set_disk_full(is_full),
-                Some(Event::RoomToDouble(has_room)) => self.set_room_to_double(has_room),
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
         }
@@ -262,25 +272,6 @@ impl EventLoop {
         }
     }
 
-    fn set_room_to_double(&mut self, has_room: bool) {
-        self.has_room_to_double = has_room;
-        let obstacle = self.obstacle_to_doubling();
-        for node in Vec::from_iter(self.host.replicas().map(|it| it.node())) {
-            self.host.replica_mut(node).expect("it runs").set_doubling_obstacle(obstacle);
-        }
-    }
-
-    /// What each of its replicas is to hold against a doubling of the shards.
-    fn obstacle_to_doubling(&self) -> Option<&'static str> {
-        if !self.is_shared {
-            Some("has a process of its own, and only a machine's shared server can add replicas")
-        } else if !self.has_room_to_double {
-            Some("is on a disk with no room for copies of its server's log and snapshots")
-        } else {
-            None
-        }
-    }
-
     /// The port opens only now, so that until a replica can answer, callers try another.
     fn start(&mut self, node: Node, mut loaded: Loaded) -> Result<()> {
         if self.store.vouches_for(node) {
@@ -289,7 +280,8 @@ impl EventLoop {
         if !self.store.keeps_mark() {
             loaded.replica.note_no_mark();
         }
-        loaded.replica.set_doubling_obstacle(self.obstacle_to_doubling());
+        let (dir, host) = (self.lifecycle.dir().into(), self.machine.host.clone());
+        loaded.replica.set_doubling_check(doubling::check(self.is_shared, dir, host));
         loaded.replica.set_disk_full(self.is_disk_full);
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));

@@ -42,8 +42,6 @@ pub enum Event {
     WhoIsLoading(Sender<Vec<Node>>),
     /// Whether the server's volume is full has changed.
     DiskFull(bool),
-    /// Whether it has room for a doubling of the shards has changed.
-    RoomToDouble(bool),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

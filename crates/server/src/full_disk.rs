@@ -11,26 +11,17 @@ const ROOM_FILES_MIN: u64 = 64;
 
 /// Tells every loop when the volume of `dir` fills up or gets room, from a thread of its own.
 pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
-    let (dir, mut was_full, mut had_room) = (dir.to_owned(), false, true);
+    let (dir, mut was_full) = (dir.to_owned(), false);
     let watch = move || {
         loop {
             if is_full(&dir) != was_full {
                 was_full = !was_full;
                 loops.iter().for_each(|it| _ = it.send(Event::DiskFull(was_full)));
             }
-            if has_room_to_double(&dir) != had_room {
-                had_room = !had_room;
-                loops.iter().for_each(|it| _ = it.send(Event::RoomToDouble(had_room)));
-            }
             thread::sleep(INTERVAL);
         }
     };
     thread::Builder::new().name("disk room".into()).spawn(watch).map(drop)
-}
-
-fn has_room_to_double(dir: &Path) -> bool {
-    let needed = tollgate_storage::bytes_to_double(dir) + ROOM_BYTES_MIN;
-    rustix::fs::statvfs(dir).ok().is_none_or(|it| it.f_bavail.saturating_mul(it.f_frsize) >= needed)
 }
 
 fn is_full(dir: &Path) -> bool {

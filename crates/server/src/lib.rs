@@ -20,6 +20,7 @@
 mod boot;
 mod cgroup;
 mod donors;
+mod doubling;
 mod event_loop;
 mod events;
 mod full_disk;

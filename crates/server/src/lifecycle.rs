@@ -193,6 +193,11 @@ impl Lifecycle {
         }
     }
 
+    /// The server's data folder.
+    pub fn dir(&self) -> &std::path::Path {
+        &self.dir
+    }
+
     /// The replicas that are being loaded, or that wait for their next load.
     pub fn loading(&self) -> impl Iterator<Item = Node> {
         self.seats.iter().filter_map(|(&node, seat)| match seat.state {

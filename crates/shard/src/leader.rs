@@ -375,6 +375,7 @@ impl Leader {
                 self.transfers.check_load(cx, &self.commons)?;
                 self.commons.recover(cx, caller, outcomes)?;
             }
+            Request::Store(_) if self.is_pausing() => return Err(Refusal::Undecided),
             Request::Store(target) => self.admin.attach(cx, &mut self.commons, caller, target)?,
             Request::Upgrade(stage) => self.admin.upgrade(cx, &mut self.commons, caller, stage)?,
             Request::Checkpoint(number) => {

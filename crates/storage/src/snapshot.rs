@@ -147,7 +147,7 @@ impl Snapshots {
         // The books' last snapshot may never have been saved, and somebody may have changed the file.
         let follows = books.changed_since() == Some(position.into())
             || planted::bug("increment-on-any-snapshot");
-        if !follows || self.files.stamp(SNAPSHOT).ok()? != stamp {
+        if !follows || self.files.stamp(SNAPSHOT).ok()? != stamp || self.files.is_linked(SNAPSHOT) {
             return None;
         }
         let pages = books.changed_pages()?;

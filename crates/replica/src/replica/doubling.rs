@@ -30,10 +30,13 @@ const PATIENCE: Duration = Duration::from_millis(1_500);
 /// Any more who ask for the same doubling are told to ask again.
 const CALLERS_MAX: usize = 8;
 
+/// Says why a server could not run the copy of a replica at this port, in words that follow the replica's name.
+pub type DoublingCheck = Box<dyn Fn(u16) -> Option<String> + Send>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// To every replica, under a number that its answer repeats: is anything in the way?
-    Ask(u64),
+    /// To every replica, under a number that its answer repeats: is anything in the way of a copy at this port?
+    Ask(u64, u16),
     Answer(u64, Option<String>),
     Pause(ReshardAttempt),
     /// From a leader that pauses, to shard 0.
@@ -52,8 +55,7 @@ pub(crate) enum Progress {
 
 #[derive(Default)]
 pub(super) struct Doubling {
-    /// What its server has against a doubling.
-    obstacle: Option<&'static str>,
+    check: Option<DoublingCheck>,
     has_announced: bool,
     /// The rest lasts for one term of its own.
     callers: Vec<Caller>,
@@ -82,9 +84,9 @@ enum Stage {
 }
 
 impl<A: Archive> Replica<A> {
-    /// Tells it why its server could not double its replicas, if it could not.
-    pub fn set_doubling_obstacle(&mut self, obstacle: Option<&'static str>) {
-        self.doubling.obstacle = obstacle;
+    /// Gives it the way to ask its server about a doubling.
+    pub fn set_doubling_check(&mut self, check: DoublingCheck) {
+        self.doubling.check = Some(check);
     }
 
     /// Whether the shards have been doubled, and its books are still those from before.
@@ -128,7 +130,8 @@ impl<A: Archive> Replica<A> {
         if matches!(self.doubling.stage, Stage::Idle) && !leader.is_pausing() {
             let plan = cluster.doubled(&order.ports).map_err(|flaw| Refusal::Invalid(flaw.0))?;
             leader.admit_change(caller, Request::Reshard(order))?;
-            self.obstacle_to_doubling().map_or(Ok(()), |why| Err(refusal(self.node, &why)))?;
+            let own = self.obstacle_to_doubling(port_of_copy(&plan, self.node));
+            own.map_or(Ok(()), |why| Err(refusal(self.node, &why)))?;
             let number = self.consensus.nonce() ^ caller.request ^ self.applied.index << 32;
             let unheard = cluster.nodes().filter(|&node| node != self.node).collect();
             self.doubling.stage = Stage::Asking { number, plan: plan.into(), unheard, until };
@@ -141,8 +144,9 @@ impl<A: Archive> Replica<A> {
     pub(super) fn handle_doubling(&mut self, now: Instant, from: Node, message: Message) {
         let books = &self.state.books;
         match (message, &mut self.leader, &mut self.doubling.stage) {
-            (Message::Ask(number), ..) => {
-                self.tell_of_doubling([from], &Message::Answer(number, self.obstacle_to_doubling()))
+            (Message::Ask(number, port), ..) if from.shard == 0 => {
+                let answer = Message::Answer(number, self.obstacle_to_doubling(port));
+                self.tell_of_doubling([from], &answer)
             }
             (Message::Answer(answered, why), _, Stage::Asking { number, unheard, .. })
                 if answered == *number =>
@@ -201,9 +205,10 @@ impl<A: Archive> Replica<A> {
                 let silent = *unheard.first().expect("it is not empty");
                 self.conclude_doubling(Err(refusal(silent, "does not answer")));
             }
-            Stage::Asking { number, unheard, .. } => {
-                let (to, ask) = (unheard.clone(), Message::Ask(*number));
-                self.tell_of_doubling(to.into_iter().filter(|_| is_due), &ask);
+            Stage::Asking { number, unheard, plan, .. } => {
+                let ask = |to| Body::Doubling(Message::Ask(*number, port_of_copy(plan, to)).into());
+                let due = unheard.iter().filter(|_| is_due);
+                self.state.out.peers.extend(due.map(|&to| (to, ask(to).into())));
             }
             Stage::CalledOff(why) if !leader.is_pausing() => {
                 let why = format!("the doubling was called off, and nothing has changed: {why}");
@@ -296,6 +301,9 @@ impl<A: Archive> Replica<A> {
         let (families, stage) = (self.settings().families(shards), books.stage());
         Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
             "has not finalized its upgrade".into()
+        } else if self.store().is_some() {
+            "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
+                .into()
         } else if books.is_recovering() {
             "is recovering from a restore".into()
         } else if let Some((node, _)) = self.cluster().joining(self.node.shard) {
@@ -308,14 +316,11 @@ impl<A: Archive> Replica<A> {
     }
 
     /// Why this replica is against a doubling now, in words that follow its name.
-    fn obstacle_to_doubling(&self) -> Option<String> {
+    fn obstacle_to_doubling(&self, port: u16) -> Option<String> {
         let halted = self.leader.as_ref().and_then(|leader| leader.peers().halted().next());
         let is_behind = self.is_rejoining() || self.awaits_halving();
-        Some(if let Some(obstacle) = self.doubling.obstacle {
-            obstacle.into()
-        } else if self.store().is_some() {
-            "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
-                .into()
+        Some(if let Some(obstacle) = self.doubling.check.as_ref().and_then(|check| check(port)) {
+            obstacle
         } else if let Some(trouble) = self.trouble() {
             format!("is in trouble: {trouble}")
         } else if is_behind || self.draining || !self.consensus.would_outlast_a_restart() {
@@ -360,6 +365,11 @@ impl<A: Archive> Replica<A> {
     fn patience(&self) -> Duration {
         PATIENCE.max(Duration::from_millis(self.cluster().settings.election_timeout_ms))
     }
+}
+
+fn port_of_copy(plan: &Cluster, original: Node) -> u16 {
+    let copy = Node { shard: original.shard + plan.shard_count() / 2, ..original };
+    plan.placement(copy).expect("every replica has a copy").port
 }
 
 fn refusal(node: Node, why: &str) -> Refusal {

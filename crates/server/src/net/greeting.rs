@@ -75,6 +75,10 @@ impl<M: Message> Network<M> {
             (Err(bad), _) => return Err(bad.into()),
         };
         self.callers.add(id, hello.versions);
+        // This server is about to start again with the caller's shards. A refusal would keep that away for a second.
+        if hello.from.is_some() && Cluster::doublings_in(hello.epoch) > self.cluster.doublings {
+            return Err(Hangup::TurnedAway("it has more shards than this server knows of".into()));
+        }
         let is_behind = hello.from.is_some() && hello.epoch < self.cluster.epoch();
         let asks_for_versions = hello.asks_for_versions();
         let party =
@@ -116,7 +120,7 @@ impl<M: Message> Network<M> {
             ));
         }
         // After a doubling, a shard with the same number is another shard.
-        if hello.from.is_some() && Cluster::doublings_in(hello.epoch) != self.cluster.doublings {
+        if hello.from.is_some() && Cluster::doublings_in(hello.epoch) < self.cluster.doublings {
             return Err(format!("this server has {} shards", self.cluster.shard_count()));
         }
         // A shared server may have dropped that replica since it accepted, and still has the others.

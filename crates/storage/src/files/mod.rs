@@ -49,9 +49,14 @@ pub(crate) trait Files: Send + Sync {
     /// stay, since they may be from this same discarding, which a kill has interrupted.
     fn set_aside(&self, names: &[String]) -> io::Result<()>;
 
-    /// Makes the folder `to` anew, durably, with copies of these `names` in the folder `from`. Files that lie
-    /// deeper may be linked instead, so whoever writes to one of those must first make it its own.
+    /// Makes the folder `to` anew, durably, with copies of these `names` in the folder `from`. They may
+    /// be [linked](Self::is_linked) instead.
     fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()>;
+
+    /// Whether another folder may have this very file, which must then not be written to.
+    fn is_linked(&self, _name: &str) -> bool {
+        false
+    }
 
     /// Makes every creation, renaming and removal durable, but not those in subfolders.
     fn sync_names(&self) -> io::Result<()>;

@@ -72,18 +72,17 @@ pub(crate) fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).and_then(|_| fs::File::open(to)?.sync_all())
 }
 
-/// Makes a folder with the same files and folders, but for drafts, which are written over in place.
-fn link_folder(from: &Path, to: &Path) -> io::Result<()> {
+/// Links a file, or all that is in a folder but for drafts, which are written over in place.
+fn link(from: &Path, to: &Path) -> io::Result<()> {
+    if !from.is_dir() {
+        // Some file systems have no links.
+        return fs::hard_link(from, to).or_else(|_| copy_file(from, to));
+    }
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
-        let entry = entry?;
-        let (from, to) = (entry.path(), to.join(entry.file_name()));
-        if from.extension().is_some_and(|it| it == "draft") {
-        } else if entry.file_type()?.is_dir() {
-            link_folder(&from, &to)?;
-        } else {
-            // Some file systems have no links.
-            fs::hard_link(&from, &to).or_else(|_| copy_file(&from, &to))?;
+        let name = PathBuf::from(entry?.file_name());
+        if name.extension().is_none_or(|it| it != "draft") {
+            link(&from.join(&name), &to.join(&name))?;
         }
     }
     fs::File::open(to)?.sync_all()
@@ -170,10 +169,12 @@ impl Files for RealFiles {
         let (from, to) = (self.path.join(from), self.path.join(to));
         unless_absent(fs::remove_dir_all(&to))?;
         create_durably(&to)?;
-        for (from, to) in names.iter().map(|name| (from.join(name), to.join(name))) {
-            if from.is_dir() { link_folder(&from, &to) } else { copy_file(&from, &to) }?;
-        }
+        names.iter().try_for_each(|name| link(&from.join(name), &to.join(name)))?;
         fs::File::open(to)?.sync_all()
+    }
+
+    fn is_linked(&self, name: &str) -> bool {
+        fs::metadata(self.path.join(name)).ok().is_none_or(|file| file.nlink() > 1)
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -28,9 +28,8 @@ impl SharedLog {
             _ => group.state.evidence,
         };
         let (first, needs_cover) = (group.first, group.needs_cover);
-        let mut empty =
+        let empty =
             State { identity, next_batch: first, covered_by: needs_cover, ..group.state.clone() };
-        empty.standing.take_if(|_| planted::bug("copy-forgets-its-votes"));
         self.index().insert(copy, Group { state: empty, first, needs_cover, ..Group::default() });
         self.start_session(copy, identity, group.state.snapshot);
 

@@ -133,12 +133,29 @@ fn the_halves_are_never_copied_again_nor_run_by_the_old_file() {
     assert!(matches!(machine.start(&doubled(0)), Err(Error::Doubled)));
 }
 
+/// A founded folder on the real disk, with its cluster files from before and after a doubling.
+fn real_folder(name: &str) -> (TempDir, [Cluster; 2]) {
+    let id = format!("{name}-{}", std::process::id());
+    let files = [0, 1].map(|doublings| Cluster { id: id.clone(), ..doubled(doublings) });
+    let dir = TempDir::new().unwrap();
+    crate::found(dir.path(), &files[0], &machine()).unwrap();
+    (dir, files)
+}
+
+#[test]
+fn a_snapshot_that_both_halves_share_is_not_added_to() {
+    let (dir, [_, new]) = real_folder("shared-snapshot");
+    let (store, _log) = crate::open(dir.path(), &new, &machine(), u64::MAX).unwrap();
+    let mut lower = store.open_replica(&new, node(0)).unwrap();
+    lower.books.note_snapshot(lower.snapshot);
+    lower.snapshots.save(position(5), &lower.books).unwrap();
+    assert_eq!(store.open_replica(&new, node(2)).unwrap().snapshot, Position::default());
+    fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+}
+
 #[test]
 fn the_history_is_linked_and_each_half_then_writes_its_own() {
-    let (dir, [mut old, mut new]) = (TempDir::new().unwrap(), [0, 1].map(doubled));
-    old.id = format!("fork-{}", std::process::id());
-    new.id.clone_from(&old.id);
-    crate::found(dir.path(), &old, &machine()).unwrap();
+    let (dir, [old, new]) = real_folder("shared-history");
     let open = |cluster: &Cluster, shard| {
         let (store, _) = crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap();
         store.open_replica(cluster, node(shard)).unwrap().archive
