@@ -18,6 +18,7 @@ impl Plan {
         let mut plan = Self::draw(dice, layout.or(Some(shared)));
         let shape = &mut plan.shape;
         (shape.shards, shape.loops_max) = (dice.pick(&[1, 2, 2, 3]), dice.pick(&[1, 2, 4]));
+        shape.settings.families = Some(shape.shards << if shape.shards < 3 { 2 } else { 1 });
         // Without marks a rollback is safe only while nothing else happens, and a doubling restarts every server.
         if !shape.settings.strict {
             plan.faults.retain(|fault| !matches!(fault, Fault::RollBack | Fault::Trap));

@@ -13,7 +13,7 @@ use crate::{
 
 /// With two families on a shard, some payees are on their payer's shard and not of its family.
 pub fn draw_families(dice: &mut Dice, shards: u16, settings: &mut Settings) {
-    settings.families = Some(shards * dice.pick(&[1, 1, 2]));
+    settings.families = Some(settings.families.unwrap_or(shards) * dice.pick(&[1, 1, 2]));
 }
 
 impl Workload {
