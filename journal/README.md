@@ -33,6 +33,7 @@ in the repository.
 | [statements](statements.md) | A period goes by the order of events, and sampled markers that check themselves lead into a wallet's chain |
 | [price-of-features](price-of-features.md) | A build without legs, holds, assets and refunds shows what a plain payment pays for them, and the compiler makes a copy of its path |
 | [rulebook](rulebook.md) | One function plans a transfer for both the leader and the books, and one match describes each request |
+| [bounds](bounds.md) | An overdraft is credit in the stored balance, and a sweep is narrowed where it would be rejected |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |

@@ -11,7 +11,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 # The numbered events that tell of no transfer, hold or freeze.
-OTHER_EVENTS = ("term", "opened", "closed")
+OTHER_EVENTS = ("term", "opened", "closed", "bounded")
 TERMINAL = {"completed", "refunded", "reverted", "rejected"}
 
 

@@ -34,6 +34,10 @@ const movement = {
   /** The hold that it captures, and whether the rest stays held. */
   hold: text.optional(),
   keep: z.boolean().optional(),
+  /** With `up_to`, `amount` is what it pays, and `requested` the most that was asked for. */
+  up_to: z.boolean().optional(),
+  requested: exact.optional(),
+  force: z.boolean().optional(),
   /** The payment that it pays back. `leg` is then the index of the leg that it names. */
   refund_of: text.optional(),
   /** For one leg of a payment: its index, how many legs there are, and the payment's ID. */
@@ -136,6 +140,12 @@ export const wallet = z.object({
   frozen: z.boolean(),
   /** Rises with each request to freeze or unfreeze it. */
   freeze_version: count.default(0),
+  /** Its floor. Below zero it is an overdraft, and `final` may be negative. */
+  min: exact.default(0n),
+  /** Its ceiling, if it has one. */
+  max: exact.nullable().default(null),
+  /** Rises with each change of `min` or `max`. */
+  bounds_version: count.default(0),
   /** What it holds. Null is the default asset. */
   asset: text.nullable(),
 });
@@ -188,6 +198,14 @@ export const freezeEvent = z.object({
   ...requester,
 });
 export type FreezeEvent = z.infer<typeof freezeEvent>;
+
+/** A wallet was given another floor or ceiling. */
+export const boundsEvent = freezeEvent.extend({
+  type: z.literal("bounded"),
+  min: exact,
+  max: exact.nullable(),
+});
+export type BoundsEvent = z.infer<typeof boundsEvent>;
 
 /** Wallets were opened, or one was closed. */
 export const lifecycleEvent = z.object({
@@ -253,6 +271,7 @@ export type TransferEvent = z.infer<typeof transferEvent>;
 export const streamEvent = z.discriminatedUnion("type", [
   transferEvent,
   freezeEvent,
+  boundsEvent,
   lifecycleEvent,
   runEvent,
   z.object({ type: z.literal("term"), term: count, shard: count, number: count, at_ms: count }),

@@ -28,6 +28,7 @@ import {
   type Body,
   encode,
   type Issue,
+  type BoundsChange,
   type Member,
   type Payment,
   type Redemption,
@@ -414,6 +415,28 @@ export class Client {
   }
 
   /**
+   * Sets a wallet's floor, its ceiling or both. This needs the `admin` scope. It fails with `conflict`
+   * if it would undo a change that was made since `bounds_version` was read.
+   */
+  async setBounds(id: Whole, bounds: BoundsChange, options?: CallOptions): Promise<Wallet> {
+    const [body, deadline] = [
+      encode(requests.boundsChange, bounds, "bounds"),
+      this.#deadline(options),
+    ];
+    const read: Call<Wallet> = { ...aboutWallet(id), method: "GET", answer: answers.wallet };
+    body.bounds_version ??= (await this.#router.call(read, deadline)).bounds_version;
+    const isSet = (wallet: Wallet, name: "min" | "max"): boolean =>
+      body[name] === undefined || String(wallet[name]) === String(body[name]);
+    const change: Call<Wallet> = {
+      ...read,
+      method: "PATCH",
+      body: JSON.stringify(body),
+      matches: (wallet) => wallet.id === BigInt(id) && isSet(wallet, "min") && isSet(wallet, "max"),
+    };
+    return this.#router.call(change, deadline);
+  }
+
+  /**
    * Streams events, and misses or repeats none that is committed. The first has the type `cursor`,
    * and must come within the deadline. After that it reconnects for ever. Every `pending` is followed
    * by its end, which is `withdrawn` if the connection breaks first.
@@ -513,11 +536,12 @@ function aboutWallet(id: Whole): {
 
 /** The request that an outcome answers. There is none for one leg alone. */
 function paymentOf(outcome: Outcome): Payment | Split | Refund | undefined {
-  const { key, from, to, amount, reference, hold, keep, part_of, refund_of } = outcome;
+  const { key, from, to, reference, hold, keep, force, up_to, part_of, refund_of } = outcome;
+  const amount = outcome.requested ?? outcome.amount;
   if (!from || part_of) return undefined;
-  if (refund_of) return { key, from, amount, reference, refund_of, leg: outcome.leg };
+  if (refund_of) return { key, from, amount, reference, force, refund_of, leg: outcome.leg };
   const legs = outcome.legs?.map((leg) => ({ to: leg.to, amount: leg.amount })) ?? [];
-  return { key, from, reference, hold, keep, ...(to ? { to, amount } : { legs }) };
+  return { key, from, reference, hold, keep, force, ...(to ? { to, amount, up_to } : { legs }) };
 }
 
 function satisfies(outcome: Outcome, tier: Tier): boolean {

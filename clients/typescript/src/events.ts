@@ -19,6 +19,7 @@ export interface EventOptions {
   types?:
     | readonly (
         | (TransferEvent | answers.FreezeEvent | answers.LifecycleEvent)["type"]
+        | "bounded"
         | "run"
         | "any_credit"
         | "any_debit"
@@ -35,6 +36,7 @@ const KNOWN_TYPES = [
   ...answers.transferEvent.shape.type.options,
   ...answers.freezeEvent.shape.type.options,
   ...answers.lifecycleEvent.shape.type.options,
+  "bounded",
   "run",
   "term",
   "stalled",

@@ -2,6 +2,7 @@ import { v7 } from "uuid";
 
 export type {
   Audit,
+  BoundsEvent,
   ClusterStatus,
   FreezeEvent,
   Hold,
@@ -32,6 +33,7 @@ export type { EventOptions } from "./events.js";
 export { walletNumber } from "./numbering.js";
 export type {
   Authorization,
+  BoundsChange,
   Issue,
   Leg,
   Member,

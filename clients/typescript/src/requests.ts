@@ -44,6 +44,10 @@ export interface Payment extends Omit<Redemption, "asset"> {
   /** The ID of a hold to take the money from. Its rest is released, unless `keep` is true. */
   hold?: string | undefined;
   keep?: boolean | undefined;
+  /** Pays what the payer has, up to `amount`. The outcome's `amount` says how much. */
+  up_to?: boolean | undefined;
+  /** Ignores the payer's floor and freeze. It needs the `force` scope. */
+  force?: boolean | undefined;
   /** It is `safe` unless given. */
   tier?: Tier | undefined;
   /** With false, an instant payment beyond a cap is refused, and does not become fast. */
@@ -59,12 +63,12 @@ export interface Leg {
  * A payment to as many as 16 payees. The payer is debited their sum or nothing, and a leg whose payee
  * is unknown or closed comes back alone.
  */
-export interface Split extends Omit<Payment, "to" | "amount"> {
+export interface Split extends Omit<Payment, "to" | "amount" | "up_to"> {
   legs: readonly Leg[];
 }
 
 /** Pays a payment back. It is rejected if its refunds would add up to more than it paid. */
-export interface Refund extends Omit<Payment, "to" | "hold" | "keep"> {
+export interface Refund extends Omit<Payment, "to" | "hold" | "keep" | "up_to"> {
   /** The ID of a payment to this refund's payer, or of one leg of it. */
   refund_of: string;
   /** The index of that leg, if the payment had several and the ID does not say which. */
@@ -75,6 +79,16 @@ export interface Refund extends Omit<Payment, "to" | "hold" | "keep"> {
 
 /** One member of a group. */
 export type Member = Payment | Split | Refund | (Authorization & { kind: "hold" });
+
+/** What to change of a wallet's floor and ceiling. What is left out stays as it is. */
+export interface BoundsChange {
+  /** The floor. Below zero it is an overdraft. */
+  min?: bigint | number | undefined;
+  /** The ceiling, or null for none. */
+  max?: bigint | number | null | undefined;
+  /** The version that you have read. Without it, the call reads the present one. */
+  bounds_version?: number | undefined;
+}
 
 function isWhole(value: unknown): value is Whole {
   if (typeof value === "bigint") return value > 0n && value < 2n ** 64n;
@@ -121,6 +135,8 @@ export const payment = debit
     keep: z.boolean().optional(),
     refund_of: transferId.optional(),
     leg: z.int().min(0).max(15).optional(),
+    up_to: z.boolean().optional(),
+    force: z.boolean().optional(),
     tier: z.string().optional(),
     downgrade: z.boolean().optional(),
   })
@@ -140,6 +156,13 @@ export function encodeGroup(members: readonly Member[]): Body[] {
     encode<Body>("kind" in it ? heldMember : payment, it, `members.${String(at)}`),
   );
 }
+
+const signed = z
+  .union([z.int(), z.bigint()], "must be a whole number, and a bigint beyond 2^53-1")
+  .transform(String);
+export const boundsChange = z
+  .strictObject({ min: signed, max: signed.nullable(), bounds_version: z.int().nonnegative() })
+  .partial();
 
 /** Its limit is that of a timer. */
 export const deadlineMs = z
@@ -203,7 +226,8 @@ export function isOutcomeOf(body: Body, outcome: Outcome): boolean {
     outcome.from?.toString() === body.from &&
     (outcome.kind === "payment" || outcome.kind === "hold" || outcome.asset === body.asset) &&
     (outcome.reference ?? "") === (body.reference ?? "") &&
-    paid(outcome.legs ?? [outcome]) === paid(body.legs ?? [body])
+    paid(outcome.legs ?? [{ to: outcome.to, amount: outcome.requested ?? outcome.amount }]) ===
+      paid(body.legs ?? [body])
   );
 }
 

@@ -1,7 +1,8 @@
 //! A backup as CSV files that reconcile: each wallet's changes in `history.csv` add up to
 //! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued, for each asset. What a
 //! retention has forgotten is brought forward, as one row for each wallet. `holds.csv` lists the active
-//! holds, whose money is part of the balances, and `frozen.csv` the frozen wallets. `events.jsonl` has the
+//! holds, whose money is part of the balances, `frozen.csv` the frozen wallets, and `bounds.csv` their floors and
+//! ceilings. `events.jsonl` has the
 //! history once more, as a stream tells it, which loses nothing that a recovery needs.
 //!
 //! Only a reference can hold a comma, a quote or a line break. It is the last column, and is quoted.
@@ -37,6 +38,7 @@ pub struct Exported {
     pub escrow: u64,
     pub holds: u64,
     pub frozen: u64,
+    pub bounds: u64,
 }
 
 /// One large sync would hold up those of any replica that shares the disk.
@@ -49,7 +51,7 @@ pub(crate) fn is_name(name: &str) -> bool {
     matches!(
         name.split_once('.'),
         Some(
-            ("balances" | "history" | "escrow" | "holds" | "frozen", "csv" | "draft")
+            ("balances" | "history" | "escrow" | "holds" | "frozen" | "bounds", "csv" | "draft")
                 | ("events", "jsonl" | "draft")
         )
     )
@@ -65,6 +67,8 @@ impl Backup {
         let columns = format_args!("id,wallet,amount,remaining,expires_at_ms,asset,reference");
         let mut holds = Table::create(dir, "holds", columns)?;
         let mut frozen = Table::create(dir, "frozen", format_args!("wallet"))?;
+        let mut bounds =
+            Table::create(dir, "bounds", format_args!("wallet,min,max,bounds_version"))?;
         for shard in 0..self.shard_count() {
             let books = self.books(shard)?;
             write_balances(&mut balances, &books)?;
@@ -73,6 +77,7 @@ impl Backup {
             BTreeSet::from_iter(books.frozen())
                 .iter()
                 .try_for_each(|id| frozen.row(format_args!("{id}")))?;
+            write_bounds(&mut bounds, &books)?;
             let (forgotten, inherited) =
                 (books.horizon().forgotten(), Forks::of(&books).inherited());
             if forgotten > 0 {
@@ -84,9 +89,9 @@ impl Backup {
         }
         let escrow = escrow.write(dir)?.finish()?;
         let (balances, history) = (balances.finish()?, history.finish()?);
-        let (holds, frozen) = (holds.finish()?, frozen.finish()?);
+        let (holds, frozen, bounds) = (holds.finish()?, frozen.finish()?, bounds.finish()?);
         durable::sync_folder(dir).with_context(|| unwritable(dir))?;
-        Ok(Exported { balances, history, escrow, holds, frozen })
+        Ok(Exported { balances, history, escrow, holds, frozen, bounds })
     }
 }
 
@@ -141,7 +146,15 @@ fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
     let mut wallets: Vec<_> = books.wallets().collect();
     wallets.sort_unstable_by_key(|&(id, _)| id);
     wallets.into_iter().try_for_each(|(id, it)| {
-        table.row(format_args!("{id},{},{},{}", it.balance, it.closed, it.asset))
+        table.row(format_args!("{id},{},{},{}", books.final_balance(id, it), it.closed, it.asset))
+    })
+}
+
+fn write_bounds(table: &mut Table, books: &Books) -> Result<()> {
+    let mut all = Vec::from_iter(books.all_bounds());
+    all.sort_unstable_by_key(|&(id, ..)| id);
+    all.into_iter().try_for_each(|(id, bounds, version)| {
+        table.row(format_args!("{id},{},{},{version}", bounds.min, Blank(bounds.max)))
     })
 }
 
@@ -181,7 +194,8 @@ pub(crate) fn bring_forward(
     events: impl Iterator<Item = Result<Event>>,
 ) -> Result<()> {
     let mut balances = Forward::default();
-    balances.add(books.wallets().map(|(id, it)| (id, it.asset, it.balance)), books.last_event());
+    let wallets = books.wallets().map(|(id, it)| (id, it.asset, books.final_balance(id, it)));
+    balances.add(wallets, books.last_event());
     let forgotten = books.horizon().forgotten();
     for (number, event) in (forgotten + 1..).zip(events) {
         balances.undo(number, &event?);
@@ -196,13 +210,11 @@ pub(crate) struct Forward(BTreeMap<WalletId, (i128, Asset, u64)>);
 impl Forward {
     pub fn add(
         &mut self,
-        wallets: impl IntoIterator<Item = (WalletId, Asset, tollgate_ledger::Amount)>,
+        wallets: impl IntoIterator<Item = (WalletId, Asset, tollgate_ledger::Signed)>,
         last_event: u64,
     ) {
         self.0.extend(
-            wallets
-                .into_iter()
-                .map(|(id, asset, balance)| (id, (balance.0.into(), asset, last_event))),
+            wallets.into_iter().map(|(id, asset, balance)| (id, (balance.0, asset, last_event))),
         );
     }
 
@@ -234,10 +246,15 @@ fn write_event(
 ) -> Result<()> {
     let (transfer, step) = match event.fact {
         Fact::Transfer { ref transfer, ref step, .. } => (transfer, step),
-        Fact::Freeze(wallet, ..) if map.shard_of(wallet) != shard => return Ok(()),
+        Fact::Freeze(wallet, ..) | Fact::Bounded(wallet, ..) if map.shard_of(wallet) != shard => {
+            return Ok(());
+        }
         Fact::Freeze(wallet, frozen, _) => {
             let step = if frozen { "frozen" } else { "unfrozen" };
             return write_bare(table, (wallet, 0, None), step, Some(event), number);
+        }
+        Fact::Bounded(wallet, ..) => {
+            return write_bare(table, (wallet, 0, None), "bounded", Some(event), number);
         }
         Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) | Fact::Opened(..) | Fact::Closed(_) => {
             return Ok(());

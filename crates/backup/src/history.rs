@@ -38,7 +38,8 @@ fn lead(
     let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
     let (mut are_known, doubled_after) = (true, books.forks().last().map_or(0, |it| it.event));
     let weigh_all = |books: &Books| {
-        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
+        let balances =
+            books.wallets().map(|(id, wallet)| weigh(id, books.final_balance(id, wallet).0));
         balances.fold(0, i128::wrapping_add)
     };
     let (mut number, mut term, mut sum) = match earlier {
@@ -50,6 +51,7 @@ fn lead(
         match event?.fact {
             Fact::Term(begun, ..) => term = begun,
             Fact::Freeze(..)
+            | Fact::Bounded(..)
             | Fact::Kept(..)
             | Fact::Run(_)
             | Fact::Opened(..)

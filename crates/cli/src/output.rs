@@ -201,6 +201,11 @@ pub fn movement(movement: &api::Movement) -> String {
         Some(hold) => format!("{money}, out of the hold {}", hold.0),
         None => money,
     };
+    let money = match (&movement.requested, movement.force) {
+        (Some(most), _) => format!("{money}, of up to {}", most.0),
+        (None, Some(true)) => format!("{money}, by force"),
+        (None, _) => money,
+    };
     let money = match &movement.refund_of {
         Some(payment) => format!(
             "{money}, refunding {}",

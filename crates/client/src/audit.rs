@@ -15,7 +15,7 @@ pub struct Audit {
     /// Issued less redeemed. This sum and the next two are those of the default asset.
     pub issued: i128,
     /// The sum of all final balances.
-    pub r#final: u128,
+    pub r#final: i128,
     /// The sum of the receipts on their way.
     pub escrow: u128,
     /// How many such receipts there were, of all assets.

@@ -41,6 +41,11 @@ impl fmt::Display for Conflict {
             None => status,
         };
         let amount = asset.with_amount(transfer.amount);
+        let amount = match transfer.up_to() {
+            Some(most) => format!("{amount} (up to {most})"),
+            None if transfer.is_forced() => format!("{amount} by force"),
+            None => amount,
+        };
         let what = match transfer.kind {
             Kind::Payment(payee) => format!("a payment of {amount} to {payee}"),
             Kind::Split => format!("a payment of {amount} in {} legs", transfer.legs().len()),

@@ -62,8 +62,16 @@ impl Client {
         frozen: bool,
         version: u64,
     ) -> Result<Balance, Error> {
-        let freeze = Freeze { frozen, version };
-        match self.ask(self.shard_of(wallet), Request::Freeze(wallet, freeze)).await? {
+        self.change_wallet(wallet, Request::Freeze(wallet, Freeze { frozen, version })).await
+    }
+
+    /// Asks for a change whose answer is the wallet as it then is.
+    pub(crate) async fn change_wallet(
+        &self,
+        wallet: WalletId,
+        change: Request,
+    ) -> Result<Balance, Error> {
+        match self.ask(self.shard_of(wallet), change).await? {
             Reply::Balances(mut balances) => {
                 balances.pop().flatten().ok_or_else(Error::wrong_reply)
             }

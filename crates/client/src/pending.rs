@@ -35,6 +35,7 @@ impl PendingTracker {
                 FeedItem::Event(_, event) => match &event.fact {
                     Fact::Term(..) => self.withdraw_all(&mut items),
                     Fact::Freeze(..)
+                    | Fact::Bounded(..)
                     | Fact::Kept(..)
                     | Fact::Run(_)
                     | Fact::Opened(..)

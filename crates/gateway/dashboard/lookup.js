@@ -80,6 +80,8 @@ async function wallet(id) {
     table(null, [
       found.asset && ["Asset", found.asset],
       ["Final", h("b", whole(found.final))],
+      found.min && ["Floor", whole(found.min)],
+      (found.max ?? null) !== null && ["Ceiling", whole(found.max)],
       ["Held", whole(found.held)],
       ["Reserved", whole(found.reserved)],
       ["Pending", h(found.pending ? "b.pending" : "span", whole(found.pending))],
@@ -121,6 +123,8 @@ async function transfer(id) {
       [`Amount (${found.kind})`, h("b", whole(found.amount))],
       found.asset && ["Asset", found.asset],
       found.reference && ["Reference", reference(found)],
+      found.up_to && ["Up to", whole(found.requested)],
+      found.force && ["Forced", "past the payer's floor and freeze"],
       found.hold && ["Captures", link(found.hold)],
       found.refund_of && ["Refunds", link(found.leg === undefined ? found.refund_of : `${found.refund_of}~${found.leg}`)],
       found.part_of && ["Part of", link(found.part_of)],

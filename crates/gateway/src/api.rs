@@ -3,6 +3,7 @@
 //! The comments on these types are the descriptions in the OpenAPI document. Requests refuse
 //! fields that they do not know: a misspelt `key` would otherwise make a retry pay twice.
 
+pub(crate) mod bounds;
 mod event;
 mod fault;
 mod health;
@@ -16,6 +17,7 @@ mod status;
 mod transfer;
 mod wallet;
 
+pub use bounds::Bounded;
 pub use event::{Committed, Event, EventType, Freeze, History, Lifecycle, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};

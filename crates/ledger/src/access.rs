@@ -28,11 +28,13 @@ pub enum Scope {
     Issue,
     /// Tokens, checkpoints, backups and the cluster's shape. It includes `Read`.
     Admin,
+    /// Payments that ignore their payer's floor and freeze. No other scope includes it.
+    Force,
 }
 
 impl Scope {
     /// Every scope.
-    pub const ALL: [Self; 4] = [Self::Read, Self::Transfer, Self::Issue, Self::Admin];
+    pub const ALL: [Self; 5] = [Self::Read, Self::Transfer, Self::Issue, Self::Admin, Self::Force];
 
     /// The word that users see.
     pub fn name(self) -> &'static str {
@@ -41,6 +43,7 @@ impl Scope {
             Self::Transfer => "transfer",
             Self::Issue => "issue",
             Self::Admin => "admin",
+            Self::Force => "force",
         }
     }
 }

@@ -164,10 +164,10 @@ impl Books {
     }
 
     /// How much more of an asset this shard may issue. Each has an equal part of 64 bits, so that no
-    /// balance and no sum of one asset's balances can overflow.
+    /// balance and no sum of one asset's balances can overflow. The credit of its wallets counts as issued.
     pub fn issuable(&self, asset: Asset) -> Amount {
         let part = i128::from(u64::MAX / u64::from(self.shards()));
-        Amount(u64::try_from((part - self.issued(asset)).max(0)).unwrap_or(u64::MAX))
+        Amount::clamped(part - self.issued(asset) - self.restraints.credit(asset))
     }
 
     fn issued(&self, asset: Asset) -> i128 {

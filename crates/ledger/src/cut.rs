@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Asset, Books, Digest, ShardId, Term, sums::WalletSums};
+use crate::{Amount, Asset, Books, Digest, ShardId, Signed, Term, sums::WalletSums};
 
 /// The most receipts in a [part](Cut::part) of several channels.
 const PART_RECEIPTS_MAX: usize = 100_000;
@@ -21,11 +21,12 @@ pub struct Cut {
     pub at_ms: u64,
     /// Issued less redeemed on this shard, of the default asset.
     pub issued: i128,
-    /// The sum of its wallets' balances in that asset.
-    pub balances: u128,
+    /// The sum of its wallets' final balances in that asset.
+    #[serde(with = "signed")]
+    pub balances: i128,
     /// The same two for the other assets, wherever they are not zero.
     pub issued_by_asset: BTreeMap<Asset, i128>,
-    pub balances_by_asset: BTreeMap<Asset, u128>,
+    pub balances_by_asset: BTreeMap<Asset, Signed>,
     /// The number of its last event.
     pub last_event: u64,
     /// The events through this number had been forgotten.
@@ -38,6 +39,21 @@ pub struct Cut {
     pub channels: Vec<ChannelCut>,
     /// It is equal on all replicas of one release unless one has diverged.
     pub digest: Digest,
+}
+
+/// Encodes a sum as [`Signed`] is, which keeps the bytes that version 18 has for one that is not negative.
+mod signed {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Signed;
+
+    pub fn serialize<S: Serializer>(sum: &i128, to: S) -> Result<S::Ok, S::Error> {
+        Signed(*sum).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<i128, D::Error> {
+        Signed::deserialize(from).map(|it| it.0)
+    }
 }
 
 /// One channel at a cut.
@@ -96,7 +112,12 @@ impl Books {
 
     pub(crate) fn cut_with(&self, wallets: &WalletSums) -> Cut {
         let (mut balances_by_asset, digest) = (wallets.balances(), self.digest(wallets));
-        let balances = balances_by_asset.remove(&Asset::DEFAULT).unwrap_or(0);
+        // The entries are added up afresh, so that a wrong sum of credit cannot hide anything.
+        for (_, entry) in self.restraints.all_bounded() {
+            balances_by_asset.entry(entry.asset).or_default().0 -= i128::from(entry.credit.0);
+        }
+        balances_by_asset.retain(|_, sum| sum.0 != 0);
+        let Signed(balances) = balances_by_asset.remove(&Asset::DEFAULT).unwrap_or_default();
         let front = &self.front;
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),
@@ -131,7 +152,7 @@ pub struct Totals {
     /// Issued less redeemed.
     pub issued: i128,
     /// The sum of all final balances.
-    pub balances: u128,
+    pub balances: i128,
     /// The sum of the receipts that had been written and not applied.
     pub escrow: u128,
     /// How many such receipts there were, of all assets.
@@ -144,14 +165,14 @@ pub struct Totals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AssetTotals {
     pub issued: i128,
-    pub balances: u128,
+    pub balances: i128,
     pub escrow: u128,
 }
 
 impl AssetTotals {
     /// Whether final balances and escrow add up to what was issued.
     pub fn is_balanced(&self) -> bool {
-        u128::try_from(self.issued) == Ok(self.balances + self.escrow)
+        self.balances.checked_add_unsigned(self.escrow) == Some(self.issued)
     }
 }
 
@@ -182,9 +203,9 @@ impl Totals {
                 assets.entry(asset).or_default().issued += issued;
             }
             for (&asset, sum) in
-                source.balances_by_asset.iter().chain([(&Asset::DEFAULT, &source.balances)])
+                source.balances_by_asset.iter().chain([(&Asset::DEFAULT, &Signed(source.balances))])
             {
-                assets.entry(asset).or_default().balances += sum;
+                assets.entry(asset).or_default().balances += sum.0;
             }
             for (to, channel) in source.channels.iter().enumerate() {
                 let theirs = cuts.get(to).and_then(|cut| cut.channels.get(from));

@@ -22,14 +22,25 @@ pub(crate) struct Fields {
     pub asset: Asset,
     pub refund_of: Option<Box<PartId>>,
     pub membership: Option<Box<crate::Membership>>,
+    pub is_forced: bool,
+    pub up_to: Option<crate::Amount>,
 }
 
 impl Fields {
     /// The first version that knows all that are set.
     fn version(&self) -> Version {
-        let Self { reference: _, legs: _, leg: _, capture: _, asset: _, refund_of: _, membership } =
-            self;
-        if membership.is_some() { crate::VERSION_19 } else { 0 }
+        let Self {
+            reference: _,
+            legs: _,
+            leg: _,
+            capture: _,
+            asset: _,
+            refund_of: _,
+            membership,
+            is_forced,
+            up_to,
+        } = self;
+        if membership.is_some() || *is_forced || up_to.is_some() { crate::VERSION_19 } else { 0 }
     }
 }
 

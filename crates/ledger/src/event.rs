@@ -67,6 +67,8 @@ pub enum Fact {
     Opened(Vec<WalletId>, Asset),
     /// A wallet was closed.
     Closed(WalletId),
+    /// A wallet was given other bounds. It has the number of that wallet's previous event.
+    Bounded(WalletId, crate::Bounds, u64),
 }
 
 /// A step in a transfer's life.
@@ -109,7 +111,7 @@ impl Fact {
                 Step::Released(release) => release.end != crate::HoldEnd::Expired,
                 Step::Credited | Step::Settled | Step::Refunded(_) | Step::Reverted(..) => false,
             },
-            Self::Freeze(..) | Self::Run(_) => true,
+            Self::Freeze(..) | Self::Bounded(..) | Self::Run(_) => true,
             Self::Term(..) | Self::Kept(..) | Self::Opened(..) | Self::Closed(_) => false,
         }
     }
@@ -224,7 +226,7 @@ impl Event {
     /// If this event is in `wallet`'s history, the number of the one before it in that
     /// wallet's chain, or 0.
     pub fn earlier(&self, wallet: WalletId) -> Option<u64> {
-        if let Fact::Freeze(id, _, earlier) = self.fact {
+        if let Fact::Freeze(id, _, earlier) | Fact::Bounded(id, _, earlier) = self.fact {
             return (id == wallet).then_some(earlier);
         }
         let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, .. } = &self.fact else {

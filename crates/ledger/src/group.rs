@@ -54,6 +54,8 @@ pub fn group_flaw<'a>(members: impl Iterator<Item = &'a Transfer>) -> Option<Str
             flaw
         } else if matches!(member.kind, Kind::Issue | Kind::Redemption) {
             "a group has only payments and holds"
+        } else if member.up_to().is_some() {
+            "a member cannot have `up_to`, since the others count on its amount"
         } else if earlier().any(|it| it.id == member.id) {
             "an earlier member has the same payer and key"
         } else if hold.iter().chain(refunded.map(|it| &it.transfer)).any(is_member) {
@@ -103,7 +105,9 @@ impl Transfer {
     /// alone is the same transfer, but one that was decided alone is no member.
     #[inline]
     pub fn repeats(&self, taken: &Self) -> bool {
-        self == taken || taken.membership().is_some() && self.repeats_member(taken)
+        self == taken
+            || taken.membership().is_some() && self.repeats_member(taken)
+            || taken.up_to().is_some() && self.as_asked() == taken.as_asked()
     }
 
     #[cold]

@@ -87,7 +87,17 @@ impl Transfer {
     }
 
     fn leg_payment(&self, fields: &Fields, index: usize) -> Self {
-        let Fields { reference, legs, leg: _, capture, asset, refund_of: _, membership } = fields;
+        let Fields {
+            reference,
+            legs,
+            leg: _,
+            capture,
+            asset,
+            refund_of: _,
+            membership,
+            is_forced,
+            up_to: _,
+        } = fields;
         let Leg { to, amount } = legs[index];
         let fields = Fields {
             reference: reference.clone(),
@@ -97,6 +107,8 @@ impl Transfer {
             asset: *asset,
             refund_of: None,
             membership: membership.clone(),
+            is_forced: *is_forced,
+            up_to: None,
         };
         Self { id: self.id.clone(), kind: Kind::Payment(to), amount, details: fields.into() }
     }

@@ -6,11 +6,12 @@
 
 use std::sync::{Arc, OnceLock};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ANTICIPATED_MAX, Amount, Archive, Books, Change, Event, Fact, Step, WalletId, with_encoding,
+    ANTICIPATED_MAX, Amount, Archive, Books, Change, Event, Fact, Signed, Step, WalletId,
+    with_encoding,
 };
 
 /// A wallet's balance after one event of its chain. Markers sort by wallet, and then by event.
@@ -19,6 +20,7 @@ pub struct Marker {
     pub wallet: WalletId,
     /// The event's number.
     pub event: u64,
+    /// Without its sign, which only the check knows.
     pub balance: Amount,
     /// A hash of the other fields and of the event itself.
     pub check: u64,
@@ -33,8 +35,9 @@ impl Marker {
     /// A query gives this many, which is enough for the longest page.
     pub const FOUND_MAX: usize = 12;
 
-    pub fn new(wallet: WalletId, (number, event): (u64, &Event), balance: Amount) -> Self {
+    pub fn new(wallet: WalletId, (number, event): (u64, &Event), balance: Signed) -> Self {
         let check = with_encoding(&(wallet, number, balance, event), xxh3_64);
+        let balance = Amount::clamped(balance.0.abs());
         Self { wallet, event: number, balance, check }
     }
 
@@ -45,9 +48,10 @@ impl Marker {
         number.wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / Self::SPACING
     }
 
-    /// Whether it is whole, and was made for this very event.
-    pub fn fits(&self, event: &Event) -> bool {
-        *self == Self::new(self.wallet, (self.event, event), self.balance)
+    /// The balance that it gives, if it is whole, and was made for this very event.
+    pub fn balance_after(&self, event: &Event) -> Option<Signed> {
+        let mut either = [1, -1].into_iter().map(|sign| Signed(sign * i128::from(self.balance.0)));
+        either.find(|&it| *self == Self::new(self.wallet, (self.event, event), it))
     }
 }
 
@@ -58,6 +62,7 @@ impl Event {
             Fact::Transfer { transfer, step, .. } => step.histories(transfer),
             Fact::Term(..)
             | Fact::Freeze(..)
+            | Fact::Bounded(..)
             | Fact::Kept(..)
             | Fact::Run(_)
             | Fact::Opened(..)
@@ -74,8 +79,15 @@ impl Event {
     }
 
     /// A wallet's balance before it, given that after. There is none if that cannot have followed from it.
-    pub fn balance_before(&self, wallet: WalletId, after: Amount) -> Option<Amount> {
-        u64::try_from(i128::from(after.0) - self.change_of(wallet)).ok().map(Amount)
+    /// It is below zero only in a wallet that [may have owed](Books::may_have_owed).
+    pub fn balance_before(
+        &self,
+        wallet: WalletId,
+        after: Signed,
+        may_have_owed: bool,
+    ) -> Option<Signed> {
+        let (before, most) = (after.0 - self.change_of(wallet), i128::from(u64::MAX));
+        (if may_have_owed { -most } else { 0 }..=most).contains(&before).then_some(Signed(before))
     }
 }
 
@@ -94,7 +106,11 @@ impl Books {
         }
         for id in [payer, payee].into_iter().flatten() {
             if let Some(wallet) = self.wallet(id) {
-                archive.note_marker(Marker::new(id, (number, event), wallet.balance));
+                archive.note_marker(Marker::new(
+                    id,
+                    (number, event),
+                    self.final_balance(id, wallet),
+                ));
             }
         }
     }
@@ -104,6 +120,8 @@ impl Books {
 pub struct Rewind {
     /// Only their balances go back.
     books: Books,
+    /// Those of the wallets that may have owed money, which the table of wallets cannot hold.
+    signed: HashMap<WalletId, Signed>,
     last_event: u64,
     /// The wallets whose events do not add up, as after the restore of a flawed backup. They get no more markers.
     unsound: HashSet<WalletId>,
@@ -111,7 +129,11 @@ pub struct Rewind {
 
 impl Rewind {
     pub fn new(books: Books) -> Self {
-        Self { last_event: books.last_event(), books, unsound: HashSet::default() }
+        let bounded = books.restraints.all_bounded();
+        let signed = bounded
+            .filter_map(|(id, _)| Some((id, books.final_balance(id, books.wallet(id)?))))
+            .collect();
+        Self { last_event: books.last_event(), books, signed, unsound: HashSet::default() }
     }
 
     /// The number of the event that it began with.
@@ -136,12 +158,15 @@ impl Rewind {
     }
 
     fn undo_in(&mut self, id: WalletId, event: &Event) -> Option<Marker> {
-        let balance = &mut self.books.wallets.get_mut(id)?.balance;
+        let (stored, signed) =
+            (&mut self.books.wallets.get_mut(id)?.balance, self.signed.get_mut(&id));
+        let balance = signed.as_deref().copied().unwrap_or((*stored).into());
         let marker = (Marker::is_due(self.last_event) && !self.unsound.contains(&id))
-            .then(|| Marker::new(id, (self.last_event, event), *balance));
-        match event.balance_before(id, *balance) {
-            Some(before) => *balance = before,
-            None => _ = self.unsound.insert(id),
+            .then(|| Marker::new(id, (self.last_event, event), balance));
+        match (event.balance_before(id, balance, signed.is_some()), signed) {
+            (Some(before), Some(signed)) => *signed = before,
+            (Some(before), None) => *stored = Amount::clamped(before.0),
+            (None, _) => _ = self.unsound.insert(id),
         }
         marker
     }

@@ -35,6 +35,7 @@ impl Amount {
     }
 
     /// The amount that is nearest to this number.
+    #[inline]
     pub fn clamped(number: i128) -> Self {
         Self(number.clamp(0, u64::MAX.into()) as u64)
     }
@@ -89,6 +90,44 @@ impl iter::Sum for Amount {
 }
 
 impl fmt::Display for Amount {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A final balance, or a sum of those. It is below zero while a wallet owes money.
+///
+/// It is encoded as the `u128` that has its bits, so one that an [`Amount`] can hold has that amount's bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub struct Signed(pub i128);
+
+impl From<u128> for Signed {
+    fn from(bits: u128) -> Self {
+        Self(bits.cast_signed())
+    }
+}
+
+impl From<Signed> for u128 {
+    fn from(signed: Signed) -> Self {
+        signed.0.cast_unsigned()
+    }
+}
+
+impl From<Amount> for Signed {
+    #[inline]
+    fn from(amount: Amount) -> Self {
+        Self(amount.0.into())
+    }
+}
+
+impl PartialEq<Amount> for Signed {
+    fn eq(&self, amount: &Amount) -> bool {
+        *self == Self::from(*amount)
+    }
+}
+
+impl fmt::Display for Signed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }

@@ -32,6 +32,8 @@ pub enum Recovered {
     Arrived(ShardId, u64, Option<Reason>),
     /// Every member of a group that was accepted, in order, each as [`Decided`](Self::Decided) would have it.
     Group(Vec<Decision>),
+    /// With the event's time, which becomes the version of the wallet's [bounds](Books::bounds).
+    Bounded(WalletId, crate::Bounds, u64),
 }
 
 /// How an outcome fits the books.
@@ -67,6 +69,7 @@ impl Recovered {
             Self::Opened(..)
             | Self::Closed(_)
             | Self::Frozen(..)
+            | Self::Bounded(..)
             | Self::Released(..)
             | Self::Arrived(..) => Vec::new(),
         }
@@ -91,12 +94,19 @@ impl Recovered {
 impl Attempt {
     /// The label of a receipt in doubt. No leader has term 0.
     pub(crate) const IN_DOUBT: Self = Self { term: 0, number: 0 };
+    /// The label of a receipt that a lost cluster is known to have credited.
+    pub(crate) const RECOVERED: Self = Self { term: 0, number: 1 };
 }
 
 impl Receipt {
     /// Whether a lost cluster may have ended it. A recovering shard takes it only once it is told how.
     pub fn is_in_doubt(&self) -> bool {
         self.attempt == Some(Attempt::IN_DOUBT)
+    }
+
+    /// Whether a lost cluster has credited it, or may have. No ceiling then sends it back.
+    pub(crate) fn is_recovered(&self) -> bool {
+        self.is_in_doubt() || self.attempt == Some(Attempt::RECOVERED)
     }
 }
 
@@ -169,6 +179,10 @@ impl Books {
             Recovered::Closed(id) => is_closed(id).then_some(Fit::Present),
             Recovered::Frozen(id, _, at_ms) => {
                 (is_closed(id) || self.freeze_version(id) >= at_ms).then_some(Fit::Present)
+            }
+            Recovered::Bounded(id, _, at_ms) => {
+                let is_later = self.wallet(id).is_some_and(|it| self.bounds(id, it).1 >= at_ms);
+                (is_closed(id) || is_later).then_some(Fit::Present)
             }
             Recovered::Decided(ref parts, _) => {
                 let (first, step) = parts.first()?;

@@ -65,6 +65,7 @@ impl Op {
             | Self::Close(..)
             | Self::Release(..)
             | Self::Freeze(..)
+            | Self::Bound(..)
             | Self::Keep(..)
             | Self::Run(_)
             | Self::Recover(_)
@@ -180,11 +181,20 @@ impl Books {
 
     /// It takes the books apart, so that a new part cannot be left out of a doubling unnoticed.
     fn halve(&mut self, own: ShardId, map: ShardMap) {
+        // Credit counts against the supply limit, so the halves share that sum, wherever the credit goes.
+        self.count_credit_as_issued(1);
         let Self { wallets, restraints, front } = self;
         let is_ours = |id: WalletId| map.shard_of(id) == own;
         *wallets = wallets.only(is_ours);
         *restraints = restraints.only(is_ours);
         front.halve(own, map.shard_count());
+        self.count_credit_as_issued(-1);
+    }
+
+    fn count_credit_as_issued(&mut self, sign: i128) {
+        for (asset, credit) in self.restraints.all_credit().clone() {
+            self.change_supply(asset, sign * credit);
+        }
     }
 }
 

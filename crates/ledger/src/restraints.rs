@@ -1,6 +1,6 @@
-//! The table of what keeps wallets from spending: their holds, and whether they are frozen.
+//! The table of what keeps wallets from spending: their holds, their bounds, and whether they are frozen.
 //!
-//! Few wallets have either, so this stands beside the wallets, each of which only [says whether it has
+//! Few wallets have any, so this stands beside the wallets, each of which only [says whether it has
 //! an entry](crate::Wallet::is_restrained). The maps are persistent trees. So a snapshot or a checkpoint freezes
 //! them by copying pointers, and a later write copies only the few nodes above its entry.
 //!
@@ -9,6 +9,7 @@
 
 use std::{
     borrow::Borrow,
+    collections::BTreeMap,
     hash::{Hash, Hasher},
     mem::take,
     ops::{Bound, RangeInclusive},
@@ -20,7 +21,9 @@ use foldhash::{HashMap, quality::RandomState};
 use imbl::{GenericHashMap, OrdMap, OrdSet, shared_ptr::DefaultSharedPtr};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Amount, Hold, TransferId, WalletId, wallets::BUCKETS, with_encoding};
+use crate::{
+    Amount, Asset, Hold, TransferId, WalletId, bounds::Bounded, wallets::BUCKETS, with_encoding,
+};
 
 /// The high bits of a hash are its bucket.
 const BUCKET_SHIFT: u32 = u64::BITS - BUCKETS.ilog2();
@@ -96,6 +99,10 @@ pub(crate) struct Restraints {
     frozen: OrdSet<(u64, u64)>,
     /// For each thing [`Counted`], the counts that are not 0, under the same kind of key.
     counts: [OrdMap<(u64, u64), u64>; Counted::ALL.len()],
+    /// Under the same kind of key. None is ever removed.
+    bounded: OrdMap<(u64, u64), Bounded>,
+    /// The sum of their credit, in each asset that has any.
+    credit: BTreeMap<Asset, i128>,
 }
 
 /// A frozen copy is the last owner of every node that has been written since. Freeing those one by one
@@ -123,12 +130,24 @@ impl Restraints {
 
     fn copy(&self, seed: u64, is_kept: impl Fn(WalletId) -> bool) -> Self {
         // A new table must be copied below, or a doubling would lose it.
-        let Self { seed: _, holds: _, expiries: _, held: _, frozen: _, counts: _ } = self;
+        let Self {
+            seed: _,
+            holds: _,
+            expiries: _,
+            held: _,
+            frozen: _,
+            counts: _,
+            bounded: _,
+            credit: _,
+        } = self;
         let mut copy = Self::default();
         copy.seed = seed;
         let holds = self.holds_by_expiry(None).filter(|it| is_kept(it.authorization.id.wallet));
         holds.for_each(|hold| copy.insert(hold.clone()));
         self.frozen().filter(|&id| is_kept(id)).for_each(|id| copy.set_frozen(id, true));
+        self.all_bounded()
+            .filter(|&(id, _)| is_kept(id))
+            .for_each(|(id, it)| copy.set_bounded(id, it));
         for what in Counted::ALL {
             let counts = (0..BUCKETS).flat_map(|bucket| self.counts_beside(what, bucket));
             for (id, count) in counts.filter(|&(id, _)| is_kept(id)) {
@@ -268,6 +287,51 @@ impl Restraints {
     ) -> impl Iterator<Item = (WalletId, u64)> {
         let entries = self.counts[what as usize].range(wallet_keys(bucket));
         entries.filter_map(|(&(_, id), &count)| Some((WalletId::new(id)?, count)))
+    }
+
+    #[inline]
+    pub fn has_bounded(&self) -> bool {
+        !self.bounded.is_empty()
+    }
+
+    pub fn bounded_count(&self) -> u64 {
+        self.bounded.len() as u64
+    }
+
+    pub fn bounded(&self, id: WalletId) -> Option<Bounded> {
+        if self.has_bounded() {
+            self.bounded.get(&(self.hash(&id), id.get())).copied()
+        } else {
+            None
+        }
+    }
+
+    pub fn set_bounded(&mut self, id: WalletId, entry: Bounded) {
+        let before = self.bounded.insert((self.hash(&id), id.get()), entry).unwrap_or_default();
+        let sum = self.credit.entry(entry.asset).or_default();
+        *sum += i128::from(entry.credit.0) - i128::from(before.credit.0);
+        if *sum == 0 {
+            self.credit.remove(&entry.asset);
+        }
+    }
+
+    pub fn all_bounded(&self) -> impl Iterator<Item = (WalletId, Bounded)> {
+        (0..BUCKETS).flat_map(|bucket| self.bounded_beside(bucket))
+    }
+
+    /// The entries of bounded wallets that are listed on the page of this bucket.
+    pub fn bounded_beside(&self, bucket: usize) -> impl Iterator<Item = (WalletId, Bounded)> {
+        let entries = self.bounded.range(wallet_keys(bucket));
+        entries.filter_map(|(&(_, id), &entry)| Some((WalletId::new(id)?, entry)))
+    }
+
+    pub fn all_credit(&self) -> &BTreeMap<Asset, i128> {
+        &self.credit
+    }
+
+    /// What has been lent to wallets in this asset.
+    pub fn credit(&self, asset: Asset) -> i128 {
+        self.credit.get(&asset).copied().unwrap_or(0)
     }
 
     fn bucket_of(&self, id: &TransferId) -> usize {

@@ -9,7 +9,7 @@
 mod draft;
 
 pub use self::draft::Draft;
-use crate::{Amount, Asset, Families, Kind, Reason, Transfer, TransferId, WalletId};
+use crate::{Amount, Asset, Families, Kind, LEGS_MAX, Reason, Transfer, TransferId, WalletId};
 
 /// Whether a wallet exists, and what it can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +36,18 @@ impl Standing {
 pub struct Payer {
     pub asset: Asset,
     pub is_frozen: bool,
-    /// Its committed balance, less its holds.
-    pub unheld: Amount,
+    /// Its committed balance, less its holds and its floor. That is below zero while it is in debt.
+    pub unheld: i128,
+    /// How much of that would take it below zero.
+    pub overdraft: Amount,
+}
+
+impl Payer {
+    /// A wallet that has this balance, and no restraint.
+    #[inline(always)]
+    pub fn plain(asset: Asset, balance: Amount) -> Self {
+        Self { asset, is_frozen: false, unheld: balance.0.into(), overdraft: Amount::ZERO }
+    }
 }
 
 /// The facts about one shard that the rules go by.
@@ -47,6 +57,8 @@ pub trait View {
     fn standing(&self, id: WalletId) -> Standing;
     /// A wallet that is to be debited, unless it is not open.
     fn payer(&self, id: WalletId) -> Option<Payer>;
+    /// How much more a wallet can be paid, if it has a ceiling. That is below zero while it is above that.
+    fn room(&self, id: WalletId) -> Option<i128>;
     /// Whether a payer may have other money than [`Payer::unheld`]. A leader's may, so it is given the
     /// plan anyway, and waits until that is covered.
     fn awaits_funds(&self) -> bool;
@@ -64,10 +76,11 @@ pub trait View {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Plan {
     pub asset: Asset,
-    /// What it needs of its payer's money that is in no hold.
+    /// What it needs of its payer's money that is in no hold. A payment [up to](Transfer::up_to) an amount
+    /// also needs the overdraft, which it leaves there.
     pub from_free: Amount,
     /// How much of such money the payer has, as [`Payer::unheld`] says.
-    pub unheld: Amount,
+    pub unheld: i128,
     /// What becomes of the hold that it [draws on](Transfer::drawn_hold).
     pub hold: Option<HoldChange>,
 }
@@ -99,7 +112,7 @@ impl HoldChange {
 #[inline(always)]
 pub fn plan(view: &impl View, transfer: &Transfer) -> Result<Plan, Reason> {
     let Some(id) = transfer.payer() else { return plan_issue(view, transfer) };
-    let Some(Payer { asset, is_frozen, unheld }) = view.payer(id) else {
+    let Some(Payer { asset, is_frozen, unheld, overdraft }) = view.payer(id) else {
         let is_closed = view.standing(id) == Standing::Closed;
         return Err(if is_closed { Reason::PayerClosed } else { Reason::UnknownPayer });
     };
@@ -107,15 +120,25 @@ pub fn plan(view: &impl View, transfer: &Transfer) -> Result<Plan, Reason> {
         return Err(Reason::AssetMismatch);
     }
     unpayable(view, transfer, asset).map_or(Ok(()), Err)?;
-    if is_frozen && !transfer.only_renews() {
+    if is_frozen && !transfer.only_renews() && !transfer.is_forced() {
         return Err(Reason::PayerFrozen);
     }
     let (from_free, hold) = match transfer.drawn_hold() {
         Some(hold) => draw_on_hold(transfer, view.left_in_hold(&hold))?,
         None if transfer.is_hold() && !view.has_room_for_hold() => return Err(Reason::HoldLimit),
+        None if transfer.up_to().is_some() && !planted::bug("up-to-borrows") => {
+            (transfer.amount.saturating_add(overdraft), None)
+        }
         None => (transfer.amount, None),
     };
-    if unheld < from_free && !view.awaits_funds() {
+    if is_beyond_ceiling(view, transfer) {
+        return Err(Reason::PayeeLimit);
+    }
+    if transfer.is_forced() {
+        if transfer.amount > view.issuable(asset) {
+            return Err(Reason::SupplyLimit);
+        }
+    } else if !view.awaits_funds() && !from_free.is_zero() && unheld < from_free.0.into() {
         return Err(Reason::InsufficientFunds);
     }
     Ok(Plan { asset, from_free, unheld, hold })
@@ -129,15 +152,17 @@ pub fn plan_member(
     families: Families,
 ) -> Result<Plan, Reason> {
     let payer = member.id.wallet;
-    let mut related = member.payees().filter(|&payee| families.are_related(payer, payee));
-    match related.find_map(|payee| returned_leg(view, member, payee)) {
+    let returned = returned_legs(view, member);
+    let mut related =
+        member.payees().enumerate().filter(|&(_, it)| families.are_related(payer, it));
+    match related.find_map(|(index, _)| returned.reason(index)) {
         Some(reason) if !planted::bug("group-skips-payees") => Err(reason),
         Some(_) | None => plan(view, member),
     }
 }
 
 /// Why the payee of a transfer of this asset cannot take it, as far as this shard can tell. A split is
-/// never refused for a payee, since its [legs come back](returned_leg) one by one. Nor is a member of a group.
+/// never refused for a payee, since its [legs come back](returned_legs) one by one. Nor is a member of a group.
 #[inline(always)]
 pub fn unpayable(view: &impl View, transfer: &Transfer, asset: Asset) -> Option<Reason> {
     let payee = transfer.payee().filter(|&payee| view.is_local(payee))?;
@@ -147,28 +172,79 @@ pub fn unpayable(view: &impl View, transfer: &Transfer, asset: Asset) -> Option<
     view.standing(payee).unpayable(asset)
 }
 
-/// Why the leg of an allowed transfer that pays this wallet of the same shard comes straight back.
-/// Only that of a split or a member can: any other transfer to such a wallet is rejected.
+/// Whether a transfer is refused because it would take its payee above the ceiling. Those that
+/// [`unpayable`] never refuses are not refused for this either.
 #[inline(always)]
-pub fn returned_leg(view: &impl View, transfer: &Transfer, payee: WalletId) -> Option<Reason> {
-    if transfer.kind != Kind::Split && transfer.membership().is_none() {
-        return None;
+pub fn is_beyond_ceiling(view: &impl View, transfer: &Transfer) -> bool {
+    let payee = transfer.payee().filter(|&payee| view.is_local(payee));
+    !has_returnable_legs(transfer) && payee.is_some_and(|it| lacks_room(view, transfer, it, 0))
+}
+
+/// Whether the ceiling of `payee` keeps out this payment or leg, if it is paid so much `more` first.
+#[inline(always)]
+pub fn lacks_room(view: &impl View, part: &Transfer, payee: WalletId, more: i128) -> bool {
+    view.room(payee).is_some_and(|room| room - more < part.amount.0.into() && part.heeds_ceiling())
+}
+
+/// Whether it is a split or a member of a group. Any other transfer is rejected if its payee is on the same
+/// shard, and cannot take it.
+#[inline(always)]
+pub fn has_returnable_legs(transfer: &Transfer) -> bool {
+    transfer.kind == Kind::Split || transfer.membership().is_some()
+}
+
+/// The postings of a transfer that come straight back, because a wallet of the same shard cannot take them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ReturnedLegs([Option<Reason>; LEGS_MAX]);
+
+impl ReturnedLegs {
+    /// Why the posting with this index comes back, if it does.
+    #[inline(always)]
+    pub fn reason(&self, index: usize) -> Option<Reason> {
+        self.0[index]
     }
-    // The books ask this in the middle of a capture, when the payer has less than it holds.
-    let Standing::Open(asset) = view.standing(transfer.id.wallet) else { return None };
-    view.standing(payee).unpayable(asset)
+}
+
+/// Which postings of an allowed transfer come straight back. Ask before any of its money has moved.
+#[inline(always)]
+pub fn returned_legs(view: &impl View, transfer: &Transfer) -> ReturnedLegs {
+    if has_returnable_legs(transfer) {
+        find_returned_legs(view, transfer)
+    } else {
+        Default::default()
+    }
+}
+
+#[inline(never)]
+fn find_returned_legs(view: &impl View, transfer: &Transfer) -> ReturnedLegs {
+    let mut returned = ReturnedLegs::default();
+    let Standing::Open(asset) = view.standing(transfer.id.wallet) else { return returned };
+    for (index, payee) in transfer.payees().enumerate().filter(|&(_, it)| view.is_local(it)) {
+        let is_full = || {
+            let earlier = transfer.legs().iter().zip(returned.0).take(index);
+            let paid = earlier.filter(|(leg, reason)| leg.to == payee && reason.is_none());
+            let paid = paid.map(|(leg, _)| i128::from(leg.amount.0)).sum();
+            let paid = if planted::bug("legs-share-no-ceiling") { 0 } else { paid };
+            view.room(payee).is_some() && lacks_room(view, &transfer.part(index), payee, paid)
+        };
+        let reason = view.standing(payee).unpayable(asset);
+        returned.0[index] = reason.or_else(|| is_full().then_some(Reason::PayeeLimit));
+    }
+    returned
 }
 
 fn plan_issue(view: &impl View, issue: &Transfer) -> Result<Plan, Reason> {
     let asset = issue.asset();
     if let Some(reason) = unpayable(view, issue, asset) {
         Err(reason)
+    } else if is_beyond_ceiling(view, issue) {
+        Err(Reason::PayeeLimit)
     } else if issue.amount > view.issuable(asset) {
         Err(Reason::SupplyLimit)
     } else if !view.has_room_for_asset(asset) {
         Err(Reason::AssetLimit)
     } else {
-        Ok(Plan { asset, from_free: Amount::ZERO, unheld: Amount::ZERO, hold: None })
+        Ok(Plan { asset, from_free: Amount::ZERO, unheld: 0, hold: None })
     }
 }
 

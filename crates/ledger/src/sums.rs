@@ -12,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    Asset, Books, Cut, Wallet, WalletId,
+    Asset, Books, Cut, Signed, Wallet, WalletId,
     format::hash_wallet,
     journal::Trail,
     wallets::{BUCKETS, Wallets},
@@ -86,8 +86,8 @@ impl WalletSums {
         *sum += i128::from(sign) * i128::from(wallet.balance.0);
     }
 
-    /// The sum of each asset that has one.
-    pub fn balances(&self) -> BTreeMap<Asset, u128> {
+    /// The sum of the stored balances of each asset that has one.
+    pub fn balances(&self) -> BTreeMap<Asset, Signed> {
         let mut all = BTreeMap::<_, i128>::new();
         for Balances { of_default_asset, of_others } in &self.stripes {
             for (&asset, sum) in of_others.iter().chain([(&Asset::DEFAULT, of_default_asset)]) {
@@ -95,7 +95,7 @@ impl WalletSums {
             }
         }
         let positive = all.into_iter().filter(|&(_, sum)| sum > 0);
-        positive.map(|(asset, sum)| (asset, sum.cast_unsigned())).collect()
+        positive.map(|(asset, sum)| (asset, Signed(sum))).collect()
     }
 }
 

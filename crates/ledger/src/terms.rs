@@ -70,6 +70,7 @@ impl TermSearch {
             Fact::Term(_, _, children) => children,
             Fact::Transfer { .. }
             | Fact::Freeze(..)
+            | Fact::Bounded(..)
             | Fact::Kept(..)
             | Fact::Run(_)
             | Fact::Opened(..)

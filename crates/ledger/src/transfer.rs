@@ -82,7 +82,7 @@ impl Transfer {
             | Status::Completed
             | Status::Refunded(_)
             | Status::PartlyRefunded(_)
-            | Status::Reverted { .. } => !self.repeats(decided),
+            | Status::Reverted { .. } => !self.is_attempt_at(decided),
         }
     }
 
@@ -100,6 +100,7 @@ impl Transfer {
             .or_else(|| self.hold_flaw())
             .or_else(|| self.asset_flaw())
             .or_else(|| self.refund_flaw())
+            .or_else(|| self.bounds_flaw())
         {
             return Some(flaw);
         }
@@ -252,7 +253,7 @@ pub enum Reason {
     UnknownPayee,
     /// The payee's wallet is closed.
     PayeeClosed,
-    /// The issue would take the money in existence beyond 64 bits.
+    /// The issue, or the credit for a forced payment, would take the money in existence beyond 64 bits.
     SupplyLimit,
     /// The leader that accepted it lost the lead before committing it.
     LeaderLost,
@@ -287,6 +288,8 @@ pub enum Reason {
     PaymentExpired,
     /// Another member of its group was rejected. That is its [culprit](Transfer::culprit).
     GroupFailed,
+    /// It would take the payee above its [ceiling](crate::Bounds::max).
+    PayeeLimit,
 }
 
 impl Reason {
@@ -322,6 +325,7 @@ impl Reason {
             Self::ExceedsPayment => "exceeds_payment",
             Self::PaymentExpired => "payment_expired",
             Self::GroupFailed => "group_failed",
+            Self::PayeeLimit => "payee_limit",
         }
     }
 }

@@ -10,7 +10,7 @@ mod entry;
 use foldhash::HashSet;
 use tollgate_ledger::{
     ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, EPOCH_SHIFT, Op, Outcome, PartOutcome,
-    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, WalletId,
+    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, WalletId, rules,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -184,7 +184,7 @@ impl InFlightTable {
         let mut watchers = self.entries.get(&transfer.id).into_iter().flat_map(Entry::watchers);
         watchers.any(|watcher| match watcher.interest() {
             Interest::Resender(resent, _, named) => {
-                **resent == *transfer && named.iter().any(|id| !after.contains(id))
+                resent.repeats(transfer) && named.iter().any(|id| !after.contains(id))
             }
             Interest::Sender | Interest::Ticket(_) | Interest::None => false,
         })
@@ -279,8 +279,8 @@ impl InFlightTable {
                     let is_awaited = self.debited(cx, part, peers.get(peer));
                     peers.get_mut(peer).debited(cx, attempt, is_awaited);
                 }
-                Destination::Local(payee) => {
-                    let returned = tollgate_ledger::rules::returned_leg(cx.books, transfer, payee);
+                Destination::Local(_) => {
+                    let returned = returned_leg(cx, transfer, index);
                     cx.counters.refunded += u64::from(returned.is_some());
                     let status = returned.map_or(Status::Completed, Status::Refunded);
                     self.tell(cx, part, &status);
@@ -498,6 +498,19 @@ impl InFlightTable {
             }
         }
         Need::Nothing
+    }
+}
+
+/// Why a leg that pays a wallet of this shard has come straight back, of a transfer that has just been posted.
+#[inline(always)]
+fn returned_leg(cx: &Context, transfer: &Transfer, index: usize) -> Option<Reason> {
+    if !rules::has_returnable_legs(transfer) {
+        None
+    } else if cx.books.has_bounds() {
+        // The transfer has changed the room under its payees' ceilings, so only its events can tell.
+        cx.books.outcome(&transfer.id, cx.archive)?.2[index].status.reason()
+    } else {
+        rules::returned_legs(cx.books, transfer).reason(index)
     }
 }
 

@@ -22,6 +22,7 @@ use crate::{
     Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room,
     Session, Sums, TokenId,
     admin::{self, Admin, Subject},
+    bounds::BoundsRequests,
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     commons::Commons,
     cuts::{self, Cuts},
@@ -66,6 +67,7 @@ pub struct Leader {
     dating: Dating,
     admin: Admin,
     holds: HoldRequests,
+    bounds: BoundsRequests,
     runs: Runs,
     handover: Handover,
 
@@ -117,6 +119,7 @@ impl Leader {
             cuts: Cuts::new(now, books),
             admin: Admin::default(),
             holds: HoldRequests::default(),
+            bounds: BoundsRequests::default(),
             runs: Runs::default(),
             handover: Handover::new(seat, seats),
             copy_progress: None,
@@ -138,6 +141,7 @@ impl Leader {
             .chain(self.subscriptions.into_callers())
             .chain(self.admin.into_callers())
             .chain(self.holds.into_callers())
+            .chain(self.bounds.into_callers())
             .chain(self.runs.into_callers())
             .chain(self.cuts.into_callers());
         callers.for_each(|caller| cx.answer(caller, Err(Refusal::Deposed(successor))));
@@ -355,6 +359,7 @@ impl Leader {
             | Request::Close(_)
             | Request::CloseAfter(..)
             | Request::Freeze(..)
+            | Request::Bound(..)
             | Request::Void(_) => {
                 let request = fit_page(&mut self.commons.budgets, request);
                 let (class, bytes) = check_read(cx.books, &request)?;
@@ -744,6 +749,7 @@ impl Leader {
             }
             Op::Supersede(transfer) => self.transfers.inflight().superseded(cx, transfer),
             Op::Release(..) => self.holds.applied(cx),
+            Op::Bound(wallet, _) => self.bounds.applied(cx, &self.commons.speculation, *wallet),
             Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
@@ -963,6 +969,10 @@ impl Leader {
             Request::Run(request) => {
                 let parts = (&mut self.commons, &self.transfers);
                 return self.runs.serve(cx, parts, permit, *request, cost);
+            }
+            Request::Bound(id, change, version) => {
+                self.transfers.check_load(cx, &self.commons)?;
+                return self.bounds.serve(cx, &mut self.commons, permit, (id, change, version));
             }
             Request::Freeze(id, _) if admin::is_closed(books, &self.commons.speculation, id)? => {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);

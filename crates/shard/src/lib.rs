@@ -30,6 +30,7 @@
 
 mod admin;
 mod admission;
+mod bounds;
 mod budgets;
 mod commons;
 mod context;

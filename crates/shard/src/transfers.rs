@@ -297,6 +297,13 @@ impl Transfers {
         Vetted::Pass(tally)
     }
 
+    /// Admits a transfer that has been narrowed. If it must wait, it has the place that it had.
+    #[cold]
+    #[inline(never)]
+    fn admit_again(&mut self, cx: &mut Context, commons: &mut Commons, submission: Submission) {
+        self.admit(cx, commons, submission);
+    }
+
     fn note_refused(&mut self, cx: &Context, transfer: &Transfer) {
         if transfer.is_hold() && !cx.books.is_recovering() {
             self.refused_holds.insert(&transfer.id);
@@ -357,6 +364,10 @@ impl Transfers {
             // Nobody has asked about that funding, so the resend is tried in this one's place.
             Decision::Unfunded if self.inflight.has_resend_naming_more(&submission) => {
                 self.refuse(cx, commons, submission, Refusal::FundsPending(None));
+            }
+            Decision::Unfunded if let Some(amount) = narrowed(cx, commons, &submission) => {
+                let transfer = Transfer { amount, ..submission.transfer };
+                self.admit_again(cx, commons, Submission { transfer, ..submission });
             }
             Decision::Unfunded if cx.books.is_recovering() => {
                 self.refuse(
@@ -751,6 +762,17 @@ impl Transfers {
         rests_on.into_iter().for_each(|id| self.admission.hurry(now, id, query.id.wallet));
         Some(unannounced)
     }
+}
+
+/// If this unfunded transfer pays what its payer has: that amount, unless it is nothing.
+///
+/// Unless it waits for no funds, every shard has had its say by now, so the amount includes all that was acknowledged before it was sent.
+fn narrowed(cx: &Context, commons: &Commons, submission: &Submission) -> Option<Amount> {
+    let (transfer, is_impatient) = (&submission.transfer, !submission.handling.wait_for_funds);
+    transfer.up_to()?;
+    let obtainable =
+        commons.speculation.obtainable(cx.now, cx.books, transfer.id.wallet, is_impatient);
+    Some(obtainable.min(transfer.amount - Amount(1))).filter(|it| !it.is_zero())
 }
 
 /// Whether this ID is used up for good. That is committed, so a deposed leader may say it too.

@@ -204,8 +204,7 @@ impl Watcher {
         }
         let follows = matches!(self.interest(), Interest::Sender | Interest::Resender(..));
         let haste = if self.told && status.reason().is_none() { Haste::Soon } else { Haste::Now };
-        let (looked_up, hold) = if follows && !transfer.is_hold() && transfer.membership().is_none()
-        {
+        let (looked_up, hold) = if follows && !transfer.is_hold() && !is_amended(transfer) {
             (None, None)
         } else {
             particulars(cx, transfer, follows)
@@ -242,7 +241,7 @@ impl Watcher {
             Interest::Ticket(ticket) if ticket.transfer.is_superseded_by(transfer, status) => {
                 Refusal::Undecided
             }
-            Interest::Ticket(ticket) if !ticket.transfer.repeats(transfer) => {
+            Interest::Ticket(ticket) if !ticket.transfer.is_attempt_at(transfer) => {
                 return Some(Wait::Keep);
             }
             Interest::Sender | Interest::Resender(..) | Interest::Ticket(_) | Interest::None => {
@@ -257,7 +256,7 @@ impl Watcher {
     pub fn awaits_only_debit_of(&self, transfer: &Transfer) -> bool {
         let is_same = match self.interest() {
             Interest::Resender(resent, ..) => resent.repeats(transfer),
-            Interest::Ticket(ticket) => ticket.transfer.repeats(transfer),
+            Interest::Ticket(ticket) => ticket.transfer.is_attempt_at(transfer),
             Interest::Sender | Interest::None => true,
         };
         is_same && self.wait < Tier::Safe
@@ -280,6 +279,12 @@ pub(crate) fn full_answer(cx: &Context, transfer: &Transfer, news: Answer) -> An
     Answer { transfer, hold, asset, ..news }
 }
 
+/// Whether its leader may have added to what was sent: its place in a group, or the amount that it pays.
+#[inline(always)]
+fn is_amended(transfer: &Transfer) -> bool {
+    transfer.membership().is_some() || transfer.up_to().is_some()
+}
+
 /// What an answer says beyond a status: the transfer, unless the client has sent all of it, and its hold.
 #[cold]
 fn particulars(
@@ -288,7 +293,7 @@ fn particulars(
     has_sent_it: bool,
 ) -> (Option<Box<Transfer>>, Option<Box<HoldState>>) {
     let hold = transfer.is_hold().then(|| cx.books.hold_state(&transfer.id, cx.archive));
-    let is_known = has_sent_it && transfer.membership().is_none();
+    let is_known = has_sent_it && !is_amended(transfer);
     ((!is_known).then(|| Box::new(transfer.clone())), hold.flatten().map(Box::new))
 }
 

@@ -49,14 +49,16 @@ impl rules::View for Ahead<'_> {
         let payer = match self.books.payer(id) {
             Some(_) if closing.contains(&id) => return None,
             Some(payer) => payer,
-            None => Payer {
-                asset: self.speculation.opening_asset(id)?,
-                is_frozen: false,
-                unheld: Amount::ZERO,
-            },
+            None => Payer::plain(self.speculation.opening_asset(id)?, Amount::ZERO),
         };
+        let payer = self.speculation.with_proposed_floor(self.books, id, payer);
         let is_frozen = freezes.get(&id).map_or(payer.is_frozen, |&it| it == Freeze::Decided(true));
         Some(Payer { is_frozen, ..payer })
+    }
+
+    #[inline(always)]
+    fn room(&self, id: WalletId) -> Option<i128> {
+        self.speculation.room(self.books, id)
     }
 
     #[inline]
@@ -70,7 +72,11 @@ impl rules::View for Ahead<'_> {
 
     /// Proposed redemptions make no room.
     fn issuable(&self, asset: Asset) -> Amount {
-        self.books.issuable(asset).beyond(self.speculation.issuing.proposed(asset))
+        let Speculation { issuing, bounding, .. } = self.speculation;
+        self.books
+            .issuable(asset)
+            .beyond(issuing.proposed(asset))
+            .beyond(bounding.lending.proposed(asset))
     }
 
     fn has_room_for_asset(&self, asset: Asset) -> bool {

@@ -50,15 +50,15 @@ impl Issuing {
         !is_new(&&asset) || self.0.contains_key(&asset) || (count() as u64) < assets_max
     }
 
-    pub fn propose(&mut self, issue: &Transfer) {
-        *self.0.entry(issue.asset()).or_default() += issue.amount;
+    pub fn propose(&mut self, asset: Asset, amount: Amount) {
+        *self.0.entry(asset).or_default() += amount;
     }
 
-    pub fn commit(&mut self, issue: &Transfer) {
-        let proposed = self.0.get_mut(&issue.asset()).expect("it was proposed");
-        *proposed -= issue.amount;
+    pub fn commit(&mut self, asset: Asset, amount: Amount) {
+        let proposed = self.0.entry(asset).or_default();
+        *proposed -= amount;
         if proposed.is_zero() {
-            self.0.remove(&issue.asset());
+            self.0.remove(&asset);
         }
     }
 }

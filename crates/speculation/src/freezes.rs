@@ -33,7 +33,7 @@ impl Speculation {
         matches!(self.freezes.get(&id), Some(Freeze::Draining(_)))
     }
 
-    /// Says whether dependent debits keep a wallet from being frozen. If so, it takes no more `until` then.
+    /// Says whether dependent debits keep a wallet from being frozen, or its floor from rising. If so, it takes no more `until` then.
     pub fn drain_for_freeze(&mut self, id: WalletId, until: Instant) -> bool {
         let has_dependents = self.overlays.get(id).is_some_and(|overlay| overlay.dependent > 0)
             && !planted::bug("freeze-without-draining");
@@ -49,6 +49,13 @@ impl Speculation {
         self.freezes.insert(id, Freeze::Decided(frozen));
         self.effects.act_for(by);
         self.effects.ops.push(Op::Freeze(id, frozen));
+    }
+
+    /// Lets a drained wallet pay again, because what it was drained for has been proposed.
+    pub(crate) fn end_drain(&mut self, id: WalletId) {
+        if self.is_draining(id) {
+            self.freezes.remove(&id);
+        }
     }
 
     /// Lets the wallets pay again whose freezes nobody asks for any more.

@@ -83,10 +83,11 @@ impl Speculation {
             holds += u64::from(transfer.is_hold());
             // The payer's own money must cover what this member and the earlier ones need of it together.
             let needed = plan.map_or(0, |it| i128::from(it.from_free.0)) - draft.gain(payer);
-            let own = plan.map(|plan| Plan {
-                from_free: Amount::clamped(needed),
-                unheld: ahead.payer(payer).map_or(Amount::ZERO, |it| it.unheld),
-                ..plan
+            let own = plan.map(|plan| {
+                // What earlier members bring beyond that may be needed for the payer's debt.
+                let asked = if plan.from_free.is_zero() { 0 } else { needed.max(1) };
+                let unheld = ahead.payer(payer).map_or(0, |it| it.unheld) + (asked - needed).max(0);
+                Plan { from_free: Amount::clamped(asked), unheld, ..plan }
             });
             plan.iter().for_each(|plan| draft.add(&ahead, transfer, plan));
             let is_short = |it| matches!(it, Some((_, Obstacle::Shortfall)));

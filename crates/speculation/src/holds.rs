@@ -195,13 +195,16 @@ impl Speculation {
                 HoldChange::of(transfer, self.holds.remaining(books, &id));
             self.propose_hold_op(id, kept, released);
             if !transfer.is_hold() {
-                return;
+                return self.bounding.correct(transfer.id.wallet, -i128::from(transfer.amount.0));
             }
         }
         self.overlays.debit(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing += 1;
+            self.bounding.correct(transfer.id.wallet, transfer.amount.0.into());
             self.propose_hold_op(transfer.id.clone(), transfer.amount, Amount::ZERO);
+        } else if transfer.is_forced() {
+            self.bounding.lending.propose(self.asset_of(books, transfer), transfer.amount);
         }
     }
 
@@ -209,16 +212,20 @@ impl Speculation {
     #[inline(always)]
     pub(crate) fn took_funds(&mut self, books: &Books, transfer: &Transfer) {
         if let Some(id) = transfer.captured_hold() {
+            self.bounding.correct(id.wallet, transfer.amount.0.into());
             return self.hold_op_applied(&id);
         }
         self.overlays.debited(transfer.id.wallet, transfer.amount);
         if transfer.is_hold() {
             self.holds.authorizing -= 1;
+            self.bounding.correct(transfer.id.wallet, -i128::from(transfer.amount.0));
             if let Some(takeover) = transfer.takeover() {
                 self.hold_op_applied(&takeover.hold);
             }
             self.hold_op_applied(&transfer.id);
             self.holds.await_expiry(books.hold(&transfer.id).expect("it has just been granted"));
+        } else if transfer.is_forced() {
+            self.bounding.lending.commit(books.asset_of(transfer), transfer.amount);
         }
     }
 

@@ -14,6 +14,7 @@ mod admit;
 mod ahead;
 mod anticipate;
 mod assets;
+mod bounds;
 mod caps;
 mod freezes;
 mod groups;
@@ -35,7 +36,8 @@ use serde::{Deserialize, Serialize};
 pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
     Acceptance, Account, Amount, Asset, Attempt, Books, Destination, Op, Posting, Reason, Receipt,
-    ShardId, Term, TokenId, Transfer, TransferId, WalletId, rules::returned_leg,
+    ShardId, Term, TokenId, Transfer, TransferId, WalletId,
+    rules::{self, ReturnedLegs},
 };
 use tollgate_slots::RingMap;
 
@@ -48,6 +50,7 @@ pub use self::{
 };
 use self::{
     assets::Issuing,
+    bounds::Bounding,
     freezes::Freezes,
     holds::Holds,
     lots::{Dependent, Lot, LotId},
@@ -181,6 +184,7 @@ pub struct Speculation {
     closing: HashSet<WalletId>,
     holds: Holds,
     freezes: Freezes,
+    bounding: Bounding,
     issuing: Issuing,
     /// What each exposed transfer was counted for, if that is not its amount. Weights can change.
     weighed: HashMap<TransferId, Amount>,
@@ -217,6 +221,7 @@ impl Speculation {
             closing: HashSet::default(),
             holds: Holds::default(),
             freezes: Freezes::new(),
+            bounding: Bounding::default(),
             issuing: Issuing::default(),
             weighed: HashMap::default(),
             proposed_at: VecDeque::new(),
@@ -350,7 +355,8 @@ impl Speculation {
     /// Whether a wallet is open and not frozen, and no money is in it or may come back to it.
     /// Whatever has been reported must have been proposed for settlement.
     pub fn is_closable(&self, books: &Books, others: &impl OtherShards, id: WalletId) -> bool {
-        books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
+        books.wallet(id).is_some_and(|each| !each.closed && books.is_empty(id, each))
+            && !self.is_bounding(id)
             && !self.closing.contains(&id)
             && !self.freezes.contains_key(&id)
             && !books.is_frozen(id)
@@ -381,8 +387,7 @@ impl Speculation {
         let wallet = receipt.beneficiary().expect("the caller has checked the receipt");
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         lot.inspect(|&lot| self.unshown.remove(lot));
-        let payable = self.standing(books, wallet).unpayable(receipt.transfer.asset()).is_none()
-            && books.known_return(source, &receipt).is_none();
+        let payable = books.returns(&self.ahead(now, books), source, &receipt).is_none();
         if payable {
             self.overlays.credit(
                 wallet,
@@ -391,13 +396,14 @@ impl Speculation {
                 Chain::default(),
                 now,
             );
+            self.note_crowded(books, wallet);
         }
-        // Promoting a lot that says something else would make firm what never arrives.
-        let differs =
-            |id: &LotId| self.lots.get(id).is_some_and(|it| it.transfer != receipt.transfer);
+        // Promoting a lot that goes back, or says something else, would make firm what never arrives.
+        let differs = |id: &LotId| {
+            self.lots.get(id).is_some_and(|it| !payable || it.transfer != receipt.transfer)
+        };
         lot.filter(differs).inspect(|&lot| self.withdraw_lot(books, lot));
         self.effects.ops.push(Op::Credit { source, term, receipt });
-        // A wallet that cannot be paid shows no lots.
         if let Some(lot) = lot.filter(|_| payable) {
             self.promote(now, books, lot);
         }
@@ -413,7 +419,7 @@ impl Speculation {
             Op::Group(members) => self.group_posted(books, members),
             Op::Credit { source, receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
-                if books.returns(*source, receipt).is_none() {
+                if !books.has_returned(*source, receipt) {
                     self.overlays.credited(wallet, receipt.posting().amount);
                 }
             }
@@ -422,6 +428,7 @@ impl Speculation {
             }
             Op::Close(id) => _ = self.closing.remove(id),
             Op::Release(id, end) => self.released(id, *end),
+            Op::Bound(id, _) => self.bounded(books, *id),
             Op::Freeze(id, _) => _ = self.freezes.remove(id),
             // That transfer was an earlier leader's.
             Op::Revert(_, Reason::LeaderLost, _) => {}
@@ -469,11 +476,14 @@ impl Speculation {
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.source() {
             Account::Wallet(_) => self.took_funds(books, transfer),
-            Account::Supply => self.issuing.commit(transfer),
+            Account::Supply => self.issuing.commit(transfer.asset(), transfer.amount),
         }
-        for posting in transfer.postings() {
+        let may_return = rules::has_returnable_legs(transfer);
+        let returned = may_return.then(|| self.bounding.returned.remove(&transfer.id)).flatten();
+        for (index, posting) in transfer.postings().enumerate() {
             match books.destination(posting) {
-                Destination::Local(payee) if returned_leg(books, transfer, payee).is_some() => {
+                Destination::Local(_) if returned.is_some_and(|it| it.reason(index).is_some()) => {
+                    self.bounding.correct(transfer.id.wallet, -i128::from(posting.amount.0));
                     self.overlays.released(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => self.overlays.credited(payee, posting.amount),
@@ -516,21 +526,25 @@ impl Speculation {
         acceptance: Acceptance,
         chain: Chain,
     ) {
+        let returned = rules::returned_legs(&self.ahead(now, books), transfer);
+        if rules::has_returnable_legs(transfer) && returned != ReturnedLegs::default() {
+            self.bounding.returned.insert(transfer.id.clone(), returned);
+        }
         match transfer.source() {
             Account::Wallet(_) => self.take_funds(books, transfer),
-            Account::Supply => self.issuing.propose(transfer),
+            Account::Supply => self.issuing.propose(transfer.asset(), transfer.amount),
         }
         let chain = if planted::bug("no-depth-within-a-shard") { Chain::default() } else { chain };
-        for posting in transfer.postings() {
+        for (index, posting) in transfer.postings().enumerate() {
             match books.destination(posting) {
                 // It never leaves the payer, so it is no pending value, and nothing can depend on it.
-                Destination::Local(payee)
-                    if returned_leg(&self.ahead(now, books), transfer, payee).is_some() =>
-                {
+                Destination::Local(_) if returned.reason(index).is_some() => {
+                    self.bounding.correct(transfer.id.wallet, posting.amount.0.into());
                     self.overlays.release(transfer.id.wallet, posting.amount);
                 }
                 Destination::Local(payee) => {
                     self.overlays.credit(payee, &transfer.id, posting.amount, chain, now);
+                    self.note_crowded(books, payee);
                 }
                 // An instant one has been announced by its offer.
                 Destination::Remote(peer, _) if acceptance.attempt().is_none() => {

@@ -168,6 +168,7 @@ impl Speculation {
             && !amount.is_zero()
             && value <= self.limits.caps.incoming.beyond(self.exposure.incoming)
             && !self.lots.contains_key(&id)
+            && self.has_room_for_lot(books, &offer.transfer)
         {
             self.exposure.incoming += value;
             if !planted::bug("ghost-pending") {
@@ -215,13 +216,13 @@ impl Speculation {
     /// step's worth. Says how many lots expired.
     pub fn unwind(&mut self, now: Instant, books: &Books) -> usize {
         let mut expired = 0;
+        self.shed_lots(books);
         while let Some(&(since, id)) = self.shown.front() {
             if self.lots.get(&id).is_some_and(|lot| lot.since == since) {
                 if now < since + self.limits.pending_timeout || expired == EXPIRY_STEP_MAX {
                     break;
                 }
-                self.unshown.insert(id, Some(self.lots[&id].payee), self.lots[&id].amount);
-                self.withdraw_lot(books, id);
+                self.hide_lot(books, id);
                 expired += 1;
             }
             self.shown.pop_front();
@@ -229,6 +230,7 @@ impl Speculation {
         if self.revert_at.is_none_or(|due| due <= now) && !self.doomed.is_empty() {
             self.revert_at = Some(now + REVERT_PAUSE);
             self.revert_some(books);
+            self.shed_lots(books);
         }
         expired
     }
@@ -353,20 +355,30 @@ impl Speculation {
         dependent: Dependent,
     ) {
         let asset = self.asset_of(books, &dependent.transfer);
-        if let Some(reason) = rules::unpayable(&self.ahead(now, books), &dependent.transfer, asset)
-        {
+        let (ahead, transfer) = (self.ahead(now, books), &dependent.transfer);
+        let is_full = || rules::is_beyond_ceiling(&ahead, transfer).then_some(Reason::PayeeLimit);
+        if let Some(reason) = rules::unpayable(&ahead, transfer, asset).or_else(is_full) {
             return self.revert(books, number, dependent, reason, None);
         }
+        let returned = rules::returned_legs(&ahead, transfer);
         let attempt = Attempt { term: self.term, number };
         self.release(&dependent);
         self.effects.act_for(dependent.by);
         let chain = Chain::of_instant(dependent.depth);
         self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), chain);
-        for (attempt, posting) in dependent.postings(attempt) {
-            if let Destination::Local(_) = books.destination(posting) {
+        for (index, (attempt, posting)) in dependent.postings(attempt).enumerate() {
+            if returned.reason(index).is_some() {
+                self.withdraw(books, books.shard(), attempt);
+            } else if let Destination::Local(_) = books.destination(posting) {
                 self.promote(now, books, LotId { source: books.shard(), attempt });
             }
         }
+    }
+
+    /// Withdraws a lot whose payment may still be credited.
+    pub(crate) fn hide_lot(&mut self, books: &Books, id: LotId) {
+        self.unshown.insert(id, Some(self.lots[&id].payee), self.lots[&id].amount);
+        self.withdraw_lot(books, id);
     }
 
     pub(crate) fn withdraw_lot(&mut self, books: &Books, id: LotId) {
@@ -395,6 +407,7 @@ impl Speculation {
     ) {
         dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(lot, part));
         self.release(&dependent);
+        self.note_crowded(books, dependent.transfer.id.wallet);
         let attempt = Attempt { term: self.term, number };
         let taken = if planted::bug("revert-takes-one-leg") { 1 } else { usize::MAX };
         for (attempt, posting) in dependent.postings(attempt).take(taken) {

@@ -63,10 +63,6 @@ impl Sum {
     }
 }
 
-fn saturated(sum: u128) -> Amount {
-    Amount(u64::try_from(sum).unwrap_or(u64::MAX))
-}
-
 #[derive(Debug, Default)]
 pub(crate) struct WalletOverlay {
     /// What has been proposed: debits, credits, and the ends of holds.
@@ -93,9 +89,19 @@ impl WalletOverlay {
     /// What the final, unheld `balance` will be once everything proposed has committed. A deposed
     /// leader can be paid money that it thinks it still has, so this may be more than exists.
     #[inline]
-    pub fn ahead(&self, balance: Amount) -> Amount {
-        let added = self.crediting.get() + self.releasing.get();
-        saturated(u128::from(balance.0) + added - self.debiting.get())
+    pub fn ahead(&self, balance: i128) -> i128 {
+        balance + self.credits_less_debits() + self.releasing.get().cast_signed()
+    }
+
+    #[inline]
+    pub fn credits_less_debits(&self) -> i128 {
+        self.crediting.get().cast_signed() - self.debiting.get().cast_signed()
+    }
+
+    /// What uncommitted debits have been promised.
+    #[inline]
+    fn promised(&self) -> i128 {
+        self.debiting.get().cast_signed() + i128::from(self.reserved.0)
     }
 
     #[inline(always)]
@@ -106,14 +112,14 @@ impl WalletOverlay {
 
     /// The part of the final, unheld `balance` that no uncommitted debit has been promised.
     #[inline]
-    pub fn unpromised(&self, balance: Amount) -> Amount {
-        balance.beyond(saturated(self.debiting.get() + u128::from(self.reserved.0)))
+    pub fn unpromised(&self, balance: i128) -> Amount {
+        Amount::clamped(balance - self.promised())
     }
 
     /// The same with the money that is being released, which is final too.
     #[inline]
-    pub fn unpromised_once_released(&self, balance: Amount) -> Amount {
-        self.unpromised(saturated(u128::from(balance.0) + self.releasing.get()))
+    pub fn unpromised_once_released(&self, balance: i128) -> Amount {
+        self.unpromised(balance + self.releasing.get().cast_signed())
     }
 }
 
@@ -326,10 +332,10 @@ impl Speculation {
     /// `depends_on_max` of the transfers behind its pending value.
     pub fn view(&self, id: WalletId, balance: Amount, depends_on_max: usize) -> View {
         let Some(overlay) = self.overlays.get(id) else { return View::default() };
-        let unpromised = overlay.unpromised(balance);
+        let unpromised = overlay.unpromised(balance.0.into());
         // Money that is being released is final already, and shows as held until that commits.
-        let releasing = saturated(overlay.releasing.get());
-        let proposed = (overlay.ahead(balance) - overlay.reserved - unpromised).beyond(releasing);
+        let spent = (overlay.promised() - i128::from(balance.0)).max(0);
+        let proposed = Amount::clamped(overlay.crediting.get().cast_signed() - spent);
         let credits = self.overlays.credits(overlay).filter(|_| !proposed.is_zero());
         let lots = overlay.lots.iter().map(|lot| &self.lots[&lot].transfer.id);
         View {

@@ -157,6 +157,9 @@ fn hash_of(fact: &Fact) -> Nonce {
         Fact::Run(fact) => fact.run.to_string(),
         Fact::Opened(wallets, _) => format!("{wallets:?}"),
         Fact::Closed(wallet) => wallet.to_string(),
+        Fact::Bounded(wallet, bounds, _) => {
+            format!("{wallet} {} {:?}", bounds.min, bounds.max.map(|it| it.0))
+        }
         Fact::Freeze(wallet, frozen, _) => format!("{wallet} {frozen}"),
         Fact::Transfer { transfer, .. } => format!("{} {}", transfer.id, transfer.amount),
     };

@@ -2,6 +2,7 @@
 //!
 //! What replicas say among themselves is defined where it is understood, in the replica crate.
 
+mod bounds;
 mod buffer;
 mod by_name;
 pub mod clock;
@@ -37,6 +38,7 @@ mod trial;
 mod trouble;
 pub mod upgrade;
 
+pub use bounds::BoundsChange;
 pub use buffer::Buffer;
 pub use cluster::{
     ASIDE, BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, LogEnd, LoopId, Machine, Node,

@@ -4,7 +4,7 @@
 
 use std::slice::from_ref;
 
-use tollgate_ledger::{Kind, Scope, Transfer, TransferId, Version};
+use tollgate_ledger::{Grant, Kind, Scope, Transfer, TransferId, Version};
 
 use crate::{Handling, Member, Reach, Request};
 
@@ -100,7 +100,10 @@ impl Request {
             // whoever may pay must be able to follow up.
             Self::Lookup { id, ticket: Some(ticket), .. } => {
                 let budget = Budget::Ticket(ticket.transfer.details.heap_bytes());
-                change(from_ref(&id.wallet), Lease(budget)).light()
+                let scope =
+                    if ticket.transfer.is_forced() { Scope::Force } else { Scope::Transfer };
+                let needs = change(from_ref(&id.wallet), Lease(budget)).light();
+                Needs { scope: Some(scope), version: ticket.transfer.version(), ..needs }
             }
             Self::Lookup { id, ticket: None, .. } => {
                 read(Reach::read(from_ref(&id.wallet)), Confirmed(Budget::Lookup)).traffic()
@@ -115,6 +118,13 @@ impl Request {
             Self::Freeze(wallet, _) => {
                 let reach = Reach::change(from_ref(wallet));
                 Needs::new(Some(Scope::Admin), reach, ReadIndex(Budget::Wallets))
+            }
+            Self::Bound(wallet, ..) => {
+                let (reach, gate) = (Reach::change(from_ref(wallet)), ReadIndex(Budget::Wallets));
+                Needs {
+                    version: tollgate_ledger::VERSION_19,
+                    ..Needs::new(Some(Scope::Admin), reach, gate)
+                }
             }
             Self::Run(request) => {
                 let (scope, reach) = request.rights();
@@ -160,9 +170,9 @@ impl Request {
             Self::Grants | Self::TokenLimits | Self::AdminActs => admin(ReadIndex(Budget::Audit)),
             // A revocation does no harm if it comes late.
             Self::Grant(grant) if grant.scopes.is_empty() => admin(Log),
-            Self::Grant(_) | Self::GrantWithin(_) | Self::Set(_) | Self::CopyAndMove(_) => {
-                admin(Log).asked_twice()
-            }
+            Self::Grant(grant) => admin(Log).granting(grant),
+            Self::GrantWithin(both) => admin(Log).granting(&both.0),
+            Self::Set(_) | Self::CopyAndMove(_) => admin(Log).asked_twice(),
             Self::Move(_) | Self::Upgrade(_) => admin(Log),
             Self::HandOver(_) => admin(Confirmed(Budget::Admin)),
             Self::Reconfigure(_) => admin(AnyReplicaOrConfirmed(Budget::ClusterFile)),
@@ -210,10 +220,12 @@ impl<'a> Needs<'a> {
     fn to_group(members: &'a [Member]) -> Self {
         let payers = members.iter().map(|it| it.transfer.id.wallet);
         let (reach, gate) = (Reach::Change(payers.collect()), Gate::Lease(Budget::Group(members)));
+        let is_forced = members.iter().any(|it| it.transfer.is_forced());
+        let scope = if is_forced { Scope::Force } else { Scope::Transfer };
         Self {
             version: tollgate_ledger::VERSION_19,
             work: Some(members.len().max(1)),
-            ..Self::new(Some(Scope::Transfer), reach, gate).traffic()
+            ..Self::new(Some(scope), reach, gate).traffic()
         }
     }
 
@@ -222,10 +234,18 @@ impl<'a> Needs<'a> {
     fn to_make(transfer: &'a Transfer, gate: Gate<'a>) -> Self {
         let owner = from_ref(&transfer.id.wallet);
         let (scope, wallets) = match transfer.kind {
+            _ if transfer.is_forced() => (Scope::Force, owner),
             Kind::Payment(_) | Kind::Split | Kind::Hold { .. } => (Scope::Transfer, owner),
             Kind::Issue | Kind::Redemption => (Scope::Issue, owner),
         };
         Self { version: transfer.version(), ..Self::new(Some(scope), Reach::change(wallets), gate) }
+    }
+
+    /// Version 18 does not know the scope `force`.
+    fn granting(self, grant: &Grant) -> Self {
+        let version =
+            if grant.scopes.contains(&Scope::Force) { tollgate_ledger::VERSION_19 } else { 0 };
+        Self { version, ..self.asked_twice() }
     }
 
     /// It costs no more to take than a payment.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    AdminAct, Amount, Asset, Attempt, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId,
-    ShardMap, Span, Status, Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId,
+    AdminAct, Amount, Asset, Attempt, Bounds, Cut, Event, Grant, HoldState, Nonce, Scope, ShardId,
+    ShardMap, Signed, Span, Status, Term, TokenHash, TokenLimits, TokenNames, Transfer, TransferId,
     WalletId,
 };
 
@@ -63,7 +63,7 @@ pub enum Reply {
     Span(Span),
     Wallets {
         /// Each with its asset and its final balance.
-        wallets: Vec<(WalletId, Asset, Amount)>,
+        wallets: Vec<(WalletId, Asset, Signed)>,
         /// The last event that those balances include.
         last_event: u64,
         /// Where the next page begins, if there is one.
@@ -90,7 +90,8 @@ pub struct Answer {
     pub seal: Option<Seal>,
     /// While it is tentative: the transfers whose pending value it spent.
     pub depends_on: Vec<TransferId>,
-    /// The transfer itself, in the answer to a lookup, or if it is a member of a group.
+    /// The transfer itself, in the answer to a lookup, or if it is a member of a group or pays
+    /// [up to](Transfer::up_to) an amount.
     pub transfer: Option<Box<Transfer>>,
     /// If it is an authorisation that was granted: what has become of the hold.
     pub hold: Option<Box<HoldState>>,
@@ -132,7 +133,7 @@ impl From<Status> for Answer {
 /// A wallet, as its leader sees it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Balance {
-    /// The committed balance.
+    /// The committed balance, or zero if that is below zero. See [`Self::signed`].
     pub r#final: Amount,
     /// The part of it that is promised to debits that have not committed.
     pub reserved: Amount,
@@ -149,6 +150,24 @@ pub struct Balance {
     /// Its [count of freezes and unfreezes](tollgate_ledger::Books::freeze_version).
     pub freeze_version: u64,
     pub asset: Asset,
+    /// How far the committed balance is below zero.
+    pub owed: Amount,
+    pub bounds: Bounds,
+    /// The version that a change of its bounds must name.
+    pub bounds_version: u64,
+}
+
+impl Balance {
+    /// The committed balance, which is below zero while the wallet owes money.
+    pub fn signed(&self) -> Signed {
+        Signed(i128::from(self.r#final.0) - i128::from(self.owed.0))
+    }
+
+    /// What a payment can take of its final funds, down to its floor.
+    pub fn spendable(&self) -> Amount {
+        let promised = i128::from(self.held.0) + i128::from(self.reserved.0);
+        Amount::clamped(self.signed().0 - promised - i128::from(self.bounds.min))
+    }
 }
 
 /// Pending value from one tentative transfer.
@@ -364,6 +383,12 @@ pub enum Refusal {
          if you mean to close the wallet now, ask again, over HTTP with ?close_version={0}"
     )]
     StaleClose(u64),
+    /// With the wallet's present [`Balance::bounds_version`].
+    #[error(
+        "this request does not name the latest change of the wallet's bounds, and would undo it; \
+         if you mean to, ask again, over HTTP with \"bounds_version\": {0}"
+    )]
+    StaleBounds(u64),
 }
 
 impl Refusal {

@@ -1,7 +1,7 @@
 //! A wallet's events in a period, with its balances.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Amount, Asset, Event, Period, TokenNames, WalletId};
+use tollgate_ledger::{Asset, Event, Period, Signed, TokenNames, WalletId};
 
 /// Which events come first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,8 +37,8 @@ pub struct Statement {
     /// In the order asked for.
     pub lines: Vec<StatementLine>,
     /// The wallet's final balance before the oldest of them, and after the newest.
-    pub opening: Amount,
-    pub closing: Amount,
+    pub opening: Signed,
+    pub closing: Signed,
     pub asset: Asset,
     /// The number of the next page's first event, if there is one.
     pub next: Option<u64>,
@@ -53,5 +53,5 @@ pub struct Statement {
 pub struct StatementLine {
     pub number: u64,
     pub event: Event,
-    pub balance_after: Amount,
+    pub balance_after: Signed,
 }

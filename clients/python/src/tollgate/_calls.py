@@ -8,6 +8,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import islice
 from time import monotonic
+from types import EllipsisType
 from typing import Any, Concatenate, ParamSpec
 from urllib.parse import quote
 
@@ -177,6 +178,8 @@ class Calls:
         keep: bool = False,
         refund_of: str | None = None,
         leg: int | None = None,
+        up_to: bool = False,
+        force: bool = False,
         tier: Tier = "safe",
         downgrade: bool = True,
         after: Sequence[str] = (),
@@ -192,6 +195,9 @@ class Calls:
         With `refund_of` it pays that payment back, or its `leg` if it had several, and needs no
         `payee`. It is rejected if the refunds would add up to more than was paid.
 
+        With `up_to` it pays what the payer has, up to `amount`, and the outcome says how much. With
+        `force` it ignores the payer's floor and freeze, which needs the `force` scope.
+
         `after` names up to 8 transfers whose money this one may need. While one of them may still
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
         The same holds for every overdraft while any shard is away. The error then has the code
@@ -199,7 +205,9 @@ class Calls:
         lost. With `wait_for_funds=False` it awaits no money but that of `after`, so an overdraft is
         rejected at once.
         """
-        body = payment_json(key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg)
+        body = payment_json(
+            key, payer, payee, amount, legs, reference, hold, keep, refund_of, leg, up_to, force
+        )
         body = with_funding(with_terms(body, tier, downgrade), after, wait_for_funds)
         deadline = Deadline(self._sender.deadline_s)
         try:
@@ -359,6 +367,30 @@ class Calls:
         request = Request("PATCH", wallet_path(id), partial(matching.is_for_freeze, id), body, id)
         return Wallet.from_json(await self._sender.call(request, deadline))
 
+    async def set_bounds(
+        self,
+        id: int,
+        *,
+        min: int | None = None,
+        max: int | EllipsisType | None = ...,
+        bounds_version: int | None = None,
+    ) -> Wallet:
+        """Sets a wallet's floor, its ceiling or both. `max=None` takes the ceiling away.
+
+        It raises `conflict` if it would undo a change that was made since `bounds_version` was
+        read, or without that during the call. This needs the `admin` scope.
+        """
+        deadline = Deadline(self._sender.deadline_s)
+        if bounds_version is None:
+            bounds_version = (await self._wallet(id, deadline)).bounds_version
+        body: Json = {"bounds_version": bounds_version}
+        if min is not None:
+            body["min"] = min
+        if max is not ...:
+            body["max"] = max
+        request = Request("PATCH", wallet_path(id), partial(matching.is_for_bounds, id), body, id)
+        return Wallet.from_json(await self._sender.call(request, deadline))
+
     async def status(self) -> Json:
         """Every shard's state, as `GET /v1/status` gives it."""
         return await self._sender.call(Request("GET", "status", matching.is_for_status, None))
@@ -379,9 +411,9 @@ class Calls:
             # Its debit is committed, so this only waits, and needs no scope that paying did not.
             assert outcome.payer
             legs = [(leg.payee, leg.amount) for leg in outcome.legs] or None
-            amount = None if legs else outcome.amount
+            amount = None if legs else outcome.requested or outcome.amount
             named = ("key", "payer", "payee", "reference", "hold", "keep", "refund_of", "leg")
-            same = {name: getattr(outcome, name) for name in named}
+            same = {name: getattr(outcome, name) for name in (*named, "up_to", "force")}
             body = payment_json(**same, amount=amount, legs=legs)
             with _about_an_earlier_call():
                 outcome = await self._submit("transfers", outcome.payer, body)

@@ -128,6 +128,7 @@ class Client(_Base[httpx.BaseTransport]):
     pay_run = _blocking(Calls.pay_run, is_bulk=True)
     run = _blocking(Calls.run, is_bulk=True)
     set_frozen = _blocking(Calls.set_frozen)
+    set_bounds = _blocking(Calls.set_bounds)
     status = _blocking(Calls.status)
     audit = _blocking(Calls.audit)
     history = _generator(history)

@@ -43,7 +43,7 @@ def events(
     that is committed. The first is of type `cursor`, and says that the stream has begun.
 
     Give a `wallet` or a `shard` to get only its events. `types` filters the events about transfers
-    and freezing, and may have "any_credit" and "any_debit".
+    and wallets, and may have "any_credit" and "any_debit".
 
     Every `pending` is followed by its end. If the connection breaks first, that is `withdrawn`.
     """

@@ -33,7 +33,8 @@ def is_for_transfer(request: Json, answer: Json) -> bool:
 def _paid(transfer: Json) -> list[tuple[int, int]]:
     if legs := transfer.get("legs"):
         return [(int(leg["to"]), int(leg["amount"])) for leg in legs]
-    return [(int(payee_of(transfer.get("to"), transfer.get("refund_of"))), int(transfer["amount"]))]
+    payee = payee_of(transfer.get("to"), transfer.get("refund_of"))
+    return [(int(payee), int(transfer.get("requested") or transfer["amount"]))]
 
 
 def is_for_batch(request: Json, answer: Json) -> bool:
@@ -62,6 +63,11 @@ def is_for_void(id: str, _: Json, answer: Json) -> bool:
 
 def is_for_freeze(id: int, request: Json, answer: Json) -> bool:
     return is_for_wallet(id, answer) and answer["frozen"] == request["frozen"]
+
+
+def is_for_bounds(id: int, request: Json, answer: Json) -> bool:
+    named = request.keys() & {"min", "max"}
+    return is_for_wallet(id, answer) and all(str(answer[it]) == str(request[it]) for it in named)
 
 
 def is_for_wallet(id: int, answer: Json) -> bool:

@@ -76,6 +76,10 @@ class Payment:
     refund_of: str | None = None
     """The ID of the payment that this one pays back, with `leg` if that had several."""
     leg: int | None = None
+    up_to: bool = False
+    """Whether it pays what the payer has, up to `amount`."""
+    force: bool = False
+    """Whether it ignores the payer's floor and freeze."""
     tier: Tier = "safe"
     downgrade: bool = True
     after: Sequence[str] = ()
@@ -103,6 +107,8 @@ class Payment:
             self.keep,
             self.refund_of,
             self.leg,
+            self.up_to,
+            self.force,
         )
         body = with_terms(body, self.tier, self.downgrade)
         return with_funding(body, self.after, self.wait_for_funds)
@@ -137,6 +143,8 @@ def payment_json(
     keep: bool = False,
     refund_of: str | None = None,
     leg: int | None = None,
+    up_to: bool = False,
+    force: bool = False,
 ) -> Json:
     """What a resend must repeat. The gateway says what is missing, or is there twice."""
     body: Json = {"key": key, "from": payer, "to": payee, "amount": amount}
@@ -146,6 +154,10 @@ def payment_json(
         body.update(hold=hold, keep=keep)
     if refund_of is not None or leg is not None:
         body.update(refund_of=refund_of, leg=leg)
+    if up_to is not False:
+        body["up_to"] = up_to
+    if force is not False:
+        body["force"] = force
     return with_reference(body, reference)
 
 
@@ -231,6 +243,10 @@ class Outcome:
     member: int | None = None
     """Its index in that group, which has `member_count` members."""
     member_count: int | None = None
+    up_to: bool = False
+    """If true, `amount` is what it pays, and `requested` the most that was asked for."""
+    requested: int | None = None
+    force: bool = False
 
     @property
     def terminal(self) -> bool:
@@ -265,6 +281,10 @@ class Outcome:
             fields.update(hold=json["hold"], keep=json["keep"])
         if "refund_of" in json:
             fields.update(refund_of=json["refund_of"], leg=json.get("leg"))
+        if "up_to" in json:
+            fields.update(up_to=True, requested=int(json["requested"]))
+        if "force" in json:
+            fields["force"] = True
         if "asset" in json:
             fields["asset"] = json["asset"]
         if "legs" in json:
@@ -289,6 +309,12 @@ class Wallet:
     """What it holds. None is the default asset."""
     freeze_version: int = 0
     """Rises with each request to freeze or unfreeze it."""
+    min: int = 0
+    """Its floor. Below zero it is an overdraft, and `final` may be negative."""
+    max: int | None = None
+    """Its ceiling, if it has one."""
+    bounds_version: int = 0
+    """Rises with each change of `min` or `max`."""
 
     @classmethod
     def from_json(cls, json: Json) -> Wallet:
@@ -302,6 +328,9 @@ class Wallet:
             "held": int(json["held"]),
             "frozen": json["frozen"],
             "freeze_version": json.get("freeze_version", 0),
+            "min": int(json.get("min", 0)),
+            "max": _optional(json.get("max")),
+            "bounds_version": json.get("bounds_version", 0),
             "asset": json.get("asset"),
         }
         return _new(cls, fields)

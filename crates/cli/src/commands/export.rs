@@ -53,7 +53,7 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
         None => Backup::take(&remote.connect().await?, &folder.scratch()).await?,
     };
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
-    let Exported { balances, history, escrow, holds, frozen } = backup.export(&dir)?;
+    let Exported { balances, history, escrow, holds, frozen, bounds } = backup.export(&dir)?;
     folder.finish()?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let lines = [
@@ -63,9 +63,10 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
         line("escrow.csv", escrow),
         line("holds.csv", holds),
         line("frozen.csv", frozen),
+        line("bounds.csv", bounds),
     ];
     let rows = json!({ "balances": balances, "history": history, "escrow": escrow,
-        "holds": holds, "frozen": frozen });
+        "holds": holds, "frozen": frozen, "bounds": bounds });
     let report = json!({ "checkpoint": checkpoint, "at_ms": at_ms, "rows": rows });
     format.report(&report, lines.join("\n"));
     if let Some(flaw) = &flaw {

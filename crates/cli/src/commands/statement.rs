@@ -13,7 +13,7 @@ use serde_json::json;
 use tollgate_backup::Quoted;
 use tollgate_client::Forks;
 use tollgate_gateway::api::{Event, Positive, Sum};
-use tollgate_ledger::{Amount, Period, WalletId};
+use tollgate_ledger::{Period, Signed, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::{Order, Statement, StatementQuery};
 
@@ -130,7 +130,7 @@ impl<W: Write> Printer<W> {
     }
 
     /// Prints the balance at one end of the period.
-    fn balance(&mut self, name: &str, at_ms: Option<u64>, balance: Amount) -> io::Result<()> {
+    fn balance(&mut self, name: &str, at_ms: Option<u64>, balance: Signed) -> io::Result<()> {
         let (time, asset) = (at_ms.map_or(String::new(), rfc3339), self.end.asset);
         if self.csv {
             return writeln!(self.out, "{time},{name},,{balance},{asset},,,,");

@@ -43,7 +43,9 @@ pub struct Args {
     terms: payroll::Terms,
 }
 
-pub const NOT_WITH_CSV: [&str; 12] = [
+pub const NOT_WITH_CSV: [&str; 14] = [
+    "up_to",
+    "force",
     "to",
     "amount",
     "legs",
@@ -85,6 +87,12 @@ pub struct Payment {
     /// Leave the rest of the hold held
     #[arg(long, requires = "hold")]
     keep: bool,
+    /// Pay what the payer has, up to --amount, and never take it below zero
+    #[arg(long, conflicts_with_all = ["legs", "hold", "refund_of", "force"])]
+    up_to: bool,
+    /// Ignore the payer's floor and freeze, as a chargeback does. This needs the force scope
+    #[arg(long, conflicts_with = "hold")]
+    force: bool,
     /// What to wait for: the payer's leader, the debit's commit, or the credit's too
     #[arg(long, default_value = "safe", value_parser = tiers())]
     tier: Tier,
@@ -202,6 +210,7 @@ pub async fn pay(from: WalletId, hold: Option<TransferId>, args: Payment) -> Res
     let capture = hold.map(|hold| Capture::new(from, hold, args.keep));
     let transfer = transfer.with_capture(capture.transpose().map_err(anyhow::Error::msg)?);
     let transfer = transfer.with_refund_of(args.refund_of);
+    let transfer = transfer.with_force(args.force).with_up_to(args.up_to);
     if args.cancel {
         return args.common.cancel(transfer).await;
     }

@@ -1,4 +1,4 @@
-//! `tollgate wallet`: open, show, close, history.
+//! `tollgate wallet`: open, show, close, freeze, bound, history.
 
 use std::{io::ErrorKind, ops::RangeInclusive, str::FromStr};
 
@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tollgate_client::{Client, Effect, Error};
 use tollgate_gateway::api;
-use tollgate_ledger::{Asset, Period, WalletId};
-use tollgate_wire::{Balance, Order, Refusal, StatementQuery};
+use tollgate_ledger::{Amount, Asset, Period, WalletId};
+use tollgate_wire::{Balance, BoundsChange, Order, Refusal, StatementQuery};
 
 use crate::{
     exit::Exit,
@@ -16,8 +16,8 @@ use crate::{
 
 /// How many wallets of a range are in memory at once.
 const CHUNK: usize = 1_000_000;
-/// How many are being frozen at once. One connection's share of a leader's budget holds that many.
-const FREEZES_MAX: usize = 256;
+/// How many are being frozen or bounded at once. One connection's share of a leader's budget holds that many.
+const CHANGES_MAX: usize = 256;
 const HISTORY_PAGE: usize = 1_000;
 
 pub type Args = super::Group<Command>;
@@ -40,6 +40,18 @@ pub enum Command {
     Freeze(Wallets),
     /// Let frozen wallets pay again
     Unfreeze(Wallets),
+    /// Set the floor or the ceiling of wallets. What is not given stays as it is
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
+    Bound {
+        #[command(flatten)]
+        wallets: Wallets,
+        /// The least that a payment may leave. Below zero it is an overdraft
+        #[arg(long, group = "change", allow_negative_numbers = true)]
+        min: Option<i64>,
+        /// The most that a payment may bring a wallet to, or `none`
+        #[arg(long, group = "change", allow_negative_numbers = true)]
+        max: Option<Ceiling>,
+    },
     /// List a wallet's committed events, newest first
     History {
         /// Which wallet
@@ -55,6 +67,18 @@ pub struct Wallets {
     /// Numbers such as 7, or ranges such as 100-199
     #[arg(required = true, value_name = "WALLETS")]
     spans: Vec<Span>,
+}
+
+#[derive(Clone)]
+pub struct Ceiling(Option<Amount>);
+
+impl FromStr for Ceiling {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let max = (text != "none").then(|| text.parse().map(Amount)).transpose();
+        max.map(Self).context("a ceiling is a whole number from 0, or `none`")
+    }
 }
 
 #[derive(Clone)]
@@ -87,8 +111,14 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
         }
         Command::Show(wallets) => show(&client, wallets, format).await,
         Command::Close(wallets) => close(&client, wallets, format).await,
-        Command::Freeze(wallets) => freeze(&client, wallets, true, format).await,
-        Command::Unfreeze(wallets) => freeze(&client, wallets, false, format).await,
+        Command::Freeze(wallets) => change(wallets, format, |id| client.set_frozen(id, true)).await,
+        Command::Unfreeze(wallets) => {
+            change(wallets, format, |id| client.set_frozen(id, false)).await
+        }
+        Command::Bound { wallets, min, max } => {
+            let bounds = BoundsChange { min, max: max.map(|it| it.0) };
+            change(wallets, format, |id| client.set_bounds(id, bounds)).await
+        }
         Command::History { wallet, limit } => history(&client, wallet, limit, format).await,
     }
 }
@@ -148,10 +178,9 @@ async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
 }
 
 fn describe(wallet: WalletId, balance: &Balance) -> String {
-    let Balance {
-        r#final: total, reserved, pending, depends_on, closed, held, frozen, asset, ..
-    } = balance;
-    let total = asset.with_amount(total);
+    let Balance { bounds, reserved, pending, depends_on, closed, held, frozen, asset, .. } =
+        balance;
+    let total = asset.with_amount(balance.signed());
     if *closed {
         return format!("wallet {wallet}  closed");
     }
@@ -160,6 +189,12 @@ fn describe(wallet: WalletId, balance: &Balance) -> String {
     );
     if !held.is_zero() {
         head += &format!("  held {held}");
+    }
+    if bounds.min != 0 {
+        head += &format!("  min {}", bounds.min);
+    }
+    if let Some(max) = bounds.max {
+        head += &format!("  max {max}");
     }
     if *frozen {
         head += "  frozen";
@@ -178,10 +213,15 @@ async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit
     Ok(Exit::Done)
 }
 
-async fn freeze(client: &Client, wallets: Wallets, frozen: bool, format: Format) -> Result<Exit> {
+/// Makes one change to each wallet, and prints the wallets as they then are.
+async fn change<F: Future<Output = Result<Balance, Error>>>(
+    wallets: Wallets,
+    format: Format,
+    change: impl Fn(WalletId) -> F,
+) -> Result<Exit> {
     let (mut exit, mut may_have_changed) = (Exit::Done, false);
-    for chunk in wallets.chunks(FREEZES_MAX) {
-        let results = join_all(chunk.iter().map(|&wallet| client.set_frozen(wallet, frozen))).await;
+    for chunk in wallets.chunks(CHANGES_MAX) {
+        let results = join_all(chunk.iter().copied().map(&change)).await;
         let mut failure = None;
         for (wallet, result) in chunk.into_iter().zip(results) {
             match result {

@@ -114,6 +114,10 @@ fn line(
         _ if !types.admits(&told) => return None,
         Committed::Event(event) => return Some(format.event(event)),
         Committed::Freeze(freeze) => about(&[freeze.wallet]),
+        Committed::Bounded(api::Bounded { wallet, min, max, .. }) => {
+            let max = max.map_or("none".into(), |it| it.0.to_string());
+            format!("{}  min {}  max {max}", about(&[*wallet]), min.0)
+        }
         Committed::Lifecycle(change) => about(&change.wallets),
         Committed::Run(api::RunEvent { name, revision, .. }) => match revision {
             Some(it) => format!("{time}  {:9}  {} has revision {}", told.name(), name.0, it.number),

@@ -144,8 +144,8 @@ impl Job {
 
     /// What is news in an answer about this transfer.
     #[inline]
-    pub fn news(&mut self, answer: Answer) -> Option<Result<News<'_>, Error>> {
-        let Request::Submit { transfer, tier, .. } = &self.order.request else { return None };
+    pub fn news(&mut self, mut answer: Answer) -> Option<Result<News<'_>, Error>> {
+        let Request::Submit { transfer, tier, .. } = &mut self.order.request else { return None };
         let debited = answer.status != Status::Tentative;
         let Some(told) = &mut self.told else {
             let tier = match transfer.kind {
@@ -160,6 +160,10 @@ impl Job {
             // If this attempt were lost, the earlier sending could still pay under a later leader.
             if !debited && self.in_doubt && !planted::bug("ticket-despite-doubt") {
                 return None;
+            }
+            // Its leader says how much it pays, and its ticket is for that amount.
+            if let Some(narrowed) = answer.transfer.take() {
+                transfer.amount = narrowed.amount;
             }
             let resent = self.in_doubt;
             self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited, resent });
@@ -196,8 +200,8 @@ impl Job {
             _ => false,
         };
         self.has_lost_answer |= matches!(refusal, Refusal::Deposed(_));
-        // A leader keeps nothing of a freeze that it puts off.
-        let is_freeze = matches!(refusal, Refusal::StaleFreeze(_));
+        // A leader keeps nothing of a freeze, or a change of bounds, that it puts off.
+        let is_freeze = matches!(refusal, Refusal::StaleFreeze(_) | Refusal::StaleBounds(_));
         let in_doubt = if is_freeze { self.has_lost_answer } else { self.in_doubt };
         let effect = if in_doubt { Effect::Unknown } else { Effect::None };
         (!again || !self.is_for_leader())

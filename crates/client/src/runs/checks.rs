@@ -150,7 +150,7 @@ impl Plan {
         holds: &BTreeMap<WalletId, Holds>,
     ) -> Option<Stop> {
         self.sums().into_iter().find_map(|(payer, sum)| {
-            let free = |it: &Balance| it.r#final.beyond(it.held).beyond(it.reserved);
+            let free = Balance::spendable;
             let reason = match wallets.get(&payer)? {
                 None => Reason::UnknownPayer,
                 Some(it) if it.closed => Reason::PayerClosed,

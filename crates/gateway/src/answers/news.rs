@@ -37,7 +37,9 @@ fn append_usual(json: &mut Vec<u8>, news: &News<'_>) -> Option<()> {
     let Kind::Payment(to) = transfer.kind else { return None };
     let is_part = transfer.refund_of().is_some() || transfer.leg().is_some();
     let (status, seal) = match status {
-        _ if is_part || record.is_some() || !depends_on.is_empty() => return None,
+        _ if is_part || record.is_some() || transfer.version() > 0 || !depends_on.is_empty() => {
+            return None;
+        }
         Status::Tentative => ("tentative", seal.as_ref()),
         Status::Debited => ("debited", None),
         Status::Completed => ("completed", None),

@@ -13,7 +13,7 @@ use tollgate_ledger::{
 use tollgate_wire::{Notice, Statement};
 use utoipa::ToSchema;
 
-use super::{Movement, Positive, RunEvent, Status, Sum, Text};
+use super::{Bounded, Movement, Positive, RunEvent, Status, Sum, Text};
 
 /// What happened to a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -53,6 +53,8 @@ pub enum EventType {
     Closed,
     /// Part of a run was recorded. This is the type of a `RunEvent`.
     Run,
+    /// A wallet was given another floor or ceiling. This is the type of a `Bounded`.
+    Bounded,
 }
 
 impl EventType {
@@ -76,6 +78,7 @@ impl EventType {
             Self::Opened => "opened",
             Self::Closed => "closed",
             Self::Run => "run",
+            Self::Bounded => "bounded",
         }
     }
 
@@ -96,7 +99,8 @@ impl EventType {
             | Self::Unfrozen
             | Self::Opened
             | Self::Closed
-            | Self::Run => None,
+            | Self::Run
+            | Self::Bounded => None,
         }
     }
 }
@@ -230,7 +234,7 @@ impl Event {
         }
     }
 
-    /// The steps on a page of a wallet's statement, which leaves out its freezes.
+    /// The steps on a page of a wallet's statement, which leaves out its freezes and bounds.
     pub fn of_statement(
         forks: Forks,
         wallet: WalletId,
@@ -338,6 +342,7 @@ pub enum Committed {
     Event(Event),
     Term(NewTerm),
     Freeze(Freeze),
+    Bounded(Bounded),
     Lifecycle(Lifecycle),
     Run(RunEvent),
 }
@@ -356,6 +361,7 @@ impl Committed {
             }
             Fact::Term(term, ..) => Self::Term(NewTerm { term, place }),
             Fact::Freeze(wallet, frozen, _) => Self::Freeze(Freeze::new(place, wallet, frozen)),
+            Fact::Bounded(wallet, bounds, _) => Self::Bounded(Bounded::new(place, wallet, bounds)),
             Fact::Opened(wallets, asset) => lifecycle(EventType::Opened, place, &wallets, asset),
             Fact::Closed(wallet) => lifecycle(EventType::Closed, place, &[wallet], Asset::DEFAULT),
             Fact::Run(fact) => Self::Run(RunEvent::new(place, *fact)),
@@ -368,6 +374,7 @@ impl Committed {
         match self {
             Self::Event(Event { r#type, .. })
             | Self::Freeze(Freeze { r#type, .. })
+            | Self::Bounded(Bounded { r#type, .. })
             | Self::Lifecycle(Lifecycle { r#type, .. })
             | Self::Run(RunEvent { r#type, .. }) => Some(*r#type),
             Self::Term(_) => None,

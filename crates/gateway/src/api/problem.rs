@@ -190,10 +190,10 @@ impl Problem {
         Self { effect: Some(Effect::None), ..self }
     }
 
-    /// Why a freeze failed. A conflict says so if this request is sure to have changed nothing.
-    pub(crate) fn of_freeze(error: client::Error) -> Self {
+    /// Why a freeze or a change of bounds failed. A conflict says so if this request is sure to have changed nothing.
+    pub(crate) fn of_wallet_change(error: client::Error) -> Self {
         match (error.refusal(), error.effect) {
-            (Some(Refusal::StaleFreeze(_)), client::Effect::None) => {
+            (Some(Refusal::StaleFreeze(_) | Refusal::StaleBounds(_)), client::Effect::None) => {
                 Self::from(error).without_effect()
             }
             _ => error.into(),
@@ -287,7 +287,7 @@ impl From<Refusal> for Problem {
             Refusal::Overloaded | Refusal::CheckpointGone(_) => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,
             Refusal::FundsReserved => Code::FundsReserved,
-            Refusal::Conflict | Refusal::StaleFreeze(_) => Code::Conflict,
+            Refusal::Conflict | Refusal::StaleFreeze(_) | Refusal::StaleBounds(_) => Code::Conflict,
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
             Refusal::WalletLimit(_) => Code::WalletLimit,

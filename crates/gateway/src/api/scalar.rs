@@ -6,7 +6,7 @@
 use std::{fmt, marker::PhantomData, num::NonZeroU64, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use tollgate_ledger::{Amount, Asset, Tier, WalletId};
+use tollgate_ledger::{Amount, Asset, Signed, Tier, WalletId};
 use utoipa::{
     PartialSchema, ToSchema,
     openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type},
@@ -18,7 +18,7 @@ const JAVASCRIPT_MAX: u128 = (1 << 53) - 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Positive(pub NonZeroU64);
 
-/// A balance or a total. It may be zero, and a total may pass 64 bits.
+/// A balance or a total. It may be zero or negative, and a total may pass 64 bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Sum(pub i128);
 
@@ -43,6 +43,18 @@ impl From<Positive> for Amount {
 impl From<Amount> for Sum {
     fn from(amount: Amount) -> Self {
         Self(amount.0.into())
+    }
+}
+
+impl From<Signed> for Sum {
+    fn from(Signed(balance): Signed) -> Self {
+        Self(balance)
+    }
+}
+
+impl From<i128> for Sum {
+    fn from(total: i128) -> Self {
+        Self(total)
     }
 }
 

@@ -58,6 +58,14 @@ pub struct TransferRequest {
     /// leg's own ID in `refund_of` says the same.
     #[schema(maximum = 15)]
     pub leg: Option<u8>,
+    /// Whether to pay what the payer has, up to `amount`, and never to take it below zero. The answer's
+    /// `amount` is what was paid. It is rejected if there is nothing. A resend must repeat it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub up_to: Option<bool>,
+    /// Whether to ignore the payer's floor and freeze, as a chargeback does. It takes no held money, and
+    /// needs the `force` scope. A resend must repeat it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub force: Option<bool>,
     /// `safe` unless given.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
@@ -201,6 +209,8 @@ impl TransferRequest {
             (_, None, None) => return invalid("missing field `amount`"),
         };
         let transfer = transfer.with_capture(capture).with_refund_of(refund_of);
+        let transfer =
+            transfer.with_force(self.force == Some(true)).with_up_to(self.up_to == Some(true));
         Ok(transfer.with_reference(self.reference.map(|text| text.0)))
     }
 }
@@ -320,6 +330,15 @@ pub struct Movement {
     /// With `hold`: whether the rest stays held.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep: Option<bool>,
+    /// True if it pays what its payer had. `amount` is then what it pays, unless it was rejected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub up_to: Option<bool>,
+    /// With `up_to`: the `amount` that was asked for, and that a resend must repeat.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub requested: Option<Box<Sum>>,
+    /// True if it ignores its payer's floor and freeze.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub force: Option<bool>,
     /// The payment that it pays back, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -388,6 +407,9 @@ impl Movement {
             id: Text(transfer.part_id()),
             reference: transfer.reference().cloned().map(Text),
             hold: transfer.captured_hold().map(|id| Box::new(Text(id))),
+            up_to: transfer.up_to().map(|_| true),
+            requested: transfer.up_to().map(|most| Box::new(most.into())),
+            force: transfer.is_forced().then_some(true),
             keep: transfer.capture().map(|capture| capture.keep),
             refund_of: transfer.refund_of().map(|it| Box::new(Text(it.transfer.clone()))),
             leg: transfer.refund_of().map_or(transfer.leg().map(|place| place.index), |it| it.leg),

@@ -65,15 +65,31 @@ pub struct Closed {
     pub closed: bool,
 }
 
-/// What to change about a wallet.
+/// What to change about a wallet: either `frozen`, or one or both of `min` and `max`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+#[schema(example = json!({"min": -5000, "max": 300000, "bounds_version": 0}))]
 pub struct WalletChange {
     /// A frozen wallet can be paid. Its payments, redemptions, holds and captures are rejected.
-    pub frozen: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub frozen: Option<bool>,
     /// The wallet's `freeze_version`, as you have just read it. Keep it the same when you resend.
     #[serde(default)]
     pub freeze_version: u64,
+    /// Its floor, which is 0 at first. Below zero it is an overdraft, which incoming money repays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min: Option<Sum>,
+    /// Its ceiling, or null for none. A payment that would pass it is rejected or refunded as `payee_limit`.
+    #[serde(
+        default,
+        deserialize_with = "super::bounds::given",
+        skip_serializing_if = "Option::is_none"
+    )]
+    #[schema(value_type = Option<Sum>)]
+    pub max: Option<Option<Sum>>,
+    /// The wallet's `bounds_version`, as you have just read it. Keep it the same when you resend.
+    #[serde(default)]
+    pub bounds_version: u64,
 }
 
 /// A wallet, now.
@@ -81,9 +97,9 @@ pub struct WalletChange {
 pub struct Wallet {
     /// Its number.
     pub id: Positive,
-    /// The committed balance, read linearizably.
+    /// The committed balance, read linearizably. It is below zero while the wallet owes money.
     pub r#final: Sum,
-    /// The part of `final` that is promised to debits that have not committed.
+    /// The part of `final`, or of its overdraft, that is promised to debits that have not committed.
     pub reserved: Sum,
     /// Incoming value that is neither final nor spent onward. It may be withdrawn.
     pub pending: Sum,
@@ -103,6 +119,16 @@ pub struct Wallet {
     /// What it holds. Null for the default asset.
     #[schema(value_type = Option<String>, pattern = "^[A-Z0-9]{1,8}$")]
     pub asset: Option<Text<Asset>>,
+    /// Its floor: the least `final` that a payment or a hold may leave.
+    #[serde(default)]
+    #[schema(required)]
+    pub min: Sum,
+    /// Its ceiling: the most `final` that a payment to it may bring about. Null if it has none.
+    pub max: Option<Sum>,
+    /// Rises with each change of `min` or `max`. The next such request must name it.
+    #[serde(default)]
+    #[schema(required)]
+    pub bounds_version: u64,
 }
 
 /// A wallet's final balance at a given time.
@@ -148,7 +174,10 @@ impl Wallet {
     pub fn new(id: WalletId, balance: Balance) -> Self {
         Self {
             id: id.into(),
-            r#final: balance.r#final.into(),
+            r#final: balance.signed().into(),
+            min: Sum(balance.bounds.min.into()),
+            max: balance.bounds.max.map(Sum::from),
+            bounds_version: balance.bounds_version,
             reserved: balance.reserved.into(),
             pending: balance.pending.into(),
             depends_on: balance.depends_on.into_iter().map(Text).collect(),

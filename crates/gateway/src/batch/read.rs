@@ -83,6 +83,8 @@ impl<'a> Unread<'a> {
             expires_in_ms: None,
             hold: None,
             keep: None,
+            up_to: None,
+            force: None,
             refund_of: None,
             leg: None,
             downgrade: None,

@@ -25,7 +25,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     Gateway,
-    api::{Committed, Event, Freeze, Lifecycle, NewTerm, Positive, Problem, RunEvent},
+    api::{Bounded, Committed, Event, Freeze, Lifecycle, NewTerm, Positive, Problem, RunEvent},
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
@@ -67,6 +67,7 @@ enum Data {
     Event(Event),
     Term(NewTerm),
     Freeze(Freeze),
+    Bounded(Bounded),
     Lifecycle(Lifecycle),
     Run(RunEvent),
     Marker(Marker),
@@ -79,6 +80,7 @@ impl From<Committed> for Data {
             Committed::Event(it) => Self::Event(it),
             Committed::Term(it) => Self::Term(it),
             Committed::Freeze(it) => Self::Freeze(it),
+            Committed::Bounded(it) => Self::Bounded(it),
             Committed::Lifecycle(it) => Self::Lifecycle(it),
             Committed::Run(it) => Self::Run(it),
         }
@@ -105,7 +107,7 @@ enum Marker {
 ///
 /// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`,
 /// that of `term` a `NewTerm`, that of `frozen` or `unfrozen` a `Freeze`, that of `opened` or `closed` a `Lifecycle`,
-/// and that of `run` a `RunEvent`.
+/// that of `bounded` a `Bounded`, and that of `run` a `RunEvent`.
 /// `cursor` comes first and then at least every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
 /// resumes from the last `id` misses no committed event. Needs the `read` scope.

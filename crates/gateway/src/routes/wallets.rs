@@ -15,7 +15,7 @@ use crate::{
     Gateway,
     api::{
         Closed, Code, Effect, OpenRequest, Opened, PastBalance, Positive, Problem, Range, Wallet,
-        WalletChange, WalletRead, Wallets, asset_or_default,
+        WalletChange, WalletRead, Wallets, asset_or_default, bounds,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
@@ -173,23 +173,31 @@ pub async fn wallets(
     Ok(Json(Wallets { wallets: wallets.collect() }))
 }
 
-/// Freeze a wallet, or unfreeze it
+/// Freeze or unfreeze a wallet, or set its floor and ceiling
 ///
 /// Answers once that is committed. Payments that had been acknowledged go ahead first, so a freeze
-/// reverts none. A request that would change the wallet gets `conflict` unless it names the wallet's
-/// present `freeze_version`, so a late one cannot undo a later one. Needs the `admin` scope.
+/// or a higher floor reverts none. A request that would change the wallet gets `conflict` unless it names the wallet's
+/// present `freeze_version` or `bounds_version`, so a late one cannot undo a later one. Needs the `admin` scope.
 #[utoipa::path(patch, path = "/v1/wallets/{id}", tag = "wallets", request_body = WalletChange,
     params(("id" = Positive, Path, description = "The wallet's number")),
     responses((status = 200, description = "The wallet, as it now is", body = Wallet)))]
 pub async fn change(
     Caller(client): Caller,
     Path(id): Path<Positive>,
-    Body(WalletChange { frozen, freeze_version }): Body<WalletChange>,
+    Body(request): Body<WalletChange>,
 ) -> Result<Json<Wallet>, Problem> {
-    let balance = client
-        .set_frozen_after(id.into(), frozen, freeze_version)
-        .await
-        .map_err(Problem::of_freeze)?;
+    let invalid = |detail| Problem::new(Code::InvalidInput, detail).without_effect();
+    let WalletChange { frozen, freeze_version, min, max, bounds_version } = request;
+    let changed = match (frozen, min.is_some() || max.is_some()) {
+        (Some(frozen), false) => client.set_frozen_after(id.into(), frozen, freeze_version).await,
+        (None, true) => {
+            let change = bounds::change(min, max).map_err(invalid)?;
+            client.set_bounds_after(id.into(), change, bounds_version).await
+        }
+        (None, false) => return Err(invalid("give `frozen`, `min` or `max`")),
+        (Some(_), true) => return Err(invalid("change `frozen` and the bounds in two requests")),
+    };
+    let balance = changed.map_err(Problem::of_wallet_change)?;
     if balance.closed {
         return Err(Problem::new(Code::WalletClosed, format_args!("wallet {} is closed", id.0)));
     }

@@ -7,7 +7,9 @@
 use super::{Books, Breach, require, view::NOT_ACTIVE};
 use crate::{
     Amount, Archive, Expiry, Fact, Hold, HoldEnd, HoldState, Mark, Release, Restraint, Step,
-    Transfer, TransferId, VERSION_18, Wallet, WalletId, restraints::Counted, rules::HoldChange,
+    Transfer, TransferId, VERSION_18, Wallet, WalletId,
+    restraints::Counted,
+    rules::{HoldChange, View},
 };
 
 impl Books {
@@ -26,11 +28,14 @@ impl Books {
         self.restraints.hold_count() as u64
     }
 
-    /// How many wallets would take about as much memory as these wallets and holds do.
+    /// How many wallets would take about as much memory as these wallets, holds and bounds do.
     pub fn size_in_wallets(&self) -> u64 {
         // With the longest key and reference, a hold takes about 680 bytes.
         const WALLETS_PER_HOLD: u64 = 11;
-        self.wallet_count() + WALLETS_PER_HOLD * self.hold_count()
+        const WALLETS_PER_BOUNDS: u64 = 2;
+        self.wallet_count()
+            + WALLETS_PER_HOLD * self.hold_count()
+            + WALLETS_PER_BOUNDS * self.restraints.bounded_count()
     }
 
     /// The active holds in the order in which they expire, from the first or after a given one.
@@ -60,10 +65,10 @@ impl Books {
         if wallet.is_restrained() { self.restraints.held(id) } else { Amount::ZERO }
     }
 
-    /// A wallet's balance, less its holds.
+    /// What a wallet can spend: its final balance, less its holds and its floor.
     #[inline]
     pub fn unheld(&self, id: WalletId) -> Amount {
-        self.wallet(id).map_or(Amount::ZERO, |it| it.checked_balance() - self.held(id, it))
+        View::payer(self, id).map_or(Amount::ZERO, |it| Amount::clamped(it.unheld))
     }
 
     #[inline]
@@ -139,8 +144,9 @@ impl Books {
 
     fn end_hold(&mut self, hold: &Hold, end: HoldEnd, amount: Amount, archive: &mut impl Archive) {
         let id = hold.authorization.id.wallet;
-        let restrained =
-            self.restraints.reduce(hold, hold.remaining) || self.restraints.is_frozen(id);
+        let restrained = self.restraints.reduce(hold, hold.remaining)
+            || self.restraints.is_frozen(id)
+            || self.restraints.bounded(id).is_some();
         let wallet = self.open_wallet(id);
         wallet.expect("a wallet with a hold has money, and so is open").set_restrained(restrained);
         let release = Release { end, amount, expires_at_ms: hold.expires_at_ms };
@@ -160,7 +166,9 @@ impl Books {
         }
         if self.is_frozen(id) != frozen {
             self.restraints.set_frozen(id, frozen);
-            let restrained = frozen || !self.restraints.held(id).is_zero();
+            let restrained = frozen
+                || !self.restraints.held(id).is_zero()
+                || self.restraints.bounded(id).is_some();
             let number = self.last_event() + 1;
             let wallet = self.open_wallet(id)?;
             wallet.set_restrained(restrained);
@@ -173,8 +181,9 @@ impl Books {
     /// Marks the wallets that have restraints, in books that have just been read from their pages. Says
     /// whether each of them exists, and has the money that it holds.
     pub(crate) fn mark_restrained(&mut self) -> bool {
-        let frozen = self.restraints.frozen().map(|id| (id, Amount::ZERO));
-        self.restraints.all_held().chain(frozen).all(|(id, held)| {
+        let bounded = self.restraints.all_bounded().map(|(id, _)| id);
+        let others = self.restraints.frozen().chain(bounded).map(|id| (id, Amount::ZERO));
+        self.restraints.all_held().chain(others).all(|(id, held)| {
             let wallet = self.wallets.get_mut(id).filter(|it| held <= it.balance);
             wallet.map(|it| it.set_restrained(true)).is_some()
         })

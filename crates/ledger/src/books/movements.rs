@@ -49,6 +49,7 @@ impl Books {
         at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
+        require(transfer.version() <= self.version(), "a transfer of a later version")?;
         let Plan { asset, hold, .. } = self.plan(transfer)?;
         let transfer = &*transfer.labelled(asset);
         if let Kind::Hold { expires_in_ms } = transfer.kind {
@@ -58,13 +59,16 @@ impl Books {
             super::refunds::check_voucher(transfer, acceptance)?;
             self.check_tally(transfer, tally, archive)?;
         }
-        for payee in transfer.payees() {
-            if self.remote(payee).is_none() && rules::returned_leg(self, transfer, payee).is_none()
-            {
+        let returned = rules::returned_legs(self, transfer);
+        for (index, payee) in transfer.payees().enumerate() {
+            if self.remote(payee).is_none() && returned.reason(index).is_none() {
                 let wallet = self.wallet(payee).ok_or(NOT_OPEN)?;
                 // All the legs may pay one wallet.
                 wallet.balance.checked_add(transfer.amount).ok_or(OVERFLOW)?;
             }
+        }
+        if transfer.is_forced() {
+            self.lend_for(transfer.id.wallet, transfer.amount)?;
         }
         self.withdraw(transfer.source(), transfer.amount, asset)?;
         self.note_decided(&transfer.id);
@@ -72,15 +76,16 @@ impl Books {
             #[inline(always)]
             |index, part| {
                 let attempt = acceptance.attempt().map(|attempt| attempt.of_part(index));
-                let step = self.deliver(part, attempt, at_ms);
+                let step = match returned.reason(index) {
+                    Some(_) => Step::Debited(0),
+                    None => self.deliver(part, attempt, at_ms),
+                };
                 self.record(part, step, acceptance.downgraded(), archive);
             },
         );
         // These come last, because the events that decide a split must stand in a row.
         for (index, leg) in transfer.postings().enumerate() {
-            if let Destination::Local(payee) = self.destination(leg)
-                && let Some(reason) = rules::returned_leg(self, transfer, payee)
-            {
+            if let Some(reason) = returned.reason(index) {
                 if !planted::bug("returned-leg-vanishes") {
                     self.deposit(transfer.id.wallet, leg.amount, asset).expect("it was just taken");
                 }
@@ -92,8 +97,7 @@ impl Books {
         }
         if let Some(tally) = acceptance.tally() {
             self.count(transfer, tally, archive);
-            let payee = transfer.payee().filter(|&it| self.remote(it).is_none());
-            if payee.is_some_and(|it| rules::returned_leg(self, transfer, it).is_some()) {
+            if returned.reason(0).is_some() {
                 self.count_return(transfer, archive);
             }
         }
@@ -149,10 +153,10 @@ impl Books {
         at_ms: u64,
     ) -> Step {
         match self.destination(part.carried()) {
-            // Only a leg that comes back can fail here.
-            Destination::Local(id) => self
-                .deposit(id, part.amount, part.asset())
-                .map_or(Step::Debited(0), |()| Step::Completed),
+            Destination::Local(id) => {
+                self.deposit(id, part.amount, part.asset()).expect("its payee was checked");
+                Step::Completed
+            }
             Destination::Remote(peer, _) => self.send(peer, part, attempt, at_ms),
             Destination::Supply => {
                 self.change_supply(part.asset(), -i128::from(part.amount.0));
@@ -207,7 +211,7 @@ impl Books {
             self.front.channels[peer].outbox[slot].refunded = true;
             self.record(transfer, Step::Refunded(reason), None, archive);
             self.count_return(transfer, archive);
-        } else if let Some(reason) = self.returns(source, receipt) {
+        } else if let Some(reason) = self.returns(self, source, receipt) {
             let returned = Return { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(returned), at_ms);
         } else {
@@ -278,6 +282,9 @@ impl Books {
         let wallet = self.wallet_of(id, asset)?;
         *wallet =
             wallet.with_balance(wallet.checked_balance().checked_add(amount).ok_or(OVERFLOW)?);
+        if wallet.is_restrained() {
+            self.collect_debt(id);
+        }
         Ok(())
     }
 }

@@ -1,14 +1,16 @@
 //! A restored shard's recovery, and the op that applies [recovered](crate::recovered) outcomes.
 //!
-//! No rule that could have had another answer is asked again: a freeze, a hold's expiry and a payee's standing
+//! No rule that could have had another answer is asked again: a freeze, a wallet's bounds, a hold's expiry and a payee's standing
 //! have no say. Only the money must be there. What had come back is refunded by the payer's shard at once, so
 //! it makes no difference that its payee has been opened since.
 
 use super::{Books, Breach, require};
 use crate::{
     Amount, Archive, Asset, Attempt, Destination, Hold, HoldEnd, Kind, Leg, Membership, Reason,
-    Receipt, Recovered, ShardId, Step, Tally, Transfer, VERSION_19, recovered::Decision,
-    restraints::Counted, rules::HoldChange,
+    Receipt, Recovered, ShardId, Step, Tally, Transfer, VERSION_19,
+    recovered::Decision,
+    restraints::Counted,
+    rules::{self, HoldChange, View},
 };
 
 pub(crate) const SHORT: Breach = Breach("its payer lacks the money, so earlier events are missing");
@@ -49,11 +51,25 @@ impl Books {
         self.front.overrides.get(Self::RECOVERING).map_or(0, |next| next.saturating_sub(1))
     }
 
-    /// Why this receipt from `source` is not credited. The answer is the same just before and after it is applied.
+    /// Why this receipt from `source` is not credited, if its beneficiary stands as `view` says.
+    #[inline(always)]
+    pub fn returns(&self, view: &impl View, source: ShardId, receipt: &Receipt) -> Option<Reason> {
+        let (wallet, payment) = (receipt.beneficiary()?, &receipt.transfer);
+        let is_full = || {
+            rules::lacks_room(view, payment, wallet, 0)
+                && (receipt.returned.is_none() || planted::bug("ceiling-keeps-out-returns"))
+                && !receipt.is_recovered()
+        };
+        (self.known_return(source, receipt))
+            .or_else(|| view.standing(wallet).unpayable(payment.asset()))
+            .or_else(|| is_full().then_some(Reason::PayeeLimit))
+    }
+
+    /// Whether the receipt from `source` that has just been applied has been sent back.
     #[inline]
-    pub fn returns(&self, source: ShardId, receipt: &Receipt) -> Option<Reason> {
-        let known = self.known_return(source, receipt);
-        known.or_else(|| self.unpayable(receipt.beneficiary()?, receipt.transfer.asset()))
+    pub fn has_returned(&self, source: ShardId, receipt: &Receipt) -> bool {
+        let last = self.channel(source).outbox.back().and_then(|it| it.receipt.returned);
+        last.is_some_and(|it| it.of == receipt.head.sequence)
     }
 
     /// That reason, if the lost cluster is known to have had it.
@@ -77,8 +93,7 @@ impl Books {
                 self.close(id, archive)
             }
             Recovered::Frozen(id, frozen, at_ms) => {
-                // Later requests count on from it, and JSON keeps a number exact up to here.
-                require(at_ms < 1 << 52, "its time is out of range")?;
+                check_version_time(at_ms)?;
                 require(self.wallet(id).is_some(), UNOPENED)?;
                 self.freeze(id, frozen, archive)?;
                 self.restraints.set_count(Counted::Freezes, id, at_ms.max(self.freeze_version(id)));
@@ -92,6 +107,11 @@ impl Books {
                 self.recover_transfer(parts, tally, archive)
             }
             Recovered::Group(ref members) => self.recover_group(members, archive),
+            Recovered::Bounded(id, bounds, at_ms) => {
+                check_version_time(at_ms)?;
+                require(self.wallet(id).is_some(), UNOPENED)?;
+                self.bound(id, bounds, at_ms, archive)
+            }
             Recovered::Released(_, HoldEnd::Captured) => Err(Breach("its capture is missing")),
             Recovered::Released(ref id, end) => self.release(id, end, archive),
             Recovered::Arrived(source, sequence, returned) => {
@@ -145,8 +165,17 @@ impl Books {
         require(is_open, "its wallet is closed, or has another asset")?;
         let hold = whole.captured_hold().map(|id| self.hold(&id).cloned().ok_or(NO_HOLD));
         let hold = hold.transpose()?;
+        if !whole.is_hold() {
+            parts.iter().try_for_each(|(part, end)| self.check_end(part, end))?;
+        }
+        let may_owe = |id| self.wallet(id).is_some_and(|it| self.may_have_owed(id, it));
         match (&hold, whole.payer()) {
             (Some(hold), _) => require(whole.amount <= hold.remaining, "it exceeds its hold")?,
+            // Its floor may have been another then, and a forced debit may have been recovered ahead of it.
+            (None, Some(payer)) if whole.is_forced() || may_owe(payer) => {
+                require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
+                self.lend_for(payer, whole.amount)?
+            }
             (None, Some(payer)) => require(whole.amount <= self.unheld(payer), SHORT.0)?,
             (None, None) => require(
                 whole.amount <= self.issuable(whole.asset()),
@@ -161,7 +190,7 @@ impl Books {
             self.restraints.insert(Hold { authorization, event, expires_at_ms, remaining });
             return Ok(());
         }
-        parts.iter().try_for_each(|(part, end)| self.check_end(part, end))?;
+        require(!whole.is_hold(), INCOMPLETE.0)?;
         self.withdraw(whole.source(), whole.amount, whole.asset())?;
         self.note_decided(&whole.id);
         self.carry_out(parts, archive);
@@ -196,8 +225,9 @@ impl Books {
             let step = if let Step::Refunded(_) = end {
                 Step::Debited(0)
             } else {
-                let label = (*end != Step::Completed).then_some(Attempt::IN_DOUBT);
-                self.deliver(part, label, self.clock_ms())
+                let label =
+                    if *end == Step::Completed { Attempt::RECOVERED } else { Attempt::IN_DOUBT };
+                self.deliver(part, Some(label), self.clock_ms())
             };
             self.record(part, step, None, archive);
         }
@@ -208,6 +238,11 @@ impl Books {
             self.count_return(part, archive);
         }
     }
+}
+
+/// An event's time becomes a version. Later requests count on from it, and JSON keeps a number exact up to 2^53.
+fn check_version_time(at_ms: u64) -> Result<(), Breach> {
+    require(at_ms < 1 << 52, "its time is out of range")
 }
 
 /// The transfer that has exactly these parts, with its label.

@@ -2,7 +2,8 @@
 
 use super::{Books, Breach};
 use crate::{
-    Amount, Asset, Reason, Restraint, Transfer, TransferId, WalletId,
+    Amount, Asset, Reason, Restraint, Transfer, TransferId, Wallet, WalletId,
+    bounds::Bounded,
     rules::{self, Payer, Plan, Standing, View},
 };
 
@@ -29,12 +30,18 @@ impl View for Books {
     #[inline(always)]
     fn payer(&self, id: WalletId) -> Option<Payer> {
         let wallet = self.wallet(id).filter(|it| !it.closed)?;
-        let Restraint { held, frozen } = self.restraint(id, wallet);
-        Some(Payer {
-            asset: wallet.asset,
-            is_frozen: frozen,
-            unheld: wallet.checked_balance() - held,
-        })
+        let plain = Payer::plain(wallet.asset, wallet.checked_balance());
+        Some(if wallet.is_restrained() { self.restrained_payer(id, wallet) } else { plain })
+    }
+
+    #[inline(always)]
+    fn room(&self, id: WalletId) -> Option<i128> {
+        if !self.has_bounds() {
+            return None;
+        }
+        let wallet = self.wallet(id)?;
+        let max = self.bounds(id, wallet).0.max?;
+        Some(i128::from(max.0) - self.final_balance(id, wallet).0)
     }
 
     fn awaits_funds(&self) -> bool {
@@ -60,6 +67,17 @@ impl View for Books {
 }
 
 impl Books {
+    #[inline(never)]
+    fn restrained_payer(&self, id: WalletId, wallet: &Wallet) -> Payer {
+        let Restraint { held, frozen } = self.restraint(id, wallet);
+        let Bounded { bounds, credit, .. } = self.bounded(id, wallet).unwrap_or_default();
+        let credit = if planted::bug("debt-is-spendable") { bounds.overdraft() } else { credit };
+        let unheld = i128::from((wallet.checked_balance() - held).0)
+            - i128::from(credit.0)
+            - i128::from(bounds.min);
+        Payer { asset: wallet.asset, is_frozen: frozen, unheld, overdraft: bounds.overdraft() }
+    }
+
     /// Why a wallet of this shard cannot be credited with this asset.
     #[inline]
     pub fn unpayable(&self, id: WalletId, asset: Asset) -> Option<Reason> {
@@ -84,6 +102,7 @@ impl Books {
             UnknownPayer | PayerClosed | UnknownPayee | PayeeClosed => NOT_OPEN,
             AssetMismatch => OTHER_ASSET,
             SupplyLimit => Breach("an issue beyond the supply limit"),
+            PayeeLimit => Breach("a credit above a ceiling"),
             ExceedsHold => Breach("a capture above its hold"),
             InsufficientFunds if self.restraints.held(transfer.id.wallet).is_zero() => OVERDRAFT,
             InsufficientFunds => Breach("a debit of held money"),

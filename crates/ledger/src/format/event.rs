@@ -38,6 +38,7 @@ enum StoredFact<T, S, C, Inner> {
     Run(Box<crate::RunFact>),
     Opened(Vec<WalletId>, Asset),
     Closed(WalletId),
+    Bounded(WalletId, crate::Bounds, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +82,7 @@ impl Fact {
             Self::Run(ref fact) => StoredFact::Run(fact.clone()),
             Self::Opened(ref wallets, asset) => StoredFact::Opened(wallets.clone(), asset),
             Self::Closed(wallet) => StoredFact::Closed(wallet),
+            Self::Bounded(wallet, bounds, earlier) => StoredFact::Bounded(wallet, bounds, earlier),
         }
     }
 }
@@ -100,6 +102,7 @@ impl<Inner> StoredFact<Transfer, Step, Vec<TermStart>, Inner> {
             Self::Run(fact) => Fact::Run(fact),
             Self::Opened(wallets, asset) => Fact::Opened(wallets, asset),
             Self::Closed(wallet) => Fact::Closed(wallet),
+            Self::Bounded(wallet, bounds, earlier) => Fact::Bounded(wallet, bounds, earlier),
             Self::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

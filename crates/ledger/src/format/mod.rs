@@ -31,6 +31,7 @@ macro_rules! stored_as {
 mod access;
 mod asset;
 pub(crate) mod books;
+mod bounds;
 mod columns;
 mod digest;
 mod encode;

@@ -71,6 +71,7 @@ enum StoredOp {
     Reshard(crate::ReshardStep),
     Group(Vec<(Transfer, Acceptance)>),
     Store(String),
+    Bound(WalletId, crate::Bounds),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +84,7 @@ enum StoredRecovered {
     Released(TransferId, HoldEnd),
     Arrived(u16, u64, Option<Reason>),
     Group(Vec<crate::recovered::Decision>),
+    Bounded(WalletId, crate::Bounds, u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -145,4 +147,5 @@ enum StoredScope {
     Transfer,
     Issue,
     Admin,
+    Force,
 }

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     Books, Escrowed, Hold, ShardId, Wallet, WalletId,
     books::Front,
+    bounds::Bounded,
     kept::Unnamed,
     restraints::Counted,
     restraints::Restraints,
@@ -74,6 +75,7 @@ mod tag {
     pub const WALLET_COLUMNS: Tag = 68;
     pub const FREEZE_VERSIONS: Tag = 69;
     pub const CLOSE_VERSIONS: Tag = 70;
+    pub const BOUNDS: Tag = 71;
 }
 
 /// Why pages are not those of any books that this program knows.
@@ -106,6 +108,7 @@ pub(super) struct Share {
     pub holds: Vec<Hold>,
     pub frozen: Vec<WalletId>,
     pub counts: [Vec<(WalletId, u64)>; Counted::ALL.len()],
+    pub bounded: Vec<(WalletId, Bounded)>,
 }
 
 impl Books {
@@ -140,6 +143,7 @@ impl Books {
         let counts = |what| self.restraints.counts_beside(what, bucket);
         page.put_each(tag::FREEZE_VERSIONS, counts(Counted::Freezes));
         page.put_each(tag::CLOSE_VERSIONS, counts(Counted::RefusedClosings));
+        page.put_each(tag::BOUNDS, self.restraints.bounded_beside(bucket));
         page
     }
 
@@ -276,6 +280,7 @@ fn read_share(sections: &[u8]) -> Result<Share, BadPage> {
         holds: page.take_each(tag::HOLDS)?,
         frozen: page.take_each(tag::FROZEN)?,
         counts: [page.take_each(tag::FREEZE_VERSIONS)?, page.take_each(tag::CLOSE_VERSIONS)?],
+        bounded: page.take_each(tag::BOUNDS)?,
     };
     page.finish().map(|()| share)
 }
@@ -342,7 +347,8 @@ impl Binder {
             share = read_share(page)?;
             share.wallets.iter().for_each(|&(id, wallet)| self.wallets.put(id, wallet));
         }
-        let Share { wallets: _, receipts, holds, frozen, counts } = share;
+        let Share { wallets: _, receipts, holds, frozen, counts, bounded } = share;
+        bounded.into_iter().for_each(|(id, entry)| self.restraints.set_bounded(id, entry));
         holds.into_iter().for_each(|hold| self.restraints.insert(hold));
         frozen.into_iter().for_each(|id| self.restraints.set_frozen(id, true));
         for (what, counts) in Counted::ALL.into_iter().zip(counts) {

@@ -59,6 +59,8 @@ enum StoredDetail<'a> {
     Asset(Asset),
     RefundOf(Cow<'a, PartId>),
     Membership(Cow<'a, Membership>),
+    Forced,
+    UpTo(Amount),
 }
 
 type StoredDetails<'a> = SmallVec<[StoredDetail<'a>; 4]>;
@@ -92,8 +94,17 @@ impl<'de> Deserialize<'de> for Transfer {
 impl Serialize for Details {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut list = StoredDetails::new();
-        if let Some(Fields { reference, legs, leg, capture, asset, refund_of, membership }) =
-            self.fields()
+        if let Some(Fields {
+            reference,
+            legs,
+            leg,
+            capture,
+            asset,
+            refund_of,
+            membership,
+            is_forced,
+            up_to,
+        }) = self.fields()
         {
             list.extend(reference.as_ref().map(Cow::Borrowed).map(StoredDetail::Reference));
             list.extend((!legs.is_empty()).then(|| StoredDetail::Legs(legs.into())));
@@ -102,6 +113,8 @@ impl Serialize for Details {
             list.extend(asset.named().map(StoredDetail::Asset));
             list.extend(refund_of.as_deref().map(Cow::Borrowed).map(StoredDetail::RefundOf));
             list.extend(membership.as_deref().map(Cow::Borrowed).map(StoredDetail::Membership));
+            list.extend(is_forced.then_some(StoredDetail::Forced));
+            list.extend(up_to.map(StoredDetail::UpTo));
         }
         list.serialize(to)
     }
@@ -118,6 +131,8 @@ impl<'de> Deserialize<'de> for Details {
                 StoredDetail::Capture(capture) => fields.capture = Some(capture.into_owned()),
                 StoredDetail::Asset(asset) => fields.asset = asset,
                 StoredDetail::RefundOf(id) => fields.refund_of = Some(id.into_owned().into()),
+                StoredDetail::Forced => fields.is_forced = true,
+                StoredDetail::UpTo(most) => fields.up_to = Some(most),
                 StoredDetail::Membership(it) => fields.membership = Some(it.into_owned().into()),
             }
         }
@@ -231,6 +246,7 @@ enum StoredReason {
     ExceedsPayment,
     PaymentExpired,
     GroupFailed,
+    PayeeLimit,
 }
 
 #[derive(Serialize, Deserialize)]

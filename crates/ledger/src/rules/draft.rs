@@ -2,14 +2,18 @@
 
 use smallvec::SmallVec;
 
-use super::{Payer, Plan, Standing, View, returned_leg};
+use super::{Payer, Plan, Standing, View, returned_legs};
 use crate::{Amount, Asset, Transfer, TransferId, WalletId};
 
 /// What some planned transfers would change, none of which has been carried out.
 #[derive(Debug, Default)]
 pub struct Draft {
     /// How much more money that is in no hold each wallet would have.
-    gains: SmallVec<[(WalletId, i128); 8]>,
+    gains: Changes,
+    /// How much higher each final balance would be.
+    rises: Changes,
+    /// The sum of the forced transfers, all of which may be credit.
+    forced: Amount,
 }
 
 impl Draft {
@@ -20,7 +24,7 @@ impl Draft {
 
     /// How much more money that is in no hold this wallet would have, or below zero how much less.
     pub fn gain(&self, id: WalletId) -> i128 {
-        self.gains.iter().find(|(it, _)| *it == id).map_or(0, |&(_, gain)| gain)
+        change_of(&self.gains, id)
     }
 
     /// Adds a transfer that has this `plan`. Money that comes straight back counts as gone, as it would be
@@ -28,23 +32,36 @@ impl Draft {
     pub fn add(&mut self, view: &impl View, transfer: &Transfer, plan: &Plan) {
         let taken = if transfer.capture().is_some() { Amount::ZERO } else { transfer.amount };
         let released = plan.hold.map_or(Amount::ZERO, |it| it.released);
-        for posting in transfer.postings() {
-            if let Some(payee) = posting.to.wallet().filter(|&it| view.is_local(it))
-                && returned_leg(&self.over(view), transfer, payee).is_none()
-            {
-                self.change(payee, posting.amount.0.into());
+        let (payer, returned) = (transfer.id.wallet, returned_legs(&self.over(view), transfer));
+        for (index, posting) in transfer.postings().enumerate() {
+            if returned.reason(index).is_none() {
+                let amount = i128::from(posting.amount.0);
+                add(&mut self.rises, payer, -amount);
+                if let Some(payee) = posting.to.wallet().filter(|&it| view.is_local(it)) {
+                    add(&mut self.gains, payee, amount);
+                    add(&mut self.rises, payee, amount);
+                }
             }
         }
+        if transfer.is_forced() {
+            self.forced = self.forced.saturating_add(transfer.amount);
+        }
         if !planted::bug("draft-forgets-debits") {
-            self.change(transfer.id.wallet, i128::from(released.0) - i128::from(taken.0));
+            add(&mut self.gains, payer, i128::from(released.0) - i128::from(taken.0));
         }
     }
+}
 
-    fn change(&mut self, id: WalletId, by: i128) {
-        match self.gains.iter_mut().find(|(it, _)| *it == id) {
-            Some((_, gain)) => *gain += by,
-            None => self.gains.push((id, by)),
-        }
+type Changes = SmallVec<[(WalletId, i128); 8]>;
+
+fn change_of(changes: &Changes, id: WalletId) -> i128 {
+    changes.iter().find(|(it, _)| *it == id).map_or(0, |&(_, change)| change)
+}
+
+fn add(changes: &mut Changes, id: WalletId, by: i128) {
+    match changes.iter_mut().find(|(it, _)| *it == id) {
+        Some((_, change)) => *change += by,
+        None => changes.push((id, by)),
     }
 }
 
@@ -64,8 +81,11 @@ impl<V: View> View for Drafted<'_, V> {
 
     fn payer(&self, id: WalletId) -> Option<Payer> {
         let payer = self.view.payer(id)?;
-        let unheld = Amount::clamped(i128::from(payer.unheld.0) + self.draft.gain(id));
-        Some(Payer { unheld, ..payer })
+        Some(Payer { unheld: payer.unheld + self.draft.gain(id), ..payer })
+    }
+
+    fn room(&self, id: WalletId) -> Option<i128> {
+        Some(self.view.room(id)? - change_of(&self.draft.rises, id))
     }
 
     fn awaits_funds(&self) -> bool {
@@ -78,7 +98,7 @@ impl<V: View> View for Drafted<'_, V> {
     }
 
     fn issuable(&self, asset: Asset) -> Amount {
-        self.view.issuable(asset)
+        self.view.issuable(asset).beyond(self.draft.forced)
     }
 
     fn has_room_for_asset(&self, asset: Asset) -> bool {

@@ -113,6 +113,10 @@ impl Waiter {
     ) -> Option<Kept> {
         let is_shard_away = matches!(refusal, Refusal::FundsPending(Some(_)));
         let until = match delay {
+            // Its resend asks for the whole amount again, and would wait behind this place.
+            _ if self.submission.transfer.up_to() > Some(self.submission.transfer.amount) => {
+                return None;
+            }
             // If one kept place could lead to the next, a busy wallet might never pay again.
             Delay::Blocked(Obstacle::Turn) | Delay::Capped(_) | Delay::Fellow => return None,
             // Nor would wallets that pay each other, if each kept a place for what the others hold up.

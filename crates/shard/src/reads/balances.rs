@@ -1,7 +1,7 @@
 //! Reads of wallets. A read of many is gathered over several steps, so each wallet is linearizable
 //! by itself, but they are not all from one moment.
 
-use tollgate_ledger::{ANTICIPATED_MAX, Books, Restraint, WalletId};
+use tollgate_ledger::{ANTICIPATED_MAX, Amount, Books, Restraint, Signed, WalletId};
 use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
 use tollgate_wire::{Balance, Reply};
 
@@ -91,9 +91,15 @@ pub(crate) fn read_balance(
 ) -> Option<Balance> {
     let wallet = books.wallet(id)?;
     let Restraint { held, frozen } = books.restraint(id, wallet);
-    let view = speculation.view(id, wallet.checked_balance() - held, depends_on_max);
+    let (Signed(balance), (bounds, bounds_version)) =
+        (books.final_balance(id, wallet), books.bounds(id, wallet));
+    let spendable = balance - i128::from(held.0) - i128::from(bounds.min);
+    let view = speculation.view(id, Amount::clamped(spendable), depends_on_max);
     Some(Balance {
-        r#final: wallet.balance,
+        r#final: Amount::clamped(balance),
+        owed: Amount::clamped(-balance),
+        bounds,
+        bounds_version,
         reserved: view.reserved,
         pending: view.pending.face_value(),
         depends_on: view.depends_on,

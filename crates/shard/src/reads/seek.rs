@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use tollgate_ledger::{Amount, Archive, Event, FoundMarkers, Marker, Query, WalletId};
+use tollgate_ledger::{
+    Archive, Books, Event, FoundMarkers, Marker, Query, Signed, Wallet, WalletId,
+};
 use tollgate_wire::{Refusal, StatementLine};
 
 use super::history::PAGE_EVENTS_MAX;
@@ -18,7 +20,27 @@ const WALK_MAX: usize = 1 << 16;
 #[derive(Clone, Copy)]
 pub(crate) struct Place {
     pub event: u64,
-    pub balance: Amount,
+    pub balance: Signed,
+    may_have_owed: bool,
+}
+
+impl Place {
+    /// The end of the chain of `wallet`, which has this number.
+    pub fn newest(books: &Books, id: WalletId, wallet: &Wallet) -> Self {
+        let (balance, may_have_owed) =
+            (books.final_balance(id, wallet), books.may_have_owed(id, wallet));
+        Self { event: wallet.last_event, balance, may_have_owed }
+    }
+
+    /// The balance before an event of this place's `wallet`, given that `after` it.
+    pub fn before(
+        &self,
+        wallet: WalletId,
+        event: &Event,
+        after: Signed,
+    ) -> Result<Signed, Refusal> {
+        event.balance_before(wallet, after, self.may_have_owed).ok_or_else(unsound)
+    }
 }
 
 pub(crate) struct Seek {
@@ -108,8 +130,10 @@ impl Seek {
                     found.get().into_iter().flatten().copied().filter(is_between).collect();
                 self.try_next_marker();
             }
-            Stage::Checking(marker) if events.first().is_some_and(|it| marker.fits(it)) => {
-                self.begin_walk(Place { event: marker.event, balance: marker.balance });
+            Stage::Checking(marker)
+                if let Some(balance) = events.first().and_then(|it| marker.balance_after(it)) =>
+            {
+                self.begin_walk(Place { event: marker.event, balance, ..self.newest });
                 self.walk(archive, events)?;
             }
             Stage::Checking(_) => self.try_next_marker(),
@@ -137,7 +161,7 @@ impl Seek {
         let Stage::Walking { top, at, passed } = &mut self.stage else { return Ok(()) };
         self.walked += events.len();
         for event in events {
-            let Place { event: number, balance: balance_after } = *at;
+            let Place { event: number, balance: balance_after, .. } = *at;
             if number < *top && archive.wants_markers(number) {
                 archive.note_missing_marker(Marker::new(
                     self.wallet,
@@ -146,7 +170,7 @@ impl Seek {
                 ));
             }
             at.event = event.earlier_in_chain(self.wallet).ok_or_else(unsound)?;
-            at.balance = event.balance_before(self.wallet, balance_after).ok_or_else(unsound)?;
+            at.balance = at.before(self.wallet, &event, balance_after)?;
             if number <= self.through {
                 passed.push_front(StatementLine { number, event, balance_after });
                 passed.truncate(self.wanted - self.lines.len());
@@ -172,7 +196,7 @@ impl Seek {
 }
 
 /// Only a cluster that was restored from a flawed backup can have such a history.
-pub(super) fn unsound() -> Refusal {
+fn unsound() -> Refusal {
     Refusal::Invalid(
         "this wallet's events do not add up to its balance; read its event stream instead".into(),
     )

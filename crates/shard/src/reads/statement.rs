@@ -4,13 +4,13 @@
 //! [seek](super::seek) finds the page's start and the balance there. A page that goes upward comes from the seek
 //! too. For one that goes downward, the chain leads on from that place.
 
-use tollgate_ledger::{Amount, Archive, Asset, Books, Event, Period, Query, Span, SpanSearch};
+use tollgate_ledger::{Archive, Asset, Books, Event, Period, Query, Signed, Span, SpanSearch};
 use tollgate_wire::{Order, Refusal, Reply, Statement, StatementLine, StatementQuery};
 
 use super::{
     HistoryRead,
     history::{PAGE_EVENTS_MAX, strange_cursor},
-    seek::{Place, Seek, unsound},
+    seek::{Place, Seek},
 };
 use crate::scheduler::{Cost, LINK_COST, LOOKUP_COST};
 
@@ -53,7 +53,7 @@ enum Stage {
     Dating(SpanRead),
     Seeking(Span, Seek),
     /// With the balance after the page's newest event.
-    Reading(Span, HistoryRead, Amount),
+    Reading(Span, HistoryRead, Signed),
 }
 
 impl StatementRead {
@@ -63,7 +63,7 @@ impl StatementRead {
         HistoryRead::new(books, asked.wallet, asked.from, 0)?;
         let mut read = Self {
             asked: StatementQuery { limit: asked.limit.min(PAGE_EVENTS_MAX), ..asked },
-            newest: Place { event: wallet.last_event, balance: wallet.checked_balance() },
+            newest: Place::newest(books, asked.wallet, wallet),
             asset: wallet.asset,
             stage: Stage::Dating(SpanRead::new(books, asked.period)?),
         };
@@ -162,7 +162,7 @@ impl StatementRead {
         books: &Books,
         Span { is_complete, .. }: Span,
         lines: Vec<StatementLine>,
-        [opening, closing]: [Amount; 2],
+        [opening, closing]: [Signed; 2],
         next: Option<u64>,
     ) -> Reply {
         let (asset, names) = (self.asset, books.token_names(lines.iter().map(|it| it.event.by)));
@@ -175,11 +175,11 @@ impl StatementRead {
     fn lines(
         &self,
         events: Vec<(u64, Event)>,
-        mut balance: Amount,
-    ) -> Result<(Vec<StatementLine>, Amount), Refusal> {
+        mut balance: Signed,
+    ) -> Result<(Vec<StatementLine>, Signed), Refusal> {
         let mut lines = Vec::with_capacity(events.len());
         for (number, event) in events {
-            let before = event.balance_before(self.asked.wallet, balance).ok_or_else(unsound)?;
+            let before = self.newest.before(self.asked.wallet, &event, balance)?;
             lines.push(StatementLine { number, event, balance_after: balance });
             balance = before;
         }

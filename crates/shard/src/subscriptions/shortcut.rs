@@ -37,7 +37,7 @@ impl Reader {
             let is_far = through.saturating_sub(after) > PAGE_EVENTS as u64
                 && books.last_event() - after > NEAR_EVENTS;
             if is_far && Arc::strong_count(shortcuts) <= SHORTCUTS_MAX {
-                let newest = Place { event: wallet.last_event, balance: wallet.checked_balance() };
+                let newest = Place::newest(books, id, wallet);
                 let wanted = self.items_max.min(SOUGHT_MAX);
                 let seek = Seek::new(id, newest, (after, through), wanted);
                 self.shortcut =

@@ -65,6 +65,7 @@ impl Oracle {
         if let Request::CopyAndMove(_) = question.request {
             self.check_answer_about_joiner(caller, &response.result)?;
         }
+        self.check_answer_about_bounds(asked, &question.request, &response.result)?;
         self.check_restraints(asked, &question.request, &response.result)?;
         match (&question.request, &response.result) {
             (Request::Statement(query), result) => {
@@ -82,6 +83,11 @@ impl Oracle {
             ) => self.check_expiry(shard, request, refusal),
             (_, Err(refusal)) => self.check_refusal(&question, refusal),
             (Request::Submit { transfer, tier, handling, .. }, Ok(Reply::Answer(answer))) => {
+                let narrowed = answer.transfer.as_deref().filter(|_| transfer.up_to().is_some());
+                let is_as_asked = transfer.up_to().is_none()
+                    || narrowed.is_some_and(|it| it.as_asked() == transfer.as_asked());
+                ensure!(is_as_asked, "up to", "{transfer:?} gave {answer:?}");
+                let transfer = narrowed.unwrap_or(transfer);
                 if !question.answered {
                     self.check_tier(transfer, (*tier, handling.downgrade), answer)?;
                 }
@@ -153,8 +159,10 @@ impl Oracle {
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
-                let taken =
-                    self.truth.fate(&transfer.id).is_some_and(|it| it.transfer != alone(transfer));
+                let taken = self
+                    .truth
+                    .fate(&transfer.id)
+                    .is_some_and(|it| it.transfer.as_asked() != alone(transfer).as_asked());
                 ensure!(taken, "P3", "{transfer:?} was called a conflict, and is none");
                 self.paths.hit(Path::Conflict);
             }
@@ -264,14 +272,21 @@ impl Oracle {
         wallets: &[WalletId],
         balances: &[Option<Balance>],
     ) -> Check {
-        let said =
-            || balances.iter().map(|it| it.as_ref().map(|it| (it.r#final, it.closed, it.asset)));
+        // The books store the balance of a wallet that may owe with its credit. `bounds` checks those.
+        let own = |id, balance| (!self.truth.bounds.may_owe.contains(&id)).then_some(balance);
+        let said = || {
+            wallets
+                .iter()
+                .zip(balances)
+                .map(|(&id, it)| it.as_ref().map(|it| (own(id, it.r#final), it.closed, it.asset)))
+        };
         let linearizable = self.truth.looked_so(shard, asked, |at| {
-            wallets.iter().map(|&id| at(id).map(|it| (it.balance, it.closed, it.asset))).eq(said())
+            wallets
+                .iter()
+                .map(|&id| at(id).map(|it| (own(id, it.balance), it.closed, it.asset)))
+                .eq(said())
         });
         ensure!(linearizable, "linearizable", "wallets {wallets:?} never had {balances:?}");
-        let covered = balances.iter().flatten().all(|it| it.reserved <= it.r#final);
-        ensure!(covered, "P8", "more is reserved than there is: {balances:?}");
         Ok(())
     }
 
@@ -328,6 +343,7 @@ impl Oracle {
             Fact::Term(term, nonce, _) => Some((term, nonce)),
             Fact::Transfer { .. }
             | Fact::Freeze(..)
+            | Fact::Bounded(..)
             | Fact::Kept(..)
             | Fact::Run(_)
             | Fact::Opened(..)
@@ -352,8 +368,8 @@ impl Oracle {
 /// Whether a wallet must be told of an event on its own shard. The books have a rule for this too,
 /// and to borrow that would be to share its mistakes.
 pub(super) fn concerns(event: &Event, wallet: WalletId) -> bool {
-    if let Fact::Freeze(frozen, ..) = event.fact {
-        return frozen == wallet;
+    if let Fact::Freeze(id, ..) | Fact::Bounded(id, ..) = event.fact {
+        return id == wallet;
     }
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return false };
     let (is_owner, is_payee) = (transfer.id.wallet == wallet, transfer.payee() == Some(wallet));

@@ -19,11 +19,11 @@ pub struct Submissions(HashMap<Transfer, Vec<Terms>>);
 
 impl Submissions {
     pub fn note(&mut self, transfer: &Transfer, terms: Terms) {
-        self.0.entry(transfer.clone()).or_default().push(terms);
+        self.0.entry(transfer.as_asked()).or_default().push(terms);
     }
 
     fn any(&self, transfer: &Transfer, fits: impl Fn(Terms) -> bool) -> bool {
-        self.0.get(transfer).into_iter().flatten().copied().any(fits)
+        self.0.get(&transfer.as_asked()).into_iter().flatten().copied().any(fits)
     }
 
     /// A payment commits at a slower tier only if a request asked for that, or with a cap named.

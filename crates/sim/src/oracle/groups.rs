@@ -54,7 +54,7 @@ impl Groups {
 }
 
 impl Oracle {
-    fn are_related(&self, one: WalletId, other: WalletId) -> bool {
+    pub(super) fn are_related(&self, one: WalletId, other: WalletId) -> bool {
         let families = self.settings.families(self.logs.len() as u16).count();
         one.get().abs_diff(other.get()).is_multiple_of(families.into())
     }
@@ -108,9 +108,16 @@ impl Oracle {
                 "two families in {group:?}"
             );
             ensure!(refusals.is_empty(), "group", "{member:?} was accepted despite {refusals:?}");
-            let has = self.truth.books_of(payer).unheld(payer);
+            let has = self.truth.free(payer);
             let need = self.need_after(group[..index].iter(), member);
-            ensure!(need <= has.0.into(), "group", "{member:?} needs {need} of {has} in {group:?}");
+            let is_exempt = member.is_forced()
+                || member.capture().is_some()
+                || self.truth.holds.need(member).is_zero();
+            ensure!(
+                is_exempt || need <= has,
+                "group",
+                "{member:?} needs {need} of {has} in {group:?}"
+            );
         }
         self.groups.decide(&group, group.iter().map(|it| it.id.clone()));
         Ok(())
@@ -140,6 +147,21 @@ impl Oracle {
             Reason::UnknownPayee | Reason::PayeeClosed | Reason::AssetMismatch => {
                 let is_deserved = self.related_payees_refusals(&own).contains(&reason);
                 ensure!(is_deserved, "rejection", "{member:?} was rejected for {reason:?}");
+            }
+            Reason::PayeeLimit => {
+                let members = self.groups.rejected.iter().map(|(it, _)| it).chain([&own]);
+                let paid = |payee| {
+                    members
+                        .clone()
+                        .flat_map(Transfer::postings)
+                        .filter(move |it| it.to.wallet() == Some(payee))
+                        .map(|it| it.amount.0)
+                        .sum()
+                };
+                let mut related = own.payees().filter(|&it| self.are_related(own.id.wallet, it));
+                let is_deserved = own.refund_of().is_none()
+                    && related.any(|it| self.truth.would_overflow(it, paid(it)));
+                ensure!(is_deserved, "rejection", "{member:?} would have fitted");
             }
             Reason::InsufficientFunds => {
                 let need = self.need_after(self.groups.rejected.iter().map(|(it, _)| it), &own);

@@ -18,7 +18,7 @@ use super::{Check, Oracle, Tick, ensure};
 use crate::paths::Path;
 
 /// The values that something has had, and since when.
-struct Timeline<T>(Vec<(Tick, T)>);
+pub(super) struct Timeline<T>(Vec<(Tick, T)>);
 
 impl<T: Default> Default for Timeline<T> {
     fn default() -> Self {
@@ -27,11 +27,11 @@ impl<T: Default> Default for Timeline<T> {
 }
 
 impl<T: Copy + PartialEq> Timeline<T> {
-    fn now(&self) -> T {
+    pub fn now(&self) -> T {
         self.0[self.0.len() - 1].1
     }
 
-    fn change(&mut self, tick: Tick, change: impl FnOnce(&mut T)) {
+    pub fn change(&mut self, tick: Tick, change: impl FnOnce(&mut T)) {
         let mut value = self.now();
         change(&mut value);
         self.0.push((tick, value));
@@ -42,9 +42,13 @@ impl<T: Copy + PartialEq> Timeline<T> {
         self.0.remove(self.0.len() - 2);
     }
 
-    fn was_since(&self, asked: Tick, value: T) -> bool {
+    pub fn since(&self, asked: Tick) -> impl Iterator<Item = T> {
         let first = self.0.partition_point(|(since, _)| *since < asked).saturating_sub(1);
-        self.0[first..].iter().any(|(_, it)| *it == value)
+        self.0[first..].iter().map(|&(_, it)| it)
+    }
+
+    pub fn was_since(&self, asked: Tick, value: T) -> bool {
+        self.since(asked).any(|it| it == value)
     }
 }
 
@@ -85,6 +89,7 @@ impl Holds {
         match reason {
             Reason::PayerFrozen => {
                 !transfer.only_renews()
+                    && !transfer.is_forced()
                     && transfer.payer().is_some_and(|id| self.restraint(id).frozen)
             }
             Reason::HoldNotActive => remaining == Some(Amount::ZERO),
@@ -293,7 +298,11 @@ impl Oracle {
         let timeline = self.truth.holds.wallets.entry(id).or_default();
         let was_so = timeline.was_since(asked, Restraint { held, frozen });
         ensure!(was_so, "linearizable", "wallet {id} was not {balance:?}");
-        ensure!(reserved + held <= r#final, "P8", "wallet {id} has promised too much: {balance:?}");
+        ensure!(
+            reserved + held <= r#final || self.truth.bounds.may_owe.contains(&id),
+            "P8",
+            "wallet {id} has promised too much: {balance:?}"
+        );
         Ok(())
     }
 }

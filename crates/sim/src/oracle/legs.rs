@@ -29,6 +29,7 @@ pub fn parts_of(whole: &Transfer) -> Vec<Transfer> {
             .with_leg(Some(LegPlace { index, count }))
             .with_reference(whole.reference().cloned())
             .with_capture(whole.capture().cloned())
+            .with_force(whole.is_forced())
     }))
 }
 

@@ -24,6 +24,7 @@ impl Oracle {
         let (attempts, submissions) = (self.attempts, self.submissions);
         let mut restored_oracle = Self { attempts, submissions, ..Self::new(cluster) };
         restored_oracle.truth.cancels = self.truth.cancels;
+        restored_oracle.truth.bounds.asked = self.truth.bounds.asked;
         for (shard, term, at_ms, op) in &self.truth.journal {
             if restored_oracle.truth.books(*shard).checkpoint() < checkpoint {
                 let position = Position { term: *term, ..start };

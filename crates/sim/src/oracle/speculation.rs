@@ -377,7 +377,11 @@ impl Oracle {
     pub(super) fn check_nothing_reverted_needlessly(&mut self) -> Check {
         for blamed @ (shard, _, id) in &self.attempts.blamed {
             let committed = self.truth.fate(id).is_some_and(|fate| fate.attempt.is_some());
+            let may_have_lacked_room = self.truth.fate(id).is_some_and(|it| {
+                it.transfer.payees().any(|payee| self.truth.bounds.capped.contains(&payee))
+            });
             let needless = committed
+                && !may_have_lacked_room
                 && self.attempts.of(id).len() == 1
                 && (self.gentle || !self.attempts.expired.contains(blamed));
             ensure!(!needless, "needless revert", "shard {shard} withdrew {id}, which committed");

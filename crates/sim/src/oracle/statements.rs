@@ -1,6 +1,6 @@
 //! Holds each page of a statement against a sum over the shard's whole history, from its first event.
 
-use tollgate_ledger::{Amount, Books, Event, Fact, Period, ShardId, Step, WalletId};
+use tollgate_ledger::{Books, Event, Fact, Period, ShardId, Signed, Step, WalletId};
 use tollgate_wire::{Order, Refusal, Reply, Statement, StatementLine, StatementQuery};
 
 use super::{Check, Oracle, Tick, answers::concerns, ensure};
@@ -66,7 +66,7 @@ impl Oracle {
 
     fn lines_of(&self, shard: ShardId, wallet: WalletId) -> Vec<StatementLine> {
         let events = self.events(shard, 0, self.truth.books(shard).last_event());
-        let mut balance = Amount::ZERO;
+        let mut balance = Signed(0);
         Vec::from_iter(events.filter(|(_, event)| concerns(event, wallet)).map(
             |(number, event)| {
                 balance = after(&event, wallet, balance);
@@ -96,7 +96,7 @@ fn is_page(
     };
     let [start, end] = [low - 1, high].map(|number| all.partition_point(|it| it.number <= number));
     let balance =
-        |count| all[..count].last().map_or(Amount::ZERO, |it: &StatementLine| it.balance_after);
+        |count| all[..count].last().map_or(Signed(0), |it: &StatementLine| it.balance_after);
     let mut lines = page.lines.clone();
     if query.order == Order::Newest {
         lines.reverse();
@@ -110,12 +110,13 @@ fn is_page(
 }
 
 /// A wallet's balance after an event that concerns it.
-fn after(event: &Event, wallet: WalletId, before: Amount) -> Amount {
+fn after(event: &Event, wallet: WalletId, before: Signed) -> Signed {
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return before };
+    let amount = i128::from(transfer.amount.0);
     match step {
-        Step::Completed if transfer.payee() == Some(wallet) => before + transfer.amount,
-        Step::Completed | Step::Debited(_) => before - transfer.amount,
-        Step::Credited | Step::Refunded(_) => before + transfer.amount,
+        Step::Completed if transfer.payee() == Some(wallet) => Signed(before.0 + amount),
+        Step::Completed | Step::Debited(_) => Signed(before.0 - amount),
+        Step::Credited | Step::Refunded(_) => Signed(before.0 + amount),
         _ => before,
     }
 }

@@ -16,6 +16,7 @@ use tollgate_wire::Answer;
 use super::{
     Check, Oracle, Tick,
     assets::Assets,
+    bounds::AllBounds,
     ensure,
     groups::alone,
     holds::{Holds, stays_within_hold},
@@ -36,6 +37,7 @@ pub struct Truth {
     pub holds: Holds,
     pub assets: Assets,
     pub refunds: Refunds,
+    pub bounds: AllBounds,
     /// Whether the books have applied members of a group that the oracle has yet to follow.
     pub is_within_group: bool,
     balances: BTreeMap<WalletId, i128>,
@@ -125,6 +127,7 @@ impl Truth {
             holds: Holds::default(),
             assets: Assets::default(),
             refunds: Refunds::default(),
+            bounds: AllBounds::default(),
             is_within_group: false,
             balances: BTreeMap::new(),
             issued: 0,
@@ -141,6 +144,10 @@ impl Truth {
 
     pub fn books(&self, shard: ShardId) -> &Books {
         &self.shard(shard).books
+    }
+
+    pub fn balance(&self, id: WalletId) -> i128 {
+        self.balances.get(&id).copied().unwrap_or(0)
     }
 
     pub fn shard_of(&self, wallet: WalletId) -> ShardId {
@@ -317,9 +324,10 @@ impl Truth {
         let (payer, payee) = (wallet(transfer.payer()), wallet(transfer.payee()));
         let deserved = match reason {
             Reason::InsufficientFunds => {
-                let held = self.holds.restraint(transfer.id.wallet).held;
                 !stays_within_hold(transfer)
-                    && payer.is_some_and(|it| it.balance - held < self.holds.need(transfer))
+                    && !transfer.is_forced()
+                    && payer.is_some()
+                    && self.free(transfer.id.wallet) < self.least_needed(transfer)
             }
             Reason::HoldNotActive
             | Reason::ExceedsHold
@@ -340,6 +348,7 @@ impl Truth {
             Reason::AssetLimit => transfer.payer().is_none() && !transfer.asset().is_default(),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
             Reason::GroupFailed => false,
+            Reason::PayeeLimit => payee.is_some() && self.is_too_much(transfer),
             Reason::UnknownPayment
             | Reason::LegRequired
             | Reason::NotRefundable
@@ -354,9 +363,13 @@ impl Truth {
     fn check_sums(&self, shard: ShardId, window: u32) -> Check {
         let Shard { books, wallets, .. } = self.shard(shard);
         for &id in wallets.iter().filter(|&&id| self.shard_of(id) == shard) {
-            let ours = self.balances.get(&id).copied().unwrap_or(0);
-            let theirs = books.wallet(id).map(|wallet| i128::from(wallet.balance.0));
-            ensure!(ours >= 0, "P8", "wallet {id} has spent more than its final funds");
+            let ours = self.balance(id);
+            let theirs = books.wallet(id).map(|wallet| books.final_balance(id, wallet).0);
+            ensure!(
+                ours >= 0 || self.bounds.may_owe.contains(&id),
+                "P8",
+                "wallet {id} has spent more than its final funds"
+            );
             ensure!(theirs == Some(ours), "P7", "wallet {id} has {theirs:?}, and not {ours}");
         }
         let mut escrow = 0;
@@ -424,6 +437,7 @@ impl Oracle {
         if let Op::Group(members) = op {
             self.check_group(members)?;
         }
+        self.check_bounds((shard, at.term), op)?;
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         let ops = Self::ops_alone(op);
         self.apply(shard, at.index, (op, &ops), at_ms)?;
@@ -438,7 +452,7 @@ impl Oracle {
                 self.compare_restraint(shard, member.id.wallet)?;
             }
         }
-        Ok(())
+        self.follow_bounds(shard, op)
     }
 
     fn follow_op(&mut self, shard: ShardId, at: Position, op: &Op) -> Check {
@@ -469,6 +483,7 @@ impl Oracle {
             if let Fact::Transfer { transfer, step, .. } = &event.fact {
                 self.truth.assets.check_event(transfer, step)?;
                 self.truth.account(&alone(&transfer.as_sent()), step, index)?;
+                self.truth.check_ceiling(transfer, step)?;
                 touched.push(&transfer.id);
                 match step {
                     Step::Completed | Step::Credited => self.paths.hit(Path::Completed),
@@ -491,8 +506,11 @@ impl Oracle {
             let due = books
                 .wallet(payee)
                 .map_or(Some(Reason::UnknownPayee), |it| it.closed.then_some(Reason::PayeeClosed))
-                .or(self.truth.assets.is_mismatched(part).then_some(Reason::AssetMismatch));
-            ensure!(due == Some(reason), "P5", "{part:?} came back for {reason:?}");
+                .or(self.truth.assets.is_mismatched(part).then_some(Reason::AssetMismatch))
+                .or(self.truth.is_too_much(part).then_some(Reason::PayeeLimit));
+            let was_checked =
+                part.membership().is_some() && self.are_related(part.id.wallet, payee);
+            ensure!(due == Some(reason) && !was_checked, "P5", "{part:?} came back for {reason:?}");
             self.paths.hit(Path::LegReturnedWithinShard);
         }
         Ok(())

@@ -70,6 +70,9 @@ impl Cast {
             }
             status => status.to_string(),
         };
+        if outcome.transfer.up_to().is_some() && outcome.status.reason().is_none() {
+            words += &format!(", paying {}", outcome.transfer.amount);
+        }
         if let Some(cap) = outcome.downgraded {
             words += &format!(", downgraded by {}", cap.name());
         }
@@ -81,10 +84,14 @@ impl Cast {
             [("held", balance.held), ("reserved", balance.reserved), ("pending", balance.pending)];
         let extras = extras.iter().filter(|(_, amount)| !amount.is_zero());
         let extras: String = extras.map(|(word, amount)| format!(", {word} {amount}")).collect();
+        let min = Some(balance.bounds.min)
+            .filter(|&it| it != 0)
+            .map_or(String::new(), |it| format!(", min {it}"));
+        let max = balance.bounds.max.map_or(String::new(), |it| format!(", max {it}"));
         let frozen = if balance.frozen { ", frozen" } else { "" };
         format!(
-            "final {}{extras}{frozen}{}",
-            balance.r#final,
+            "final {}{extras}{min}{max}{frozen}{}",
+            balance.signed(),
             self.dependencies(&balance.depends_on)
         )
     }

@@ -162,6 +162,8 @@ impl Workload {
         tier: Tier,
         after: Vec<TransferId>,
     ) {
+        // It may be an outcome's transfer, or have been changed since it was made.
+        let transfer = super::bounds::sendable(transfer);
         if self.cancels && self.dice.chance(CANCELLING) {
             // Each comes by way of any client, so a cancel may also overtake its transfer.
             match self.dice.chance(0.3) {

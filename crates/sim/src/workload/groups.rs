@@ -34,6 +34,7 @@ impl Workload {
             let most = (balance(world, payer) + brought) * 3 / (count as u64 + 1) + 2;
             let amount = self.dice.within(1..most);
             let transfer = self.new_member(world, (payer, amount), &family, recent);
+            let transfer = super::bounds::sendable(transfer);
             let with_it = members.iter().map(|it| &it.transfer).chain([&transfer]);
             if !is_related(transfer.id.wallet) || tollgate_ledger::group_flaw(with_it).is_some() {
                 continue;

@@ -1,6 +1,7 @@
 //! What clients ask. There are few wallets and little money, so that everything collides.
 
 mod assets;
+mod bounds;
 mod calls;
 mod groups;
 mod holds;
@@ -112,6 +113,7 @@ enum Chore {
     SendGroup(Vec<Member>),
     UseHold(Transfer),
     Unfreeze(WalletId),
+    Restrain(WalletId),
     Refund(Transfer),
     /// Redeems all that the payer has, so that the resend is likely to be rejected.
     EmptyAndResend(Transfer),
@@ -133,6 +135,8 @@ pub struct Workload {
     pub takeovers: bool,
     /// Whether some acts are groups.
     pub groups: bool,
+    /// Whether wallets get floors and ceilings, and some payments are forced or sweep.
+    pub bounds: bool,
     /// Whether some wallets' feeds are followed.
     pub streams: bool,
     /// Whether each act is followed by the read of a statement.
@@ -171,6 +175,7 @@ impl Workload {
             cancels: false,
             takeovers: false,
             groups: false,
+            bounds: false,
             streams: false,
             statements: false,
             assets: Vec::new(),
@@ -312,6 +317,7 @@ impl Workload {
             Chore::SendGroup(members) => self.send_group(world, members),
             Chore::UseHold(hold) => self.use_hold(world, hold),
             Chore::Refund(payment) => self.refund(world, payment),
+            Chore::Restrain(wallet) => self.change_or_charge(world, wallet),
             Chore::Unfreeze(wallet) => self.freeze(world, wallet, false),
             Chore::Close(id) => {
                 self.ask(world, world.shard_of(id), world.oracle.closing(id), Purpose::Errand);
@@ -328,6 +334,9 @@ impl Workload {
         let recent = self.sent[self.sent.len().saturating_sub(RECENT)..].to_vec();
         let long_ago = self.dated && self.dice.chance(0.5);
         let recent = self.dice.pick(if long_ago { &self.sent } else { &recent });
+        if self.has_bounds(world) && self.dice.chance(0.2) {
+            return self.restrain(world, actor, amount);
+        }
         match self.dice.weigh(&self.mix.acts) {
             Act::Pay => {
                 let payee = self.payee_for(actor);
@@ -424,7 +433,8 @@ impl Workload {
     ) -> Transfer {
         let id = self.new_id(world, wallet);
         let transfer = self.name_asset(world, Transfer::new(id, kind, Amount(amount)));
-        self.embellish(world, transfer)
+        let transfer = self.embellish(world, transfer);
+        self.force_or_sweep(world, transfer)
     }
 
     fn new_id(&mut self, world: &World, wallet: WalletId) -> TransferId {

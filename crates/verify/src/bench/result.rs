@@ -94,7 +94,7 @@ pub struct SharedWallet {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AuditSummary {
     pub issued: i128,
-    pub r#final: u128,
+    pub r#final: i128,
     pub escrow: u128,
     pub pending: u128,
     pub balanced: bool,

@@ -291,7 +291,7 @@ impl Subject {
 fn check_audits(audits: &[Audit], supply: Option<&Account>, verdict: &mut Verdict) {
     for Audit { at_us, issued, r#final, escrow, balanced, .. } in audits {
         verdict.audits += 1;
-        if r#final.checked_add(*escrow).and_then(|sum| sum.try_into().ok()) != Some(*issued) {
+        if r#final.checked_add_unsigned(*escrow) != Some(*issued) {
             let detail = format!("at {at_us} µs, {final} + {escrow} in escrow was not {issued}");
             verdict.add(Rule::Conservation, detail);
         } else if !balanced {

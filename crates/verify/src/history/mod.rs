@@ -260,6 +260,7 @@ impl From<&ledger::Event> for News {
         let (transfer, step) = match &event.fact {
             Fact::Term(term, ..) => return Self::Term(*term),
             Fact::Freeze(..)
+            | Fact::Bounded(..)
             | Fact::Kept(..)
             | Fact::Run(_)
             | Fact::Opened(..)
@@ -291,7 +292,7 @@ pub struct Audit {
     /// Issued less redeemed.
     pub issued: i128,
     /// The sum of all final balances.
-    pub r#final: u128,
+    pub r#final: i128,
     /// The sum of all receipts in flight.
     pub escrow: u128,
     /// Its own verdict, which also covers what backs the pending value.

@@ -83,7 +83,7 @@ impl<'a> Driver<'a> {
 
     pub async fn run(
         mut self,
-        Plan { openings, transfers, freezes, closings, .. }: Plan,
+        Plan { openings, bounds, transfers, freezes, closings, .. }: Plan,
     ) -> Result<Report> {
         self.closing.extend(closings.iter().map(|it| it.wallet));
         for (item, fit) in self.send(openings).await? {
@@ -91,6 +91,7 @@ impl<'a> Driver<'a> {
                 .extend(matches!(fit, Fit::Closed | Fit::Refused(_)).then_some(item.wallet));
             self.count(&item, fit);
         }
+        self.send(bounds).await?.into_iter().for_each(|(item, fit)| self.count(&item, fit));
         let transfers = Vec::from_iter(transfers.into_iter().map(|it| self.note_ends(it)));
         // The backup's escrow goes first, so that what comes back is ahead of any new doubt.
         self.await_escrow().await?;
@@ -153,6 +154,7 @@ impl<'a> Driver<'a> {
             let reason = match self.client.balance(payee).await? {
                 Some(it) if it.closed || self.closing.contains(&payee) => Reason::PayeeClosed,
                 Some(it) if it.asset != payment.asset() => Reason::AssetMismatch,
+                Some(it) if it.bounds_version > 0 => Reason::PayeeLimit,
                 Some(_) | None => Reason::UnknownPayee,
             };
             self.ends.insert(payment.part_id(), Some(reason));

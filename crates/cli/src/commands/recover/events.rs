@@ -142,7 +142,9 @@ fn wallets(fact: &Fact) -> Vec<WalletId> {
             let is_local = *step == Step::Completed;
             payer.into_iter().chain(payee.filter(|_| is_local || payer.is_none())).collect()
         }
-        Fact::Freeze(wallet, ..) | Fact::Closed(wallet) => vec![*wallet],
+        Fact::Freeze(wallet, ..) | Fact::Bounded(wallet, ..) | Fact::Closed(wallet) => {
+            vec![*wallet]
+        }
         Fact::Opened(wallets, _) => wallets.clone(),
         Fact::Run(fact) => fact.run.owner.into_iter().collect(),
         _ => Vec::new(),
@@ -162,6 +164,7 @@ pub fn are_alike(one: &Fact, other: &Fact) -> bool {
         }
         (Fact::Term(a, ..), Fact::Term(b, ..)) => a == b,
         (Fact::Freeze(a, frozen, _), Fact::Freeze(b, theirs, _)) => (a, frozen) == (b, theirs),
+        (Fact::Bounded(a, bounds, _), Fact::Bounded(b, theirs, _)) => (a, bounds) == (b, theirs),
         (Fact::Run(a), Fact::Run(b)) => (&a.run, &a.entry) == (&b.run, &b.entry),
         _ => one == other,
     }

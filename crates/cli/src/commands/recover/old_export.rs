@@ -122,6 +122,9 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
                     None,
                 );
             }
+            "bounded" => {
+                bail!("it does not say which bounds were set; give `events.jsonl` instead")
+            }
             "settled" => "completed",
             step => step,
         };

@@ -22,10 +22,11 @@ pub struct Item {
     pub at_ms: u64,
 }
 
-/// Wallets are opened before any money moves, and frozen and closed after all has.
+/// Wallets are opened and given their last bounds before any money moves, and frozen and closed after all has.
 #[derive(Default)]
 pub struct Plan {
     pub openings: Vec<Item>,
+    pub bounds: Vec<Item>,
     pub transfers: Vec<Item>,
     pub freezes: Vec<Item>,
     pub closings: Vec<Item>,
@@ -64,6 +65,7 @@ impl Plan {
     pub fn new(events: &Events, restored_through: &[u64]) -> Result<Self> {
         let (mut stories, mut turns) = (BTreeMap::<TransferId, Story>::new(), Vec::new());
         let (mut wallets, mut freezes) = (Wallets::default(), BTreeMap::new());
+        let mut bounds = BTreeMap::new();
         events.wallets.iter().try_for_each(|fact| wallets.note(fact))?;
         for (&(shard, number), &(at_ms, ref fact)) in &events.all {
             let is_new = number > restored_through[usize::from(shard)];
@@ -72,6 +74,9 @@ impl Plan {
             }
             let item = |wallet, outcome| Item { outcome, wallet, is_new, at_ms };
             match fact.clone() {
+                Fact::Bounded(wallet, set, _) if is_new => {
+                    bounds.insert(wallet, item(wallet, Recovered::Bounded(wallet, set, at_ms)));
+                }
                 Fact::Freeze(wallet, frozen, _) if is_new => {
                     freezes.insert(wallet, item(wallet, Recovered::Frozen(wallet, frozen, at_ms)));
                 }
@@ -123,6 +128,7 @@ impl Plan {
                 .collect(),
             uncounted: (0..transfers.len()).filter(|&it| is_uncounted(&transfers[it])).collect(),
             transfers,
+            bounds: bounds.into_values().collect(),
             freezes: freezes.into_values().collect(),
             closings: wallets
                 .closed
@@ -228,6 +234,7 @@ impl Item {
             Recovered::Released(id, _) => format!("the end of {id}"),
             Recovered::Opened(id, _) => format!("the opening of {id}"),
             Recovered::Closed(id) => format!("the closing of {id}"),
+            Recovered::Bounded(id, ..) => format!("the bounds of {id}"),
             Recovered::Frozen(id, ..) => format!("the freeze of {id}"),
             Recovered::Arrived(source, ..) => format!("a receipt from shard {source}"),
         }

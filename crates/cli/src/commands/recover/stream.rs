@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::Value;
 use tollgate_gateway::api::{
-    self, Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem, RunEvent, Sum,
-    TransferKind,
+    self, Bounded, Event, EventType, Freeze, Lifecycle, Movement, NewTerm, Place, Problem,
+    RunEvent, Sum, TransferKind,
 };
 use tollgate_ledger::{
     Amount, Asset, Capture, Fact, Hold, HoldEnd, Kind, LegPlace, Membership, PartId, Reason,
@@ -63,6 +63,11 @@ pub fn add(json: &Value, events: &mut Events, is_filtered: &mut bool) -> Result<
                 .map(|it| (it.place, Fact::Term(it.term, 0, Vec::new())))?,
             name @ ("frozen" | "unfrozen") => Freeze::deserialize(json)
                 .map(|it| (it.place, Fact::Freeze(it.wallet.into(), name == "frozen", 0)))?,
+            "bounded" => {
+                let event = Bounded::deserialize(json)?;
+                let bounds = event.bounds().map_err(anyhow::Error::msg)?;
+                (event.place, Fact::Bounded(event.wallet.into(), bounds, 0))
+            }
             "run" => {
                 let event = RunEvent::deserialize(json)?;
                 let fact = event.fact().context("it needs one of `page`, `row` and `revision`")?;
@@ -156,7 +161,11 @@ fn transfer(movement: Movement, expires_in_ms: u64) -> Result<Transfer> {
         let keep = movement.keep.ok_or("it has no `keep`")?;
         Capture::new(id.wallet, hold.0, keep)
     });
-    let transfer = Transfer::new(id, kind, amount(movement.amount)?)
+    let requested = movement.requested.map(|it| amount(*it)).transpose()?;
+    let asked =
+        Transfer::new(id, kind, requested.unwrap_or_default()).with_up_to(requested.is_some());
+    let transfer = Transfer { amount: amount(movement.amount)?, ..asked }
+        .with_force(movement.force == Some(true))
         .with_reference(movement.reference.map(|it| it.0))
         .with_capture(capture.transpose().map_err(anyhow::Error::msg)?)
         .with_refund_of(movement.refund_of.map(|it| PartId { transfer: it.0, leg: movement.leg }))

@@ -1,0 +1,42 @@
+# Floors, ceilings, `up_to` and `force`
+
+A wallet could only be between 0 and 2^64-1. Overdrafts, caps, sweeps and chargebacks needed a second wallet and a read before the payment, which races. A plain transfer was to get at most 2% dearer.
+
+## Where a debt is kept
+
+| option | why or why not |
+|---|---|
+| A signed balance, with a floor and a ceiling in each wallet | Every wallet grows and every format changes, for a feature that few wallets use. Not built. |
+| A second wallet that lends | Two IDs, two histories, and a repayment op after each credit. Not built. |
+| **Credit, added to the stored balance, and a table beside the wallets** | The stored balance stays unsigned and covers the holds, so the books' short way, captures and lots are as they were. |
+
+A wallet in that table has the `restrained` bit, which holds and freezes already made every payment test. Its entry is permanent, since past balances and `bounds_version` need it. The whole table is in each snapshot and digest, which will matter if millions of wallets have bounds.
+
+Credit counts against the supply limit. Otherwise two overdrafts could overflow one payee, whose credit cannot be refused for that.
+
+## The races
+
+- **A higher floor, or a forced debit,** could take the money under an acknowledged payment that has spent pending value. Both wait for those, as a freeze does.
+- **A wallet below its floor spends no pending value.** The books repay a debt only from final money.
+- **A ceiling** goes by the final balance at the credit's place in the log, which the leader predicts exactly. Pending value takes no room, or an offer that is later reverted could turn away real money. A lot that no longer fits is withdrawn instead.
+- **Refunds and returning money pass a ceiling.** Returning money has nowhere else to go.
+- **`up_to`** waits as an overdraft does, and is narrowed where that would be rejected. So it needs no protocol of its own to include all that was acknowledged. Narrowing at once would be faster, but would miss the day's last sale; that is `wait_for_funds: false`. The ID keeps the requested amount, so a resend matches.
+- **A recovery** applies each wallet's last bounds first, lends what a replayed payment lacks, and ignores ceilings, since the lost cluster has already decided.
+
+## Mistakes
+
+- A group asked for the scope `transfer` whatever its members were, so a forced member needed no `force`. The first test with real tokens found it.
+- A sweep that waits for no funds was narrowed to an amount with pending value, which it then refused to await. It would have been narrowed again for each unit. Reading the merge of the two features found it.
+
+## Evidence
+
+The simulator's `--bounds` has an oracle with signed balances, which knows nothing of credit. It caught nine planted bugs within 20 seeds each, and a story caught the tenth. The black-box checker does not know bounds, and is off in that mode. `tests/test_wallets.py` races them through failovers.
+
+## What it costs
+
+These are instructions for a plain transfer under callgrind, one run each, with [this driver](patches/archive-pump.patch), 20,000 wallets and 40,960 transfers.
+
+| build | one shard, safe | one shard, instant | eight shards, 70% instant |
+|---|---|---|---|
+| before | 5,846 | 8,131 | 9,975 |
+| first version | 5,904 | 8,327 | 10,147 |
