@@ -384,3 +384,14 @@ def test_a_split_shows_its_newest_refund_whichever_payee_made_it(dev, page):
     page.goto(f"{dev.url}/#{order.id}")
     expect(page.locator("#found tr", has_text="left").last).to_contain_text(newest.id)
     expect(page.locator("#found h3", has_text="Latest refunds")).to_contain_text("8 of 10")
+
+
+def test_a_wallet_shows_its_bounds_and_its_debt(dev, page):
+    alice, bob, ledger = dev.wallet(0, 10), dev.wallet(1), dev.client()
+    ledger.set_bounds(alice, min=-1000, max=70)
+    fine = ledger.transfer(key="fine", payer=alice, payee=bob, amount=2010, force=True)
+    page.goto(f"{dev.url}/#{alice}")
+    for row, shown in [("Final", "-2,000"), ("Floor", "-1,000"), ("Ceiling", "70")]:
+        expect(page.locator("#found tr", has_text=row).first).to_contain_text(shown)
+    page.locator("#found").get_by_role("link", name=fine.id).first.click()
+    expect(page.locator("#found")).to_contain_text("Forced")

@@ -80,7 +80,7 @@ async fn an_export_reconciles() {
 
     assert_eq!(
         backup.export(out.path()).unwrap(),
-        Exported { balances: 3, history: 8, escrow: 2, holds: 0, frozen: 0 }
+        Exported { balances: 3, history: 8, escrow: 2, holds: 0, frozen: 0, bounds: 0 }
     );
     let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
     assert_eq!(

@@ -77,7 +77,7 @@ impl Shard {
             self.steps_under_way -= 1;
             self.forgotten += 1;
         }
-        let wallets = vec![(WalletId::new(7).unwrap(), Asset::default(), Amount(4_321))];
+        let wallets = vec![(WalletId::new(7).unwrap(), Asset::default(), Amount(4_321).into())];
         Reply::Wallets { wallets, last_event: LAST_EVENT, next: None }
     }
 

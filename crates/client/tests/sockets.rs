@@ -338,7 +338,7 @@ impl Books {
                     number,
                     at_ms: 0,
                     issued: 100,
-                    balances: self.balances,
+                    balances: self.balances.cast_signed(),
                     issued_by_asset: Default::default(),
                     balances_by_asset: Default::default(),
                     last_event: 0,

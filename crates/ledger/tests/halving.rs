@@ -1,7 +1,7 @@
 //! Pausing the books, and halving them.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Asset, Binder, Books, Breach, Fork, Kind, MemoryArchive, Op, PAGES,
+    Acceptance, Amount, Asset, Binder, Books, Bounds, Breach, Fork, Kind, MemoryArchive, Op, PAGES,
     ReshardStep, ShardId, Stage, Totals, Transfer, VERSION_19, WalletId,
 };
 
@@ -169,4 +169,28 @@ fn the_steps_keep_their_bytes() {
     let steps =
         [ReshardStep::Pause(1, [9].into()), ReshardStep::Resume(1), ReshardStep::Double(2), half];
     assert_eq!(postcard::to_stdvec(&steps).unwrap(), [0, 1, 1, 9, 1, 1, 2, 2, 3, 3, 4]);
+}
+
+#[test]
+fn bounds_debts_and_the_supply_that_they_take_go_to_their_halves() {
+    let mut whole = Shard::new(0);
+    let fine = Transfer::new("4:fine".parse().unwrap(), Kind::Payment(wallet(6)), Amount(150));
+    whole.run([Op::Post(fine.with_force(true), Acceptance::Durable)]);
+    let rest = whole.0.issuable(Asset::DEFAULT).0;
+    assert_eq!(rest, u64::MAX / 2 - 404 - 49);
+    let floor = |min| Op::Bound(wallet(2), Bounds { min, max: Some(Amount(7)) });
+    let min = -i64::try_from(rest).unwrap();
+    assert!(whole.clone().apply(&floor(min - 1)).is_err());
+    whole.run([floor(min), post("2:loan", Kind::Payment(wallet(8)), 1_101), pause(1)]);
+    for (shard, id, debt) in [(2, wallet(2), -1_000), (0, wallet(4), -49)] {
+        let half = whole.half(shard).0;
+        let own = half.wallet(id).unwrap();
+        assert_eq!(half.final_balance(id, own).0, debt);
+        assert_eq!(half.bounds(id, own), whole.0.bounds(id, own));
+        assert_eq!(half.all_bounds().count(), usize::from(shard == 2));
+        assert_eq!(half.issuable(Asset::DEFAULT), Amount::ZERO);
+        let mut binder = Binder::default();
+        (0..PAGES).for_each(|number| binder.add(&half.page(number)).unwrap());
+        assert!(binder.finish().unwrap() == half);
+    }
 }

@@ -205,6 +205,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Void(_)
         | Request::Run(_)
         | Request::Freeze(..)
+        | Request::Bound(..)
         | Request::Balances(_)
         | Request::History { .. }
         | Request::Statement(_)
@@ -258,6 +259,7 @@ fn requests() -> Vec<Request> {
             action: tollgate_wire::RunAction::Read(tollgate_ledger::RunSlot::Revision(1)),
         })),
         Request::Freeze(wallet(1), tollgate_wire::Freeze { frozen: true, version: 0 }),
+        Request::Bound(wallet(1), tollgate_wire::BoundsChange { min: Some(-5), max: None }, 0),
         Request::Balances(vec![wallet(1)]),
         Request::History { wallet: wallet(1), from: None, limit: 10 },
         Request::Statement(

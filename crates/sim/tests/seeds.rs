@@ -30,6 +30,13 @@ fn every_promise_holds_while_clients_send_groups() {
 }
 
 #[test]
+fn every_promise_holds_while_wallets_have_bounds() {
+    let bounds = Mode { bounds: true, ..Mode::default() };
+    passes(Mode { statements: true, takeovers: true, ..bounds }, 0..60);
+    passes(Mode { groups: true, assets: true, cancels: true, ..bounds }, 60..90);
+}
+
+#[test]
 fn every_promise_holds_while_clients_follow_wallets() {
     passes(Mode { streams: true, ..Mode::default() }, 0..40);
 }

@@ -460,6 +460,7 @@ async fn a_backup_names_its_flaw_if_all_of_its_events_are_from_another_leader() 
             let FeedItem::Event(number, event) = item else { continue };
             match &mut event.fact {
                 Fact::Freeze(..)
+                | Fact::Bounded(..)
                 | Fact::Kept(..)
                 | Fact::Run(_)
                 | Fact::Opened(..)

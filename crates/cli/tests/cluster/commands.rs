@@ -31,7 +31,8 @@ async fn a_wallets_life_with_tls_and_a_token() {
 
     let expected = json!({
         "id": 1, "final": 70, "reserved": 0, "pending": 0, "depends_on": [], "closed": false,
-        "held": 0, "frozen": false, "freeze_version": 0, "asset": null
+        "held": 0, "frozen": false, "freeze_version": 0, "asset": null,
+        "min": 0, "max": null, "bounds_version": 0
     });
     assert_eq!(dev.run("wallet show 1 --json").await.json(), expected);
     dev.run("wallet close 2").await.says(3, "still has a balance");

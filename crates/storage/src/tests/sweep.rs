@@ -48,7 +48,7 @@ fn replayed(archive: &DiskArchive) -> Vec<Marker> {
         for id in WALLETS.map(wallet).into_iter().filter(|&id| event.earlier(id).is_some()) {
             let balance = balances.entry(id).or_default();
             *balance += event.change_of(id);
-            let marker = || Marker::new(id, (number, &event), Amount(*balance as u64));
+            let marker = || Marker::new(id, (number, &event), Amount(*balance as u64).into());
             markers.extend(Marker::is_due(number).then(marker));
         }
     }

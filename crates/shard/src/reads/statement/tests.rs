@@ -9,6 +9,7 @@ use tollgate_ledger::{
 };
 
 use super::*;
+use tollgate_ledger::Amount;
 
 #[derive(Default)]
 struct CountingArchive {
@@ -94,7 +95,7 @@ impl Shard {
         let (mut asked, mut lines) = (query(from_ms, to_ms, order), Vec::new());
         loop {
             let page = self.page(StatementQuery { limit: 70, ..asked }).unwrap();
-            lines.extend(page.lines.iter().map(|it| (it.number, it.balance_after.0)));
+            lines.extend(page.lines.iter().map(|it| (it.number, it.balance_after.0 as u64)));
             asked.from = page.next;
             if page.next.is_none() {
                 return if order == Order::Oldest {
@@ -150,7 +151,8 @@ fn a_marker_that_is_damaged_or_of_another_history_is_not_used() {
     let damaged =
         shard.1.markers.take().into_iter().map(|it| Marker { balance: Amount(500_000), ..it });
     let other = &shard.1.read(1, 1)[0];
-    let stale = (990..1_100).map(|number| Marker::new(wallet(1), (number, other), Amount(500_000)));
+    let stale =
+        (990..1_100).map(|number| Marker::new(wallet(1), (number, other), Amount(500_000).into()));
     for markers in [damaged.collect(), stale.collect()] {
         shard.1.markers.replace(markers);
         assert!(shard.cost(Order::Newest) > 950);
