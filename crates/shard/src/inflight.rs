@@ -262,7 +262,7 @@ impl InFlightTable {
     }
 
     /// A transfer's debit has committed. Tells those waiting, and the shards that it pays.
-    #[inline(always)]
+    #[inline]
     pub fn posted(
         &mut self,
         cx: &mut Context,

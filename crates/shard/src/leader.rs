@@ -789,7 +789,7 @@ impl Leader {
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn posted(&mut self, cx: &mut Context, transfer: &Transfer, acceptance: &Acceptance) {
         self.transfers.inflight().posted(cx, &mut self.commons.peers, transfer, acceptance);
         if transfer.capture().is_some() || transfer.takeover().is_some() {

@@ -182,6 +182,7 @@ impl Admission {
     }
 
     /// What the transfers that wait ahead of this one mean for it.
+    #[inline(always)]
     fn mode(&self, speculation: &Speculation, transfer: &Transfer) -> Mode {
         let wallet = transfer.id.wallet;
         let Some(line) = self.lines.get(&wallet) else { return Mode::default() };

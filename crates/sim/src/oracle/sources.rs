@@ -21,10 +21,10 @@ impl Sources {
     /// The `books` have just applied `op`.
     pub fn check(&mut self, books: &Books, op: &Op) -> Check {
         let (own, shards) = (books.shard(), 0..books.shards());
-        let Some(transfer) = op.moves() else { return Ok(()) };
         let payees = op.posts().flat_map(|(it, _)| it.payees());
         let mut receivers = Vec::from_iter(payees.filter_map(|it| books.remote(it)));
         if let Op::Credit { source, receipt, .. } = op {
+            let transfer = &receipt.transfer;
             let needed = self.0.remove(&(*source, own, receipt.head.sequence)).unwrap_or_default();
             for (third, needed) in shards.clone().zip(needed).filter(|&(third, _)| third != own) {
                 let found = recorded(books, third);
