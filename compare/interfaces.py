@@ -168,6 +168,7 @@ class Run:
         books, above = self.books, (10 * self.args.accounts // FAMILIES + 1) * FAMILIES
         borrowers = [id + above for id in books.wallets[:PAYERS]]
         self.play("", "open", [({"ids": borrowers}, [{"created_count": PAYERS}])])
+        books.final.update(dict.fromkeys(borrowers, 0))
 
         def group(count: int, tier: str) -> Call:
             payer = books.payer()
