@@ -11,7 +11,7 @@ from conftest import BINARY, PATIENCE_S, dev_cluster
 from playwright.sync_api import expect, sync_playwright
 from released.fleet import SUBNET, Fleet
 
-from tollgate import Payment
+from tollgate import Authorization, Payment
 
 expect.set_options(timeout=PATIENCE_S * 1000)
 
@@ -167,6 +167,17 @@ def test_a_refund_and_its_payment_lead_to_each_other(dev, page):
     page.locator("#found tr", has_text="Refunds").get_by_role("link").click()
     expect(page.locator("#found h3").first).to_contain_text(order.legs[1].id)
     expect(page.locator("#found tr", has_text=refund.id)).to_contain_text("65 left")
+
+
+def test_a_member_of_a_failed_group_leads_to_its_culprit(dev, page):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    hold = Authorization(key="tip", payer=alice, amount=41)
+    paid, held = dev.client().group([Payment(key="bill", payer=alice, payee=bob, amount=60), hold])
+    page.goto(f"{dev.url}/#{paid.id}")
+    expect(page.locator("#found tr", has_text="member 1 of 2")).to_contain_text(paid.id)
+    page.locator("#found tr", has_text="Caused by").get_by_role("link").click()
+    expect(page.locator("#found h3").first).to_contain_text(held.id)
+    expect(page.locator("#found tr", has_text="member 2 of 2")).to_contain_text(paid.id)
 
 
 def test_a_wallet_its_transfers_and_the_checkpoint_show_their_asset(dev, page):

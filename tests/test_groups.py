@@ -86,6 +86,18 @@ def test_members_are_paid_in_order_and_only_once(dev, connect, tier):
     assert [it.group for it in plain.history(shop)] == [loan.id] == [plain.hold(hold.id).group]
 
 
+def test_settling_a_member_never_sends_it_alone(dev):
+    class Reading(httpx.HTTPTransport):
+        def handle_request(self, request):
+            assert request.method == "GET"
+            return super().handle_request(request)
+
+    ledger = dev.client()
+    [member] = ledger.group([pay(*family(ledger, 5), *family(ledger, 0, of=1), 5, tier="fast")])
+    assert member.status == "debited"
+    assert dev.client(transport=Reading()).settle(member).status == "completed"
+
+
 def test_one_members_fault_rejects_them_all(dev):
     ledger = dev.client()
     bonus, cash, closed, frozen = family(ledger, 30, 40, 0, 9)

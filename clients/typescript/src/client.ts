@@ -328,7 +328,8 @@ export class Client {
       if (answers.isTerminal(outcome)) return payment;
       // To send a tentative payment again would be a new attempt after a failover. Once its debit is
       // committed a resend only waits, and unlike a lookup it needs no scope that paying did not.
-      const resend = outcome.status === "debited" && paymentOf(outcome);
+      // A member of a group is never sent alone.
+      const resend = outcome.status === "debited" && !outcome.group && paymentOf(outcome);
       const asPayer = resend
         ? this.transfer(resend, options)
         : this.lookup(id, { ...options, ticket, wait: "safe" });

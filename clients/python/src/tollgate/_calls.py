@@ -403,9 +403,9 @@ class Calls:
         return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
 
     async def _follow_as_payer(self, outcome: Outcome) -> Outcome:
-        if outcome.ticket or ("~" in outcome.id and not outcome.terminal):
+        if outcome.ticket or (("~" in outcome.id or outcome.group) and not outcome.terminal):
             # Never by sending it again: after a failover that would be a new attempt. Nor can one
-            # leg be sent again alone.
+            # leg, or one member of a group, be sent again alone.
             outcome = await self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
         elif not outcome.terminal:
             # Its debit is committed, so this only waits, and needs no scope that paying did not.
