@@ -63,3 +63,12 @@ Of the 2.5 s, about 0.5 are the 9,000 syncs that format the folders, and 1.5 are
 **A false alarm.** The first change made the story `a_shard_survives_a_restart_just_after_two_of_its_seats_have_moved` fail, by shifting its dice. Its kill now kept the write that clears a new holder's doubt, and the next start syncs that.
 The simulator still counted the disk as bad until the new process's own first writes were synced. Its check of moves now accepts a replica that started on such a disk, has rejoined, and has written no doubt since.
 The story is unchanged, and still catches the planted bugs `sound-before-its-disk-says-so` and `move-without-spare`.
+
+## On short CPU
+
+On two cores of a busy machine, `dev --shards 256 --machines 5` was not ready after 99 s and 180 CPU seconds, and its shards had reached term 14. The messages of a reconciliation hold heartbeats up for longer than the election timeout, and each new leader begins another.
+With heartbeats and elections eight times slower, the same release build was ready after 12.6 s and about 20 CPU seconds, and every shard kept its first leader. A debug build took 56 s and 44 s. Each figure is a single run.
+
+`dev` already slowed both for many processes on few cores. It now does so for many shards too, by their square, since that is how the messages grow. 64 shards on one core, and 256 on 16, keep the defaults.
+
+**Not built.** A server that `up` runs does not know how many others share its cores, and `init` knows no machine's. An election timeout that grows with each quick change of leader would cure it there too, but would slow a failover after several faults, which is promised within 10 s.

@@ -32,6 +32,8 @@ const FUNDS: Amount = Amount(10_000);
 const FUNDING_MAX: Duration = Duration::from_secs(120);
 /// Up to this many processes a core keep up with the default heartbeats.
 const PROCESSES_PER_CORE: usize = 8;
+/// So do up to this many pairs of shards.
+const PAIRS_PER_CORE: usize = 64 * 64;
 /// However few the cores, this many processes get the default timeouts.
 const PROCESSES_FEW: usize = 40;
 
@@ -123,7 +125,7 @@ fn configure(args: &Args) -> Result<Config> {
     };
     let mut settings = match saved {
         Some(saved) => saved.settings.clone(),
-        None => paced(processes(shards, replicas, machines)),
+        None => paced(shards, processes(shards, replicas, machines)),
     };
     settings.families = args.families.or(settings.families);
     if let Some(rtt) = args.rtt {
@@ -167,22 +169,28 @@ pub fn processes(shards: u16, replicas: u8, machines: Option<u16>) -> usize {
 
 /// Slows heartbeats and elections down if this machine could not keep up with them. Processes that
 /// wait their turn for a core may otherwise depose leaders that are doing the same.
-pub fn paced(processes: usize) -> Settings {
-    let slowdown =
-        processes.div_ceil(PROCESSES_FEW.max(cores() * PROCESSES_PER_CORE)).max(1) as u64;
+pub fn paced(shards: u16, processes: usize) -> Settings {
+    let slowdown = slowdown(shards, processes, cores());
     let mut settings = Settings::default();
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
     settings
 }
 
+/// Every two shards exchange messages as they elect leaders. If that holds heartbeats up, it causes more elections.
+fn slowdown(shards: u16, processes: usize, cores: usize) -> u64 {
+    let for_processes = processes.div_ceil(PROCESSES_FEW.max(cores * PROCESSES_PER_CORE));
+    let for_shards = usize::from(shards).pow(2).div_ceil(cores * PAIRS_PER_CORE);
+    for_processes.max(for_shards).max(1) as u64
+}
+
 fn explain_pace(Config { shards, replicas, machines, settings, .. }: &Config) {
     let processes = processes(*shards, *replicas, *machines);
     let Settings { heartbeat_ms, election_timeout_ms, .. } = *settings;
-    if paced(processes) != paced(1) {
+    if slowdown(*shards, processes, cores()) > 1 {
         let cores = counted(cores() as u64, "core");
         println!(
-            "That is {processes} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
+            "That is {shards} shards in {processes} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
              election_timeout_ms {election_timeout_ms}, which --set can change."
         );
     }
@@ -242,4 +250,18 @@ fn greet(cluster: &LocalCluster) {
     println!("  tollgate status");
     println!("  tollgate audit");
     println!("\nLogs are in {}. Ctrl-C stops everything.", cluster.folder().logs().display());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_shards_on_few_cores_are_slowed_down_even_in_few_processes() {
+        let shapes = [(64, 5, 1), (256, 5, 32), (256, 5, 4), (256, 5, 2), (64, 320, 4)];
+        assert_eq!(
+            shapes.map(|(shards, processes, cores)| slowdown(shards, processes, cores)),
+            [1, 1, 4, 8, 8]
+        );
+    }
 }
