@@ -86,7 +86,7 @@ async fn up_with_the_wrong_cluster_file() {
     let dir = scratch.path();
     let run = async |line| Ran::of(tollgate(dir, line)).await;
     run("up --machine a").await.says(1, "`tollgate init` writes one");
-    run("init a b c --insecure").await.says(0, "64 shards of 5 replicas on 3 machines");
+    run("init a b c --insecure --shards 64").await.says(0, "64 shards of 5 replicas on 3 machines");
     run("init a b c").await.says(1, "exists");
     run("init a a --out twins").await.says(1, "the same name");
     run("init a --out alone").await.says(0, "a shard stops if machine a is lost");

@@ -55,7 +55,8 @@ async fn init_fits_the_shards_to_the_cores() {
         ("--shards auto --cores 1", 0, "5 shards of 5"),
         ("--shards auto --cores 16", 0, "--memory 6GiB"),
         ("--shards auto --cores 8 --families 64", 0, "8 shards of 5"),
-        ("--cores 8", 1, "only for --shards auto"),
+        ("--cores 8", 0, "15 shards of 5"),
+        ("--shards 4 --cores 8", 1, "only for --shards auto"),
         ("--shards 0", 2, "from 1 to"),
         ("--shards many", 2, "a number, or auto"),
     ];
