@@ -23,8 +23,9 @@ pub struct Args {
     /// Each as [NAME=]HOST[:GATEWAY_PORT][@ZONE]. Without a zone, a machine is one of its own
     #[arg(required = true, value_name = "MACHINE")]
     machines: Vec<MachineSpec>,
-    /// How many shards, or `auto` for one on each event loop that the machines' cores allow
-    #[arg(long, default_value = "64", value_name = "COUNT|auto", value_parser = sizing::parse_possible)]
+    /// How many shards, or `auto` for one on each event loop that the machines' cores allow. `tollgate reshard`
+    /// can double them later
+    #[arg(long, default_value = "auto", value_name = "COUNT|auto", value_parser = sizing::parse_possible)]
     shards: Shards,
     /// How many cores each machine has, for `--shards auto` [default: as many as this one]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..), conflicts_with = "restore")]
@@ -127,7 +128,7 @@ pub fn run(args: Args) -> Result<Exit> {
     cluster.check()?;
     birth::write(&mut cluster, &out, !args.insecure)?;
     explain(&cluster, &out);
-    if args.shards == Shards::Auto {
+    if args.shards == Shards::Auto && args.restore.is_none() {
         explain_loops(&cluster, cores);
     }
     if args.keep_tokens {
