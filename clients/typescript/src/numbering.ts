@@ -7,7 +7,9 @@ const WALLETS_PER_OWNER = 256n;
  * `families` is that of the status. Keep it in your code, and never change it.
  */
 export function walletNumber(owner: number | bigint, index = 0, families = 3840): bigint {
-  if (![index, families, ...(typeof owner === "bigint" ? [] : [owner])].every(Number.isSafeInteger)) {
+  if (
+    ![index, families, ...(typeof owner === "bigint" ? [] : [owner])].every(Number.isSafeInteger)
+  ) {
     throw new TypeError("owner, index and families are whole numbers");
   }
   if (owner < 0 || families < 1 || index < 0 || index >= WALLETS_PER_OWNER) {
