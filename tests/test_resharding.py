@@ -57,6 +57,14 @@ def by_wallet(events):
     return names
 
 
+def totals(export):
+    """What the history of an export adds up to, for each wallet."""
+    sums = Counter()
+    for row in csv.DictReader((export / "history.csv").read_text().splitlines()):
+        sums[int(row["wallet"])] += int(row["change"])
+    return {wallet: sums[wallet] for wallet in WALLETS}
+
+
 @contextmanager
 def running(dev, *words, **options):
     env = os.environ | {"TOLLGATE_URL": dev.url, "TOLLGATE_WEBHOOK_SECRET": SECRET}
@@ -205,10 +213,7 @@ def test_backups_and_exports_have_each_event_once(story, tmp_path):
         events = map(json.loads, (folder / "events.jsonl").read_text().splitlines())
         seen = by_wallet(events)
         assert {w: sorted(seen[w]) for w in WALLETS} == {w: sorted(story.truth[w]) for w in WALLETS}
-        sums = Counter()
-        for row in csv.DictReader((folder / "history.csv").read_text().splitlines()):
-            sums[int(row["wallet"])] += int(row["change"])
-        assert {w: sums[w] for w in WALLETS} == {w: story.ledger.wallet(w).final for w in WALLETS}
+        assert totals(folder) == {w: story.ledger.wallet(w).final for w in WALLETS}
 
 
 def test_a_later_backup_recovers_from_a_stream_that_spans_the_doublings(story, tmp_path):
@@ -241,3 +246,36 @@ def test_an_owners_wallets_are_of_one_family_and_nobody_elses():
     for wrong in [(-1, 0), (1, 256), (2**57, 0)]:
         with pytest.raises(ValueError, match="owner"):
             wallet_number(*wrong)
+
+
+def test_an_earlier_backup_restores_and_refuses_events_from_after_a_doubling(story, tmp_path):
+    story.dev.run(BINARY, "restore", "before", "--dev", "--replicas=1", f"--dir={tmp_path}")
+    with dev_cluster(kept=tmp_path) as restored, restored.client() as ledger:
+        events = story.dev.dir / "watched"
+        with running(restored, "recover", events, stderr=subprocess.PIPE) as refused:
+            assert b"another number of shards" in refused.communicate()[1]
+        assert (len(ledger.status()["shards"]), ledger.wallet(16).final) == (2, FUNDS)
+
+
+def test_halves_that_have_forgotten_old_events_still_stream_and_export():
+    flags = (*CLUSTER, "--set=retention_hours=0.001")
+    with dev_cluster(*flags) as dev, dev.client() as ledger:
+        ledger.open_wallets(WALLETS)
+        old = [ledger.issue(key=new_key(), to=wallet, amount=FUNDS) for wallet in WALLETS]
+        dev.run(BINARY, "reshard")
+
+        def has_forgotten():
+            for wallet in WALLETS:
+                ledger.issue(key=new_key(), to=wallet, amount=1)
+            return not {it.id for it in old} & {it.id for w in WALLETS for it in ledger.history(w)}
+
+        until(has_forgotten)
+        dev.run(BINARY, "export", "all")
+        assert totals(dev.dir / "all") == {w: ledger.wallet(w).final for w in WALLETS}
+        begun = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            events = pool.submit(read, dev, begun=begun, cursor="start")
+            assert begun.wait(PATIENCE_S)
+            for wallet in WALLETS:
+                ledger.issue(key=new_key(), to=wallet, amount=LAST)
+            assert max(Counter(it.id for it in events.result(PATIENCE_S)).values()) == 1
