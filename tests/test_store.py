@@ -35,20 +35,10 @@ class Seaweed:
     def address(self, service):
         return f"http://127.0.0.1:{self.ports[f'{service}.port']}"
 
-    def allow(self, secret):
-        """Starts it, or restarts it, with this as the user's secret key."""
-        self.stop(signal.SIGTERM)
-        credentials = [{"accessKey": "tester", "secretKey": secret}]
+    def start(self):
+        credentials = [{"accessKey": "tester", "secretKey": "right"}]
         user = {"name": "tester", "credentials": credentials, "actions": ["Read", "Write", "List"]}
         (self.folder / "users.json").write_text(json.dumps({"identities": [user]}))
-        self._start()
-
-    def stop(self, how):
-        if self.process:
-            self.process.send_signal(how)
-            self.process.wait()
-
-    def _start(self):
         flags = [f"-{name}={port}" for name, port in self.ports.items()]
         flags += ["-ip=127.0.0.1", "-dir=.", "-master.telemetry=false", "-volume.minFreeSpace=0"]
         flags += [
@@ -58,7 +48,6 @@ class Seaweed:
             "-master.electionTimeout=1s",
         ]
         flags += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock", "-volume.max=32"]
-        flags += ["-volume.preStopSeconds=0"]
         # It would take credentials from the environment too.
         env = {"PATH": os.environ["PATH"], "HOME": str(self.folder)}
         with (self.folder / "weed.log").open("w") as log:
@@ -84,10 +73,12 @@ def s3(tmp_path, monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
     server = Seaweed(tmp_path / "seaweed")
     try:
-        server.allow("right")
+        server.start()
         yield server
     finally:
-        server.stop(signal.SIGKILL)
+        if server.process:
+            server.process.kill()
+            server.process.wait()
 
 
 def await_status(fleet, code, text):
@@ -111,19 +102,19 @@ def test_a_store_that_hangs_or_refuses_loses_nothing_and_a_cluster_is_restored_f
     key = "--store-key=store.key"
     with Fleet(BINARY, tmp_path) as fleet:
         fleet.init("--shards=3", "--set=snapshot_bytes=20000", f"--store={s3.url}", key)
-        fleet.up("--found")
+        with monkeypatch.context() as mistaken:
+            mistaken.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+            fleet.up("--found")
         fleet.wait_until_healthy()
+        await_status(fleet, 3, "refuses the credentials")
+        fleet.bench(2)
+        fleet.restart(*fleet.machines)
         with paying_over_http(fleet):
             await_status(fleet, 0, "current")
             s3.process.send_signal(signal.SIGSTOP)
             await_status(fleet, 3, "no answer in")
             fleet.bench(2)
             s3.process.send_signal(signal.SIGCONT)
-            await_status(fleet, 0, "current")
-            s3.allow("another")
-            await_status(fleet, 3, "refuses the credentials")
-            fleet.bench(2)
-            s3.allow("right")
             await_status(fleet, 0, "current")
         with fleet.client() as ledger:
             ledger.open_wallets([1, 2])
