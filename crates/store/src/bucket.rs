@@ -4,6 +4,7 @@ use std::{env, fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::{
     Error, ListResult, ObjectStore, ObjectStoreExt, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -156,6 +157,19 @@ impl Bucket {
         let ListResult { common_prefixes, objects, .. } = self.call("list", folder, list).await?;
         let paths = common_prefixes.into_iter().chain(objects.into_iter().map(|it| it.location));
         Ok(paths.filter_map(|it| it.filename().map(String::from)).collect())
+    }
+
+    /// The same for a folder that has no folders. It may have years of objects, so the deadline is for each.
+    pub async fn list_long(&self, folder: &str) -> Result<Vec<String>> {
+        let mut objects =
+            self.call("list", folder, async |it| Ok(self.store.list(Some(&it)))).await?;
+        let mut names = Vec::new();
+        while let Some(object) =
+            self.call("list", folder, async |_| objects.try_next().await).await?
+        {
+            names.extend(object.location.filename().map(String::from));
+        }
+        Ok(names)
     }
 
     async fn call<T>(

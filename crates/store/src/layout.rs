@@ -207,7 +207,7 @@ impl Segment {
 
     /// All of a shard's, in the order of their last events.
     pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
-        let names = shard.list("events").await?;
+        let names = shard.list_long("events").await?;
         let mut all = Vec::from_iter(names.iter().filter_map(|it| Self::parse(it)));
         all.sort_unstable();
         Ok(all)
@@ -228,3 +228,26 @@ impl Segment {
 /// The header of a part of a base, or of a segment. Their names say all that there is to say so far.
 #[derive(Serialize, Deserialize)]
 pub struct Bare {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Stores that exist have these.
+    #[test]
+    fn format_1_keeps_its_names_and_its_header() {
+        let text = r#"{"previous":{"writer":{"number":2,"term":7,"nonce":255},"number":1234},"after":{"term":7,"index":8,"nonce":255},"last":{"term":7,"index":9,"nonce":255},"after_ms":1,"last_ms":2,"witnessed":[[0,0],[3,4]],"is_idle":false,"led_index":5,"footing":{"bases":[{"position":{"term":7,"index":6,"nonce":255},"log":{"writer":{"number":2,"term":7,"nonce":255},"number":1},"parts":1,"bytes":10,"last_event":{"number":3,"hash":16}}],"before_gap":null,"objects":1,"bytes":2}}"#;
+        let header: LogHeader = serde_json::from_str(text).unwrap();
+        assert_eq!(serde_json::to_string(&header).unwrap(), text);
+        let base = header.footing.bases[0];
+        let segment = Segment { after: EventId::forgotten(0), last: base.last_event };
+        assert_eq!(
+            [header.previous.unwrap().path(), base.part(0), segment.path()],
+            [
+                "log/000002-7-00000000000000ff/000001/000001234",
+                "books/000000000006-7-00000000000000ff/0",
+                "events/000000000000-0000000000000000-000000000003-0000000000000010",
+            ]
+        );
+    }
+}

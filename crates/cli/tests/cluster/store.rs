@@ -392,3 +392,22 @@ async fn of_two_histories_the_operator_chooses() {
     balances.sort();
     assert_eq!(balances, ["1", "2"]);
 }
+
+#[tokio::test]
+async fn a_cluster_is_resharded_only_without_its_store_which_then_has_both_sizes() {
+    let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
+    store.attach(&dev).await;
+    Load::start(&dev.client).await.finish().await;
+    store.catches_up_with(&dev).await;
+    dev.run("reshard").await.says(3, "tollgate store detach");
+    dev.run("store detach").await.says(0, "");
+    dev.run("reshard").await.says(0, "4 shards");
+    store.attach(&dev).await;
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    dev.pay(from, to, 7, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+    drop(dev);
+
+    store.fetch("--of-shards 2").await.says(0, "");
+    assert_eq!(store.restore(4, "").await.finals([from, to]).await, [93, 7]);
+}

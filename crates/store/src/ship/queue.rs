@@ -178,3 +178,39 @@ impl State {
         Some(item)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_consensus::Entry;
+
+    use super::*;
+
+    fn at(index: u64) -> Position {
+        Position { term: 1, index, nonce: 1 }
+    }
+
+    /// The two entries after this one, of a kilobyte each.
+    fn item(after: u64) -> Item {
+        let mut slice = Slice::empty(at(after), &Books::new(0, 1));
+        for index in after + 1..=after + 2 {
+            slice.push(&Entry { position: at(index), data: vec![0; 1_000].into() }, 0);
+        }
+        Item::of(Instant::now(), slice.into())
+    }
+
+    /// What is taken for a log that ends at `last`, from a queue with this much room.
+    fn take(room: usize, last: Position) -> (Vec<u64>, bool) {
+        let shared = Shared::new(Instant::now(), item(0), &Books::new(0, 1));
+        (0..5).for_each(|it| shared.push(vec![item(2 * it)], item(0), room));
+        let (items, is_continued) = shared.take(Some(last));
+        (items.iter().map(|it| it.slice.after.index).collect(), is_continued)
+    }
+
+    #[test]
+    fn a_queue_continues_the_log_only_if_it_has_room_and_the_same_history() {
+        assert_eq!(take(usize::MAX, at(0)), (vec![0, 2, 4, 6, 8], true));
+        assert_eq!(take(usize::MAX, at(5)), (vec![4, 6, 8], true));
+        assert_eq!(take(5_000, at(0)), (vec![4, 6, 8], false));
+        assert!(!take(usize::MAX, Position { nonce: 2, ..at(5) }).1);
+    }
+}

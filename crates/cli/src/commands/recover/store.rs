@@ -76,17 +76,22 @@ pub async fn read(
 }
 
 impl Edge {
-    /// Drops its payments of which only the debit is known. They could end otherwise than they did, since the
-    /// store may lack their payee's opening or closing too.
+    /// Drops its payments that have a leg whose end is unknown. That could end otherwise than it did, since the
+    /// store may lack its payee's opening or closing too. A capture stays, because its hold's end rests on it.
     pub fn drop_unended(&self, events: &mut Events) {
-        let mut unended = self.0.clone();
+        let mut has_ended = HashMap::new();
         for (_, fact) in events.all.values() {
             if let Fact::Transfer { transfer, step, .. } = fact
-                && !matches!(step, Step::Debited(_))
+                && self.0.contains(&transfer.id)
+                && transfer.capture().is_none()
             {
-                unended.remove(&transfer.id);
+                let leg = (transfer.id.clone(), transfer.leg().map(|it| it.index));
+                *has_ended.entry(leg).or_default() |=
+                    !matches!(step, Step::Debited(_) | Step::Counted(_));
             }
         }
+        has_ended.retain(|_, has_ended: &mut bool| !*has_ended);
+        let unended = HashSet::<_>::from_iter(has_ended.into_keys().map(|(id, _)| id));
         events.all.retain(|_, (_, fact)| {
             !matches!(fact, Fact::Transfer { transfer, .. } if unended.contains(&transfer.id))
         });
