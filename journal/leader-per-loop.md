@@ -24,6 +24,7 @@ The code is that of `429a62b4`, unchanged.
 
 So one leader for each loop doubles the held rate, and beyond that the number of loops matters little. Four loops leave no core for the rest, and two leave the payroll's shard the most of the other traffic.
 A machine therefore keeps two cores, and gives its loops half of the others. That is three loops here and on 8 cores, and still one on the 4 cores of the brief's forty machines.
+The loops of a dev cluster cross no network, so they get a third more if each would have over 16 replicas. That is the second row.
 Eight cores used to get two loops for 64 shards. We have not tried three on [a network where packets are the limit](fewer-packets.md).
 
 ## Which loop has a leader
@@ -50,7 +51,7 @@ A write thread for every loop lost on 15 shards, where no core is free for it, a
 
 A thread for followers' entries had gained with a spare core, and stalled for 700 ms without one. It would also share books that a follower reads in every poll. But the loop that limits the rate is the one that leads the payroll's shard, and only during a burst.
 
-So a loop that is over 80% busy has its followers apply 4 KiB at a time, and only when no socket or timer is ready. A follower leaves at most 512 KiB, for at most 400 ms, which bounds what a successor must apply first to some milliseconds. It needs no core and no lock.
+So a loop that is over 80% busy has its followers apply 4 KiB at a time, and only when no socket or timer is ready. A follower leaves at most 512 KiB, and after 400 ms it catches up in any case, which bounds what a successor must apply first to some milliseconds. It needs no core and no lock.
 
 These had spinning, pinning and a shorter gap between rounds on both sides.
 
@@ -62,3 +63,35 @@ These had spinning, pinning and a shorter gap between rounds on both sides.
 | 15 and 3 in memory, `wallet` at 400,000/s | 99.7, 99.8; 14.0 | 99.6, 99.2; 14.0 |
 | 64 and 4, `wallet` at 200,000/s, with the usual gap | 97, 83; 17.3 | 99, 97; 15.4 |
 | 64 and 3, the same | 87, 57; 19.3 | 73, 30; 25.7, during slow syncs |
+
+## What each switch gains by itself
+
+Those single runs were too noisy, so we then ran ten switches in random halves, on `0df91560`. There were 80 runs of 3 s on five clusters: 48 on 15 and 3 and 15 on 10 and 2, at 400,000/s of `wallet` and 200,000/s of `national`, and 17 on 64 and 4 at half those rates.
+The host took 30, 27, 10, 2 and 1 s from the clusters. Cells are changes in percent. [The patch](patches/loop-factors.patch) has the switches and the regression.
+
+| switch | instant p99 | fast median | fast p99 | safe median | safe p99 | a sync | kept |
+|---|---|---|---|---|---|---|---|
+| Followers apply in idle moments | **+15** | -4 | 0 | **-11** | **-19** | -6 | yes |
+| A busy loop keeps the short gaps between rounds | +3 | 0 | +3 | -2 | +10 | +1 | no |
+| A busy archive syncs every 256 KiB, and not every 4 MiB | -1 | +1 | +1 | -3 | -4 | +4 | no |
+| It writes those out without a flush | 0 | 0 | -5 | -3 | -4 | -1 | no |
+| The log's segments are allocated, and not filled with zeros | +2 | **+6** | +5 | **+8** | +12 | **+23** | no |
+| Answers to clients are always 650 µs apart | -2 | -1 | -1 | 0 | -2 | -5 | no |
+| Answers that are not instant wait 600 µs for one that is | -1 | -1 | +4 | 0 | +9 | -4 | no |
+| Writes to peers are 150 µs apart | 0 | 0 | +3 | -1 | +9 | +1 | no |
+| Loops spin for 2 ms | 0 | 0 | +4 | +2 | +5 | +5 | no |
+| Polls end after 100 µs, and not 300 | +1 | 0 | 0 | +1 | -2 | -8 | no |
+| *standard error* | 5 | 2 | 5 | 3 | 7 | 6 | |
+
+The five that looked best, turned on together, were no better than the first alone in six more pairs of runs.
+
+**Idle moments cost the instant tier about two points at those rates.** That build applied a whole backlog at full speed once it was 400 ms old, and we think that this made runs of long passes. A follower now catches up by 4 KiB a millisecond beyond what arrives. **That last change was not timed.**
+
+## What limits the rate
+
+**The goals of 400,000/s and 200,000/s are missed.** With 15 shards and idle moments, `wallet` at 300,000/s had 95% of fast and 90% to 92% of safe payments on time, in two runs.
+
+- **The one disk.** Five servers write 520 MB a second at 400,000/s, and a sync takes 0.6 to 1.1 ms. That adds over 1 ms to a fast payment. With the data in memory, 300,000/s held in five runs of five, whatever the switches, and 400,000/s in both runs with the short gaps and `bench` free to use any core. `national` then missed 200,000/s only in the instant tier, with 98.5%.
+  A fifth of those bytes are the zeros under the log. Leaving them out made each sync slower, since it must then change the file's extents. Reusing old segments would avoid both, but the log tells a torn frame from damage by those zeros.
+- **The loop that leads the payroll's shard.** A tenth of all payments come from one wallet in a quarter of each second, which is 160,000 a second at the goal. That loop's passes are half as long again as the others'. More shards cannot divide one wallet.
+- **Clients' connections.** With 4 threads in `bench` and not its default, a pass fell from about 230 to 170 µs, in one run.

@@ -5,10 +5,12 @@
 
 use std::time::{Duration, Instant};
 
-/// The longest that a follower goes without having applied all that it knows to be committed.
+/// A follower that has gone so long without applying all that is committed catches up, idle moments or not.
 const AGE_MAX: Duration = Duration::from_millis(400);
-/// An idle moment may end at any time, so it is used in this share of a slice.
-const IDLE_SLICE_SHARE: usize = 4;
+/// An idle moment may end at any time, so it is used in steps of this share of a slice.
+const STEPS_PER_SLICE: usize = 4;
+/// Catching up takes a step this often, beyond what arrives. All at once, it would hold its neighbours up.
+const STEP_GAP: Duration = Duration::from_millis(1);
 
 /// When a follower applies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -16,7 +18,7 @@ pub enum Applying {
     /// As entries commit.
     #[default]
     Promptly,
-    /// Only once it has left too much, or for too long.
+    /// Only once it has left too much, or for too long, and then gradually.
     Later,
     /// A little in each poll, because its caller has nothing else to do.
     WhileIdle,
@@ -27,8 +29,8 @@ pub(super) struct PuttingOff {
     pub applying: Applying,
     /// When it began to leave entries, and about how many bytes those are.
     backlog: Option<(Instant, usize)>,
-    /// Whether the last poll has left entries for an idle moment.
-    is_waiting: bool,
+    /// Until when the entries that the last poll has left may wait for an idle moment.
+    deadline: Option<Instant>,
 }
 
 impl PuttingOff {
@@ -43,12 +45,14 @@ impl PuttingOff {
         let (since, bytes) = self.backlog.get_or_insert((now, 0));
         *bytes = bytes.saturating_add(arrived);
         let has_room = now < *since + AGE_MAX && *bytes < backlog_max;
+        let step = slice.div_ceil(STEPS_PER_SLICE).max(1);
         let quota = match self.applying {
-            Applying::Later if has_room => Some(0),
-            Applying::WhileIdle if has_room => Some(slice.div_ceil(IDLE_SLICE_SHARE).max(1)),
-            Applying::Promptly | Applying::Later | Applying::WhileIdle => None,
+            Applying::Promptly => None,
+            Applying::Later | Applying::WhileIdle if !has_room => Some(arrived + step),
+            Applying::Later => Some(0),
+            Applying::WhileIdle => Some(step),
         };
-        self.is_waiting = quota.is_some();
+        self.deadline = quota.map(|_| if has_room { *since + AGE_MAX } else { now + STEP_GAP });
         quota
     }
 
@@ -60,11 +64,11 @@ impl PuttingOff {
 
     /// Nothing is left, or it no longer follows.
     pub fn end(&mut self) {
-        (self.backlog, self.is_waiting) = (None, false);
+        (self.backlog, self.deadline) = (None, None);
     }
 
     /// Until when the entries that it has left may wait for an idle moment.
     pub fn deadline(&self) -> Option<Instant> {
-        self.backlog.filter(|_| self.is_waiting).map(|(since, _)| since + AGE_MAX)
+        self.deadline
     }
 }

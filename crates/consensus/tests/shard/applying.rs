@@ -101,3 +101,19 @@ fn it_leaves_too_little_to_count_as_replaying_and_applies_all_once_it_leads() {
     }
     assert!(shard.applied(shard.leader().unwrap()) + 10 > committed);
 }
+
+#[test]
+fn it_catches_up_gradually_if_its_caller_is_never_idle() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    let limits = Limits { apply_bytes: 1_000, ..Limits::default() };
+    shard.act(1, |process, _| process.consensus.set_limits(limits));
+    let lag = lag_of_a_follower(&mut shard, Applying::Later, 350);
+    let mut steps = Vec::new();
+    for _ in 0..300 {
+        let before = shard.applied(1);
+        shard.run(ms(1));
+        steps.push(shard.applied(1) - before);
+    }
+    assert!(steps.iter().all(|&step| step < lag / 10), "{steps:?}");
+    assert_eq!(shard.applied(1), shard.applied(0));
+}
