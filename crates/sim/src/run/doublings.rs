@@ -36,7 +36,12 @@ impl Plan {
 impl Run {
     pub(super) fn live_with_doubling(&mut self, plan: &Plan, dice: &mut Dice) {
         self.start();
-        self.workload.streams |= dice.chance(0.5);
+        let forgets = !plan.gentle && dice.chance(0.25);
+        if forgets {
+            self.workload.dated = true;
+            self.world.set_retention(dice.scale(100 * MS..2 * SECOND));
+        }
+        self.workload.streams |= !forgets && dice.chance(0.5);
         self.workload.begin(&mut self.world);
         let wanted =
             plan.shape.shards << if plan.shape.shards < 3 { dice.pick(&[1, 1, 2]) } else { 1 };
@@ -65,6 +70,10 @@ impl Run {
         self.recover(plan, dice);
         if self.world.oracle.violation.is_none() {
             self.insist_on(wanted);
+        }
+        // The checker knows nothing of a retention.
+        if forgets {
+            self.workload.history.clear();
         }
         self.world.oracle.finish();
     }
