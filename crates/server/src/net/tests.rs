@@ -341,6 +341,21 @@ fn a_replaced_replica_is_turned_away_and_shown_why() {
 }
 
 #[test]
+fn servers_on_either_side_of_a_doubling_do_not_hear_each_other_and_the_one_behind_is_shown_why() {
+    let mut all = Shardlet::open();
+    let doubled = all.networks[0].cluster.doubled(&[2, 3, 4]).unwrap();
+    all.networks[0].reconfigure(Instant::now(), doubled.clone().into());
+    all.send(0, 2, "from a half");
+    all.run_until(|all| all.networks[0].connections.is_empty() || !all.received[2].is_empty());
+    all.send(1, 0, "from the whole");
+    let is_answered =
+        |it: &Incoming<_>| matches!(it, Incoming::Cluster(..) | Incoming::Peer { .. });
+    all.run_until(|all| all.received.iter().flatten().any(is_answered));
+    assert!(!all.received.iter().flatten().any(|each| matches!(each, Incoming::Peer { .. })));
+    assert!(all.received[1].contains(&Incoming::Cluster(node(0), doubled.into())));
+}
+
+#[test]
 fn a_newcomer_is_not_heard_until_the_replica_has_believed_it() {
     for (certificate, is_passed_on) in [(2, true), (1, false)] {
         let mut all = Shardlet::secure([0, certificate, 2]);
