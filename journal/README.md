@@ -13,6 +13,7 @@ in the repository.
 | [guards](guards.md) | Each danger that the design meets, the mechanism that answers it, and the words of the code |
 | [leader-parts](leader-parts.md) | The leader only routes events between parts with private state, which costs 1% in instructions and a fifth more lines |
 | [shard-map](shard-map.md) | One map places every wallet, and a bare count of shards no longer can |
+| [doubling](doubling.md) | A doubling copies each replica's whole Raft state, and each half then logs its own halving |
 | [following-a-doubling](following-a-doubling.md) | A client keeps its map of shards, and readers take old events from the lower half |
 | [one-driver](one-driver.md) | The host carries out its own effects, in one typed order that the server and the simulator share |
 | [recovery-folders](recovery-folders.md) | How recovery was separated from Raft, and what still joins them |
