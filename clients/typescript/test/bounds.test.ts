@@ -24,8 +24,8 @@ test("a wallet keeps between its floor and its ceiling, unless it is forced", as
   assert.equal((await ledger.transfer({ key: "d", from, to, amount: 1, force: true })).force, true);
   assert.equal((await ledger.wallet(from)).final, -51n);
   for await (const event of ledger.events({ cursor: "start", types: ["bounded"] })) {
-    if (event.type === "cursor") continue;
-    assert.equal(event.type, "bounded");
+    if (event.type !== "bounded" || event.wallet !== from) continue;
+    assert.deepEqual([event.min, event.max], [-50n, null]);
     break;
   }
 });
