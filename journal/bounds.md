@@ -27,6 +27,7 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 
 - A group asked for the scope `transfer` whatever its members were, so a forced member needed no `force`. The first test with real tokens found it.
 - A sweep that waits for no funds was narrowed to an amount with pending value, which it then refused to await. It would have been narrowed again for each unit. Reading the merge of the two features found it.
+- The oracle checked a forced payment's `supply_limit` against the default asset, and not its payer's. Seed 149 failed for that.
 
 ## Evidence
 
@@ -34,9 +35,13 @@ The simulator's `--bounds` has an oracle with signed balances, which knows nothi
 
 ## What it costs
 
-These are instructions for a plain transfer under callgrind, one run each, with [this driver](patches/archive-pump.patch), 20,000 wallets and 40,960 transfers.
+These are instructions for a plain transfer under callgrind, one run each unless it says otherwise, with [this driver](patches/archive-pump.patch), 20,000 wallets and 40,960 transfers.
 
 | build | one shard, safe | one shard, instant | eight shards, 70% instant |
 |---|---|---|---|
 | before | 5,846 | 8,131 | 9,975 |
 | first version | 5,904 | 8,327 | 10,147 |
+| a later base, the median of three | 5,862 | 8,186 | 10,011 |
+| **on that, with the plan's balance reused, the median of three** | **5,968** | **8,254** | **10,083** |
+
+The instant tier was 2.4% dearer at first, mostly because it looked its payer up a second time, which now took a floor and 128 bits. Passing on the plan's balance left 0.8%. The safe tier went from 1.0% to 1.8% meanwhile, and we did not find out why.
