@@ -340,7 +340,7 @@ impl Truth {
             Reason::PayeeClosed => payee.is_some_and(|wallet| wallet.closed),
             // A leader does not count on the redemptions that it has only proposed.
             Reason::SupplyLimit => {
-                transfer.amount > books.issuable(transfer.asset()).beyond(Amount(1 << 40))
+                transfer.amount > books.issuable(books.asset_of(transfer)).beyond(Amount(1 << 40))
             }
             Reason::AssetMismatch => {
                 transfer.legs().is_empty() && self.assets.is_mismatched(transfer)
