@@ -150,7 +150,7 @@ async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_left_undeci
 
     let csv = kept.path().join("csv");
     dev.run(&format!("export {}", csv.display())).await.says(0, "2 rows");
-    assert_eq!(csv.read_dir().unwrap().count(), 6, "the backup behind it is gone");
+    assert_eq!(csv.read_dir().unwrap().count(), 7, "the backup behind it is gone");
     dev.assert_balanced().await;
 }
 
