@@ -29,6 +29,7 @@ in the repository.
 | [refunds](refunds.md) | The refund's shard asks the payment's, and counts refunds in its archive. One that comes back needs no rule |
 | [payroll](payroll.md) | A row is keyed by the payroll's name and its payee, and all state is in the ledger |
 | [runs](runs.md) | The ledger records a payroll's rows as write-once events, which replaced guessing from histories and holds |
+| [groups](groups.md) | A group is one op that is tried on a draft, and waits in the line of each payer |
 | [holds](holds.md) | An authorisation is a transfer, holds stand in persistent trees beside the wallets, and the log settles every race |
 | [assets](assets.md) | A wallet's asset is in its padding, and the payer's shard labels offers, receipts and events with it |
 | [statements](statements.md) | A period goes by the order of events, and sampled markers that check themselves lead into a wallet's chain |

@@ -8,4 +8,6 @@
 
 **Fix.** Hold only the house's stock, take the customer's payment at the safe tier, capture, and refund if that fails. Every key comes from the order, so a second run ends as the first did. If the till is frozen too, the function says `owed`: the house then has both amounts, and can return one.
 
+**Later.** The exchange became a [group](../groups.md), which has no steps, and so needs neither the hold nor the refund. The test now has each mishap first.
+
 **Test.** `test_the_guides_exchange_gives_nothing_away` runs the guide's own code, with each of six mishaps after each step, and again as after a crash.
