@@ -250,8 +250,10 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
         ]
         told = [ledger.group(it) for it in groups]
         lost.run("export", "lost")
-    rows = list(csv.DictReader((tmp_path / "lost/history.csv").open()))
-    assert {it["group"] for it in rows} == {"", *(it[0].id for it in told)}
+    rows = list(csv.DictReader((tmp_path / "lost/groups.csv").open()))
+    members = [(it.id, it.group) for group in told for it in group]
+    assert [(it["id"], it["group"]) for it in rows] == members
+    shutil.copy(tmp_path / "lost/groups.csv", tmp_path)
     whole = tmp_path / "lost" / source
     lines = [it for it in whole.open() if ":gone" not in it and ":late" not in it]
     (tmp_path / source).write_text("".join(lines))

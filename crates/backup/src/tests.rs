@@ -93,15 +93,15 @@ async fn an_export_reconciles() {
     );
     assert_eq!(
         read("history.csv"),
-        "wallet,change,step,id,kind,from,to,amount,reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference,group,member,member_count\n\
-         2,100,completed,2:a,issue,,2,100,,,9,1,,,,,,,,\n\
-         2,-1,completed,2:b,payment,2,4,1,,,9,2,,,,,,,,\n\
-         4,1,completed,2:b,payment,2,4,1,,,9,2,,,,,,,,\n\
-         2,-2,debited,2:c,payment,2,1,2,,,9,3,,,,,,,,\n\
-         2,-4,debited,2:d,payment,2,9,4,,,9,4,,,,,,,,\n\
-         2,-8,debited,2:e,payment,2,1,8,,,9,5,,,,,,,,\n\
-         4,0,rejected,4:f,payment,4,2,50,insufficient_funds,,9,6,,,,,,,,\n\
-         1,2,credited,2:c,payment,2,1,2,,,9,1,,,,,,,,\n"
+        "wallet,change,step,id,kind,from,to,amount,reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference\n\
+         2,100,completed,2:a,issue,,2,100,,,9,1,,,,,\n\
+         2,-1,completed,2:b,payment,2,4,1,,,9,2,,,,,\n\
+         4,1,completed,2:b,payment,2,4,1,,,9,2,,,,,\n\
+         2,-2,debited,2:c,payment,2,1,2,,,9,3,,,,,\n\
+         2,-4,debited,2:d,payment,2,9,4,,,9,4,,,,,\n\
+         2,-8,debited,2:e,payment,2,1,8,,,9,5,,,,,\n\
+         4,0,rejected,4:f,payment,4,2,50,insufficient_funds,,9,6,,,,,\n\
+         1,2,credited,2:c,payment,2,1,2,,,9,1,,,,,\n"
     );
 }
 
