@@ -25,6 +25,7 @@ The simulator's `--groups` found the first two within 300 seeds.
 - A replaced leader called a question about a member invalid, because it had not seen the group. That now waits for a read index.
 - With `[a, b, d]` paid and `c` cancelled alone, `[a, b, c]` was answered as paid, paid and cancelled. Index and count do not identify a group. A group that has any accepted member must now match in all.
 - Its bound on a channel's backlog failed too, but that was the oracle: a group that is larger than the window must go alone, as a split does.
+- Three more columns in `history.csv` broke the comparison with released exports, and so would have broken users' loaders. They became `groups.csv`.
 - By reading: `settle` in Python and TypeScript resent a debited member alone, which after a restore would have paid a part. And a recovery would have closed every payee of a split that was rejected for one.
 
 The oracle states the rule again, and catches each of four planted bugs at seed 0 or 1. The black-box checker does not know groups, and is off in those runs. `tests/test_groups.py` races groups, resends, cancels and lone members through failovers of real processes, with a check of its own.

@@ -20,8 +20,8 @@ use anyhow::{Context, Result};
 use tollgate_client::Forks;
 use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{
-    Asset, Books, Change, Event, Fact, Hold, Kind, Receipt, Reference, ShardId, ShardMap, Step,
-    TokenId, TokenNames, Transfer, WalletId,
+    Asset, Books, Change, Event, Fact, Hold, Kind, Mark, Membership, Receipt, Reference, ShardId,
+    ShardMap, Step, TokenId, TokenNames, Transfer, WalletId,
 };
 use tollgate_wire::durable;
 
@@ -51,8 +51,10 @@ pub(crate) fn is_name(name: &str) -> bool {
     matches!(
         name.split_once('.'),
         Some(
-            ("balances" | "history" | "escrow" | "holds" | "frozen" | "bounds", "csv" | "draft")
-                | ("events", "jsonl" | "draft")
+            (
+                "balances" | "history" | "escrow" | "holds" | "frozen" | "bounds" | "groups",
+                "csv" | "draft"
+            ) | ("events", "jsonl" | "draft")
         )
     )
 }
@@ -95,20 +97,24 @@ impl Backup {
     }
 }
 
-/// `history.csv` and `events.jsonl`.
+/// `history.csv` and `events.jsonl`, and `groups.csv` if there is any group.
 pub(crate) struct History {
     rows: Table,
     events: Table,
+    groups: Option<Table>,
+    dir: std::path::PathBuf,
 }
 
 impl History {
     pub fn create(dir: &Path) -> Result<Self> {
         let columns = format_args!(
-            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference,group,member,member_count"
+            "wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event,hold,refund_of,by_id,asset,reference"
         );
         Ok(Self {
             rows: Table::create(dir, "history", columns)?,
             events: Table::open(dir.join("events.jsonl"))?,
+            groups: None,
+            dir: dir.into(),
         })
     }
 
@@ -127,17 +133,35 @@ impl History {
         {
             self.events.row(format_args!("{}", serde_json::to_string(&told)?))?;
         }
+        if let Fact::Transfer { transfer, .. } = &event.fact
+            && let Some(Membership { group, index, count, .. }) = transfer.membership()
+            && matches!(event.mark(), Some((Mark::Decision, _)))
+            && map.shard_of(transfer.id.wallet) == shard
+        {
+            let columns = format_args!("id,group,member,member_count");
+            let table = match self.groups.take() {
+                Some(table) => table,
+                None => Table::create(&self.dir, "groups", columns)?,
+            };
+            self.groups
+                .insert(table)
+                .row(format_args!("{},{group},{index},{count}", transfer.id))?;
+        }
         write_event(&mut self.rows, (shard, map), number, event)
     }
 
     /// Makes room for another attempt, which reports a draft that is still there.
     pub fn discard(self) {
-        [self.rows, self.events].iter().for_each(|it| _ = std::fs::remove_file(&it.draft));
+        [self.rows, self.events]
+            .iter()
+            .chain(&self.groups)
+            .for_each(|it| _ = std::fs::remove_file(&it.draft));
     }
 
     /// Gives the number of rows.
     pub fn finish(self) -> Result<u64> {
         self.events.finish()?;
+        self.groups.map(Table::finish).transpose()?;
         self.rows.finish()
     }
 }
@@ -182,7 +206,7 @@ fn write_bare(
 ) -> Result<()> {
     let (at_ms, by) = (Blank(event.map(|it| it.at_ms)), Blank(event.and_then(token)));
     table.row(format_args!(
-        "{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},{},,,,",
+        "{wallet},{change},{step},,,,,,,,{at_ms},{number},,,{by},{},",
         Blank(asset)
     ))
 }
@@ -265,15 +289,13 @@ fn write_event(
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
     let (asset, refund_of) = (transfer.asset(), Blank(transfer.refund_of()));
-    let group = transfer.membership().map(|it| format!("{},{},{}", it.group, it.index, it.count));
-    let group = group.as_deref().unwrap_or(",,");
     for wallet in step.histories(transfer).into_iter().flatten() {
         if map.shard_of(wallet) != shard {
             continue;
         }
         let change = event.change_of(wallet);
         table.row(format_args!(
-            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference},{group}"
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number},{hold},{refund_of},{by},{asset},{reference}"
         ))?;
     }
     Ok(())

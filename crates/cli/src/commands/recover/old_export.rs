@@ -28,6 +28,14 @@ struct ActiveHold {
 }
 
 #[derive(Deserialize)]
+struct Member {
+    id: String,
+    group: String,
+    member: u8,
+    member_count: u8,
+}
+
+#[derive(Deserialize)]
 struct Row {
     wallet: WalletId,
     step: String,
@@ -44,9 +52,6 @@ struct Row {
     refund_of: Option<String>,
     asset: Option<String>,
     reference: Option<String>,
-    group: Option<String>,
-    member: Option<u8>,
-    member_count: Option<u8>,
 }
 
 /// What the rows say of one hold.
@@ -83,6 +88,11 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
     if holds.exists() {
         let note = |it: ActiveHold| Ok(_ = expiries.insert(it.id, it.expires_at_ms));
         each_row(&holds, note).context("its holds.csv")?;
+    }
+    let (mut members, groups) = (HashMap::new(), path.with_file_name("groups.csv"));
+    if groups.exists() {
+        let note = |it: Member| Ok(_ = members.insert(it.id.clone(), it));
+        each_row(&groups, note).context("its groups.csv")?;
     }
     // How many legs each split has, and what became of each hold.
     let (mut legs, mut holds) = (HashMap::new(), HashMap::<String, HoldRows>::new());
@@ -153,6 +163,8 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
         };
         let split = (part.transfer.clone(), row.reason.as_deref() == Some("superseded"));
         let refund_of = row.refund_of.as_deref().map(str::parse::<PartId>).transpose()?;
+        // A lost attempt was sent alone, whatever has taken its ID since.
+        let member = members.get(&part.transfer.to_string()).filter(|_| step != "reverted");
         let event = json!({
             "type": step, "id": id, "key": Text(&part.transfer.key), "kind": row.kind, "from": row.from,
             "to": row.to, "amount": row.amount, "asset": row.asset, "reason": row.reason, "caused_by": row.cause,
@@ -160,7 +172,8 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
             "expires_at_ms": expires_at_ms, "expires_in_ms": expires_in_ms,
             "refund_of": refund_of.as_ref().map(|it| Text::<&TransferId>(&it.transfer)),
             "leg": refund_of.as_ref().and_then(|it| it.leg), "leg_count": legs.get(&split),
-            "group": row.group, "member": row.member, "member_count": row.member_count,
+            "group": member.map(|it| &it.group), "member": member.map(|it| it.member),
+            "member_count": member.map(|it| it.member_count),
             "debit": row.from.filter(|_| row.step == "completed"), "shard": 0, "at_ms": at_ms,
         });
         events.add(None, row.event, at_ms, stream::fact(Event::deserialize(event)?)?, guess)
