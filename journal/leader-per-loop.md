@@ -79,7 +79,7 @@ The host took 30, 27, 10, 2 and 1 s from the clusters. Cells are changes in perc
 | Answers to clients are always 650 µs apart | -2 | -1 | -1 | 0 | -2 | -5 | no |
 | Answers that are not instant wait 600 µs for one that is | -1 | -1 | +4 | 0 | +9 | -4 | no |
 | Writes to peers are 150 µs apart | 0 | 0 | +3 | -1 | +9 | +1 | no |
-| Loops spin for 2 ms | 0 | 0 | +4 | +2 | +5 | +5 | no |
+| Loops spin for 2 ms while under 80% busy, which was seldom | 0 | 0 | +4 | +2 | +5 | +5 | no |
 | Polls end after 100 µs, and not 300 | +1 | 0 | 0 | +1 | -2 | -8 | no |
 | *standard error* | 5 | 2 | 5 | 3 | 7 | 6 | |
 
@@ -91,7 +91,7 @@ The five that looked best, turned on together, were no better than the first alo
 
 **The goals of 400,000/s and 200,000/s are missed.** With 15 shards and idle moments, `wallet` at 300,000/s had 95% of fast and 90% to 92% of safe payments on time, in two runs.
 
-- **The one disk.** Five servers write 520 MB a second at 400,000/s, and a sync takes 0.6 to 1.1 ms. That adds over 1 ms to a fast payment. With the data in memory, 300,000/s held in five runs of five, whatever the switches, and 400,000/s in both runs with the short gaps and `bench` free to use any core. `national` then missed 200,000/s only in the instant tier, with 98.5%.
+- **The one disk.** Five servers write 520 MB a second at 400,000/s, and a sync takes 0.6 to 1.1 ms. That adds over 1 ms to a fast payment. With the data in memory, 300,000/s held in all five runs, whatever the switches, and 400,000/s in two runs of eight, which had spinning, pinning and the short gaps. `national` then missed 200,000/s only in the instant tier, with 98.5%.
   A fifth of those bytes are the zeros under the log. Leaving them out made each sync slower, since it must then change the file's extents. Reusing old segments would avoid both, but the log tells a torn frame from damage by those zeros.
 - **The loop that leads the payroll's shard.** A tenth of all payments come from one wallet in a quarter of each second, which is 160,000 a second at the goal. That loop's passes are half as long again as the others'. More shards cannot divide one wallet.
 - **Clients' connections.** With 4 threads in `bench` and not its default, a pass fell from about 230 to 170 µs, in one run.
