@@ -71,6 +71,7 @@ in the repository.
 | [memory-budget](memory-budget.md) | A server has one memory budget, copies a few snapshots at a time, and sends the cluster file once to each other server |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | [recovery](recovery.md) | After a restore, one command applies recorded outcomes and decides nothing (bugs 433 and 472) |
+| [object-store](object-store.md) | Leaders ship their logs every second, and a restore cuts all shards at one time, pulled back by what each has witnessed |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
 | [shared-server](shared-server.md) | One server runs all of a machine's replicas, with no gap between its turns; what else was tried to save CPU |

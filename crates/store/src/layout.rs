@@ -14,7 +14,10 @@ use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_ledger::{Commit, Event, ShardId};
 
-use crate::bucket::Bucket;
+use crate::{
+    bucket::Bucket,
+    object::{Object, unless_unsound},
+};
 
 const LOGS_PER_FOLDER: u64 = 1_000;
 /// Stands for the key of a cluster that has none.
@@ -50,24 +53,40 @@ pub struct Writer {
     pub number: u64,
     pub term: u64,
     pub nonce: u64,
+    /// Set if it is a follower's, which has lost that leader and ships one object, through this index. It takes
+    /// the highest number that it has found, so it never comes after a later leader's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salvage: Option<u64>,
 }
 
 impl Writer {
     pub fn name(self) -> String {
-        format!("{:06}-{}-{:016x}", self.number, self.term, self.nonce)
+        let salvage = self.salvage.map(|index| format!(".{index}")).unwrap_or_default();
+        format!("{:06}-{}-{:016x}{salvage}", self.number, self.term, self.nonce)
     }
 
     fn parse(name: &str) -> Option<Self> {
+        let (name, salvage) = name.split_once('.').map_or((name, None), |it| (it.0, Some(it.1)));
+        let salvage = salvage.map(str::parse).transpose().ok()?;
         let [number, term, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let nonce = u64::from_str_radix(nonce, 16).ok()?;
-        Some(Self { number: number.parse().ok()?, term: term.parse().ok()?, nonce })
+        Some(Self { number: number.parse().ok()?, term: term.parse().ok()?, nonce, salvage })
     }
 
-    /// All of a shard's, in order.
+    /// All of a shard's, in order, without a last salvage that its leader has overtaken.
     pub async fn list(shard: &Bucket) -> Result<Vec<Self>> {
         let mut all =
             Vec::from_iter(shard.list("log").await?.iter().filter_map(|it| Self::parse(it)));
         all.sort_unstable();
+        // The follower may only have been cut off.
+        if let Some(&last @ Self { salvage: Some(index), .. }) = all.last()
+            && let leader = (Self { salvage: None, ..last })
+            && let Some(end) = leader.last(shard).await?
+            && let Some(end) = unless_unsound(Object::<LogHeader>::read(shard, &end.path()).await)?
+            && end.header.last.index >= index
+        {
+            all.retain(|it| *it <= leader);
+        }
         Ok(all)
     }
 

@@ -60,6 +60,14 @@ impl std::fmt::Display for Unsound {
     }
 }
 
+/// Gives none for an object that is [`Unsound`].
+pub fn unless_unsound<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<Unsound>() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 impl<H: DeserializeOwned> Object<H> {
     pub async fn read(bucket: &Bucket, name: &str) -> Result<Self> {
         let (bytes, name) = (bucket.get(name).await?, bucket.full_name(name));

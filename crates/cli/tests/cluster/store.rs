@@ -411,3 +411,26 @@ async fn a_cluster_is_resharded_only_without_its_store_which_then_has_both_sizes
     store.fetch("--of-shards 2").await.says(0, "");
     assert_eq!(store.restore(4, "").await.finals([from, to]).await, [93, 7]);
 }
+
+#[tokio::test]
+async fn a_follower_ships_what_its_leader_had_not_if_no_other_is_elected() {
+    let (store, dev) = (Store::new(), Dev::start(1, 3).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let mend = block(&store.path("store"));
+    dev.pay(from, to, 7, Tier::Safe).await;
+    join_all(dev.cluster().nodes().map(|it| dev.caught_up(it))).await;
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    mend();
+    let paid = async || {
+        store.fetch("").await.says(0, "");
+        _ = fs::remove_dir_all(store.path("so-far"));
+        store.run("export so-far --from fetched").await.says(0, "");
+        crate::backup::rows(&store.path("so-far/balances.csv"))[1]["final"].clone()
+    };
+    until(paid, |it| it == "7").await;
+
+    dev.fault(Action::Heal, 0).await.unwrap();
+    dev.pay(from, to, 1, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+}

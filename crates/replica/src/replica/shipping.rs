@@ -1,5 +1,7 @@
 //! What a server needs of a replica in order to ship its shard to an object store.
 
+use std::time::{Duration, Instant};
+
 use tollgate_ledger::Archive;
 use tollgate_wire::{StoreStatus, StoreTarget};
 
@@ -19,6 +21,13 @@ impl<A: Archive> Replica<A> {
     pub fn log_tail(&mut self) -> &mut LogTail {
         self.log_tail.drop_unless_at(self.applied);
         &mut self.log_tail
+    }
+
+    /// For how long it has known of no leader. That is zero while it doubts its own log.
+    pub fn leaderless_for(&self, now: Instant) -> Duration {
+        let since =
+            self.leaderless_since.filter(|_| !self.is_rejoining() && !self.awaits_halving());
+        since.map_or(Duration::ZERO, |it| now.saturating_duration_since(it))
     }
 
     /// Tells it what its status is to say of the store.

@@ -136,7 +136,7 @@ async fn read_events(
 /// The objects that have the entries after `base`, up to `place`.
 async fn log_between(shard: &Shard, base: &Base, place: &Place) -> Result<Vec<String>> {
     let (mut names, mut last) = (Vec::new(), place.name);
-    while last.writer.number > base.log.writer.number {
+    while last.writer > base.log.writer {
         names.extend((0..=last.number).rev().map(|it| last.at(it).path()));
         let Some(previous) = shard.read(last.at(0)).await?.header.previous else { break };
         last = previous;

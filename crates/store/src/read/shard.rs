@@ -6,7 +6,7 @@ use crate::{
     Key,
     bucket::Bucket,
     layout::{LogHeader, LogName, Writer},
-    object::{Object, Unsound},
+    object::{Object, Unsound, unless_unsound},
 };
 
 /// So many of the latest writers are compared, in case the shard has had two histories.
@@ -145,12 +145,5 @@ impl Shard {
 
     pub fn too_early(&self) -> String {
         format!("the store has no whole copy of {} from that time or before", self.name())
-    }
-}
-
-fn unless_unsound<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.is::<Unsound>() => Ok(None),
-        result => result.map(Some),
     }
 }

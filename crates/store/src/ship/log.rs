@@ -29,6 +29,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
 /// A leader that finds a later term in the store takes itself for deposed, unless it leads for this many pauses more.
 const PAUSES_IN_DOUBT: u32 = 10;
+/// An object takes no further slice beyond this size.
+const OBJECT_BYTES: usize = 8 << 20;
 /// A restore reads about this many objects of a shard's log at most.
 const OBJECTS_PER_BASE_MAX: u64 = 1_800;
 /// How often it looks whether the store still has its base.
@@ -65,14 +67,31 @@ struct Chain {
     new_base: Option<Base>,
 }
 
-pub async fn run(job: Job, shared: Arc<Shared>) {
+/// Ships a leader's log, or a follower's salvage, until a while after the shipment has ended.
+pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
+    let job = Arc::new(job);
     let linger = async {
         shared.ended.notified().await;
         sleep(LINGER).await;
     };
     tokio::select! {
-        () = ship(job.into(), &shared) => {}
+        () = ship(job.clone(), &shared), if !is_salvage => {}
+        () = salvage(&job, &shared), if is_salvage => {}
         () = linger => {}
+    }
+}
+
+/// Ships what a follower has applied of a leader that is gone, if that adds to the store's log.
+async fn salvage(job: &Job, shared: &Shared) {
+    let bucket = insist(job, shared, |_| job.open()).await;
+    let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job.led));
+    let (mut chain, is_outranked) = found.await;
+    let last = chain.last.map(|it| it.1);
+    let (items, is_continued) = shared.take(last, usize::MAX);
+    if is_continued && !is_outranked && last != Some(job.led) {
+        let writer = &mut chain.next.writer;
+        (writer.number, writer.salvage) = (writer.number - 1, Some(job.led.index));
+        chain.write(job, shared, &bucket, items).await;
     }
 }
 
@@ -93,7 +112,7 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
         shared.lock().next = Some(chain.next);
         chain.new_base = bases.try_join_next().and_then(Result::ok).flatten().or(chain.new_base);
         let has_ended = shared.lock().has_ended;
-        let (items, is_continued) = shared.take(chain.last.map(|it| it.1));
+        let (items, is_continued) = shared.take(chain.last.map(|it| it.1), OBJECT_BYTES);
         if items.is_empty() {
             if has_ended {
                 return;
@@ -118,15 +137,7 @@ async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
             (state.is_restorable, state.stored_event) = (false, None);
         }
         let was_restorable = !chain.footing.bases.is_empty();
-        let (name, header) = (chain.next.path(), chain.extend(&items, job.led));
-        let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
-        let bytes = object::seal(&bucket, &name, &header, body, job.target.key_bytes());
-        drop(items);
-        let put = |it| {
-            let (bucket, name, bytes) = (bucket.with_patience(it), &name, bytes.clone());
-            async move { bucket.put(name, bytes).await }
-        };
-        insist(&job, shared, put).await;
+        chain.write(&job, shared, &bucket, items).await;
 
         let mut state = shared.lock();
         state.is_restorable = !chain.footing.bases.is_empty();
@@ -170,7 +181,7 @@ impl Chain {
     async fn find(bucket: Bucket, led: Position) -> Result<(Self, bool)> {
         let writers = Writer::list(&bucket).await?;
         let number = writers.last().map_or(0, |it| it.number + 1);
-        let writer = Writer { number, term: led.term, nonce: led.nonce };
+        let writer = Writer { number, term: led.term, nonce: led.nonce, salvage: None };
         let next = LogName { writer, number: 0 };
         let mut chain =
             Self { next, last: None, footing: Footing::default(), whole_from: 0, new_base: None };
@@ -210,6 +221,19 @@ impl Chain {
             tracing::warn!(job.folder, "the log in the store has a gap, so it needs new books");
         }
         (self.footing.before_gap, self.whole_from) = (restorable.or(before_gap), after.index);
+    }
+
+    /// Writes the next object, however long that takes.
+    async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
+        let (name, header) = (self.next.path(), self.extend(&items, job.led));
+        let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
+        let bytes = object::seal(bucket, &name, &header, body, job.target.key_bytes());
+        drop(items);
+        let put = |it| {
+            let (bucket, name, bytes) = (bucket.with_patience(it), &name, bytes.clone());
+            async move { bucket.put(name, bytes).await }
+        };
+        insist(job, shared, put).await;
     }
 
     /// Gives the header of the next object, which has these slices, and moves on.

@@ -24,6 +24,8 @@ use crate::layout;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a busy shard writes an object.
 const SHIP_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a follower waits for another leader before it ships what the last one may not have.
+const SALVAGE_AFTER: Duration = Duration::from_secs(1);
 /// The queues of a loop may have this share of its server's memory, but each gets enough for a few seconds.
 const MEMORY_SHARES: u64 = 32;
 const QUEUE_BYTES_MIN: usize = 1 << 20;
@@ -35,6 +37,8 @@ pub struct Shipments {
     queue_bytes: usize,
     looked_at: Instant,
     active: BTreeMap<Node, Shipment>,
+    /// The last entry that each replica has seen to, as a leader that has stepped down or in a salvage.
+    seen_to: BTreeMap<Node, Position>,
     /// The tasks of those that have ended, which may still have something to write.
     ending: Vec<JoinHandle<()>>,
 }
@@ -53,7 +57,13 @@ struct Shipment {
 impl Shipments {
     pub fn new(now: Instant, memory_bytes: u64) -> Self {
         let queue_bytes = (memory_bytes / MEMORY_SHARES) as usize;
-        Self { queue_bytes, looked_at: now, active: BTreeMap::new(), ending: Vec::new() }
+        Self {
+            queue_bytes,
+            looked_at: now,
+            active: BTreeMap::new(),
+            seen_to: BTreeMap::new(),
+            ending: Vec::new(),
+        }
     }
 
     /// Whether it is time for [`Self::poll`].
@@ -104,16 +114,31 @@ impl Shipments {
                 // A later leader's entries are that one's to ship.
                 if goes_on {
                     over.queue(now, replica, room, true);
+                    self.seen_to.insert(replica.node(), replica.applied());
                 }
                 self.end(over);
                 replica.set_store_status(None);
             }
-            let Some(target) = target else { continue };
-            let mut shipment = shipment.unwrap_or_else(|| Shipment::begin(now, replica, target));
+            let Some(target) = target else {
+                self.salvage(now, replica);
+                continue;
+            };
+            let mut shipment =
+                shipment.unwrap_or_else(|| Shipment::begin(now, replica, target, false));
             shipment.poll(now, replica, room);
             self.active.insert(replica.node(), shipment);
         }
         earlier.into_values().for_each(|stopped| self.end(stopped));
+    }
+
+    /// No leader may come that would ship the last one's last second, as in a disaster that takes its time.
+    fn salvage(&mut self, now: Instant, replica: &mut Replica<DiskArchive>) {
+        if replica.leaderless_for(now) >= SALVAGE_AFTER
+            && self.seen_to.insert(replica.node(), replica.applied()) != Some(replica.applied())
+            && let Some(target) = replica.store()
+        {
+            self.end(Shipment::begin(now, replica, target, true));
+        }
     }
 
     fn end(&mut self, shipment: Shipment) {
@@ -123,7 +148,12 @@ impl Shipments {
 }
 
 impl Shipment {
-    fn begin(now: Instant, replica: &mut Replica<DiskArchive>, target: StoreTarget) -> Self {
+    fn begin(
+        now: Instant,
+        replica: &mut Replica<DiskArchive>,
+        target: StoreTarget,
+        is_salvage: bool,
+    ) -> Self {
         let (books, cluster, led) = (replica.books(), replica.cluster(), replica.applied());
         let key_name = layout::key_name(target.key_bytes());
         let job = log::Job {
@@ -140,9 +170,10 @@ impl Shipment {
         let shared = Arc::new(Shared::new(now, Item::empty(now, replica, false), replica.books()));
         // The last leader may not have shipped these.
         let inherited = replica.log_tail().after(0).map(|slice| Item::of(now, slice));
-        shared.push(inherited.collect(), Item::empty(now, replica, false), usize::MAX);
+        // Without a leader, a shard is idle.
+        shared.push(inherited.collect(), Item::empty(now, replica, is_salvage), usize::MAX);
         shared.push_mark();
-        let task = crate::runtime().spawn(log::run(job, shared.clone()));
+        let task = crate::runtime().spawn(log::run(job, shared.clone(), is_salvage));
         Self { target, queued: led, queued_at: now, is_idle: false, shared, task }
     }
 

@@ -14,8 +14,6 @@ use tollgate_wire::{StoreStatus, StoreTarget};
 
 use crate::layout::{EventId, LogName};
 
-/// An object of the log takes no further slice beyond this size.
-const OBJECT_BYTES: usize = 8 << 20;
 /// A first base is of use only once the other shards have shipped the commits that it rests on.
 const SETTLING: Duration = Duration::from_millis(1_500);
 /// What a slice takes beside its entries, for each shard of its cluster and in all.
@@ -128,14 +126,14 @@ impl Shared {
     }
 
     /// Takes the slices of the next object, and says whether they continue a log that ends at `last`.
-    pub fn take(&self, last: Option<Position>) -> (Vec<Item>, bool) {
+    pub fn take(&self, last: Option<Position>, bytes_max: usize) -> (Vec<Item>, bool) {
         let mut state = self.lock();
         let next = last.and_then(|last| state.queue.iter().position(|it| it.slice.continues(last)));
         (0..next.unwrap_or(0)).for_each(|_| _ = state.pop());
         let (mut items, mut bytes) = (Vec::<Item>::new(), 0);
         while let Some(item) = state.queue.front()
             && items.last().is_none_or(|it| it.slice.last == item.slice.after)
-            && bytes < OBJECT_BYTES
+            && bytes < bytes_max
         {
             bytes += item.bytes();
             items.extend(state.pop());
@@ -202,7 +200,7 @@ mod tests {
     fn take(room: usize, last: Position) -> (Vec<u64>, bool) {
         let shared = Shared::new(Instant::now(), item(0), &Books::new(0, 1));
         (0..5).for_each(|it| shared.push(vec![item(2 * it)], item(0), room));
-        let (items, is_continued) = shared.take(Some(last));
+        let (items, is_continued) = shared.take(Some(last), usize::MAX);
         (items.iter().map(|it| it.slice.after.index).collect(), is_continued)
     }
 

@@ -1,0 +1,79 @@
+# Continuous backup in an object store
+
+**The problem.** A disaster lost everything since the last backup, unless the operator had saved a stream of events. The target is to lose at most 5 s, for at most 5% of the main job, and a store that fails may delay no payment.
+
+**The decision.** Each leader ships its committed log every second. Now and then it ships a *base*: the books, and the events that the store lacks. A restore picks one place in each shard's log, replays to it, and writes an ordinary backup's folder. So `restore`, `init --restore` and `export --from` needed no second path. [The guide](../docs/store.md) and [the format](../docs/formats.md#an-object-store) say what users see.
+
+## The log
+
+**Where it comes from.** Reading it back from the server's log would pin that log, which all of a server's replicas share, for as long as the store is down. So every replica copies the entries that it applies into a tail of eight slices, of a second each (`replica/src/log_tail.rs`). Followers keep one too, so that a new leader can ship the second that the old one had not. Without that, each failover would leave a gap until new books were up, which for a large shard takes far longer than 5 s.
+
+**Names.** The first design put the range, term, nonce and hash into each name. A reader would then have to list years of objects to find the last, and guess the chain. Instead each leader has a folder, and numbers its objects. That gives one writer for each name, a missing object has a name that can be printed, `--at` is a binary search, and the end is found with three short listings. A retry writes the same bytes, so a put that lands late does no harm. Conditional puts were never an option: racing ones took 9 s on SeaweedFS, measured beforehand.
+
+**Two histories.** A restore follows the highest term. It refuses if another of the last eight writers came later with a lower term, has the same term with another nonce, or has shipped an index that the chosen leader had reached itself. None of these can happen unless commits were lost or a copy has run, and none reads a clock. A deposed leader would look like the first case, so one that finds a higher term waits 5 s, and writes only if it still leads.
+
+**Idle shards** were to ship a heartbeat every second. For 64 shards that is 5.5 million puts a day. Instead a shard says once that it is idle, and a restore does not wait for it. An idle shard writes two objects a minute, for its checkpoint.
+
+## The cut
+
+An experiment beforehand cut the real logs of 16 shards, with 100 sets of delays:
+
+| cut | balanced | has escrow to a wallet that is not open yet |
+|---|---|---|
+| each shard's latest entry | 0 | 57 |
+| one time, by clocks up to 20 ms apart | 0 | 30 |
+| that, pulled back by the logged `Witness` ops | 100 | 5 |
+
+So a restore takes the third. Its time is 250 ms before the end of the slowest busy shard, so that the store has the end of what was in escrow then. A shard that is over 2 s behind sets no time, or one dead shard would cost all the others their last hour. Each header lists the commits of other shards that the books recorded at its start, so the cut is found from the last few objects, with no books. `init --restore` writes the time and a hash of the cut into the cluster file, and each machine then fetches only its own shards.
+
+`recover` feeds in what was shipped after the cut. The shards' logs end at different times, so in that last second a debit can lack its end, and its payee's opening too. Ending it "by how its payee stands" would turn `completed` into `refunded`. Such payments are left out, and so are those whose funding was not shipped.
+
+**Wrong guesses.**
+
+- `store attach` returned once every shard had a base. A test then broke the store at once, and nothing could be restored: one shard's base rested on commits that another had yet to ship. A first base now counts only after 1.5 s.
+- Every replica objected to a doubling while it knew of a store. A follower that had yet to apply the detachment then refused wrongly. Only leaders object.
+- A replay seemed to need no history. But refunds, superseded attempts and runs look earlier events up, and so may any later op. It gets a whole archive, which is why a restore needs disk for the history twice.
+
+## The key
+
+The design had a symmetric key on every machine. Then `attach` would have to deliver a secret, to later machines too, or keep it in the books and so in every unencrypted backup. With X25519 the cluster holds only a public key, which can stand in the cluster file, and a stolen machine cannot read the store. The price is that whoever can write to the bucket can forge a ledger, as with a backup's folder. Headers are in the clear, because a new leader must read its predecessor's. They hold positions and times.
+
+The URL is in the books (`Op::Store`), and overrides the cluster file's. As a setting alone, an operator's next edit of an older copy would have detached the store without a word.
+
+`object_store`'s own HTTP client brings a second `reqwest`, and `aws-lc-rs` or a provider that the process must install. It gets the webhooks' client instead, in 45 lines. It asks the machine's metadata address whenever it finds no credentials, so that now takes `?credentials=instance`.
+
+## What it costs
+
+A release build ran the `wallet` mix at 10,000/s for 12 s, on three servers with six shards and an encrypted folder, in turns with and without the store. `snapshot_bytes` was 1 MB, so each shard shipped a base in each run. The four cores were shared with other work.
+
+| µs of the servers' CPU for a transfer | nine runs |
+|---|---|
+| without a store | 91, 98, 96, 124, 119, 113, 148, 181, 177 |
+| with one | 103, 99, 111, 119, 116, 95, 170, 160, 180 |
+| of that, the thread for the log | 0.36 to 0.43 |
+| and the thread for bases and events | 0.72 to 0.95 |
+
+The totals differ by 0.4%, and single pairs by -16% to +16%, so they cannot resolve 5%. The store's own threads take 1.1 to 1.3 µs, or about 1%, and 2% of the 64 µs of the best layout. The loops' copy of each entry was not measured apart. The held rate, and the cost with S3's signatures and TLS, were not measured either. A transfer took 86 to 89 bytes of log, and about 75 of events.
+
+Nothing is compressed. zstd would leave 55%, measured beforehand, and the history is meant to become Parquet.
+
+## Disasters
+
+A script ran the `market` mix at 1,500/s, with groups, refunds and payments to new wallets beside it. It attached a store, killed every process, restored and recovered, and compared each outcome with what the old disks gave.
+
+| before the disaster | runs | the oldest payment lost, ms | outcomes changed |
+|---|---|---|---|
+| nothing | 3 | 909, 500, 171 | 0 |
+| a server died up to 4 s earlier | 3 | 521, 918, 573 | 0 |
+| nothing, restored with `--at` | 3 | none before that time, and none kept after it | 0 |
+| every shard lost its majority 8 s earlier | 1 | 8,781 | 0 |
+| one shard did | 2 | 8,285, 8,925 | 0, 2 |
+| one shard did, with the salvage | 4 | 8,044, 1,029, 8,019, 819 | 0 |
+
+**The salvage.** Only leaders shipped at first, so a shard without a majority lacked its last second for as long as it had none. Two completed payments came back `refunded`, because their payees' openings were in that second. Now a follower that has had no leader for a second ships what it has applied, as one object, if that continues the store's log. Its folder is named by its last index, so two followers never write different histories under one name. What is left are the commits that no survivor knew to be committed, here the last 20 to 50 ms. If another shard has witnessed one of those, the cut goes back to it on all shards, `restore` warns, and `recover` brings back the rest.
+
+## How the next steps fit
+
+**History from the store.** A shard's folder gets a fourth kind of object, `history/`: Parquet, sorted by wallet within each day, and named by its first and last event's number and hash, as segments are. So it can be made from `events/` or from the archive, and a replica can check its name against its own events before it forgets them. Headers are JSON, and a reader ignores fields that it does not know, so a log header can name the catalogue with no new format. Servers must read that history, so it cannot be encrypted for this key. Two things must change: a retention must wait for the store, where today the store skips what was forgotten first; and a restore can then fetch only the local window, since it already reads only the segments that its base remembers.
+
+**A doubling.** A shard's folder names the number of shards, so the halves begin folders of their own, and a cut lies wholly on one side. Today they copy the inherited history again, and the store lags until they have. That is why a doubling is refused while a store is attached; detaching, doubling and attaching works, and `--of-shards` reads the earlier size. Both halves keep their parent's event numbers and hashes, so a reader can go on in `shard-(s % n)-of-n/events/` where a chain of segments ends. With that, a half's first base needs only its books, and the refusal can go.
