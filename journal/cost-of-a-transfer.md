@@ -8,7 +8,7 @@ Five servers with 64 shards held `wallet` at 100,000/s and `national` at 50,000,
 
 One build had seven switches, which changed between runs of 3 s on one cluster, in an orthogonal design and its mirror. [The patch](patches/cost-switches.patch) has them.
 The machine had 32 quiet cores, and the five servers three loops each, with TLS, real syncs, a round trip of 2 ms, 4 million wallets and a merchant at 8,000/s.
-One switch did such harm that its eight runs say nothing of the others. So each figure below compares four runs with four, and **its standard error is about 1 ms**.
+One switch did such harm that its eight runs say nothing of the others. So each figure below compares four runs with four, and **its standard error is about 1 ms**. A cluster's first run may be its best, which would flatter the first, second and last rows by up to 0.8 ms.
 
 ## The profile
 
