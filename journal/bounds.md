@@ -27,7 +27,7 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 
 - A group asked for the scope `transfer` whatever its members were, so a forced member needed no `force`. The first test with real tokens found it.
 - A sweep that waits for no funds was narrowed to an amount with pending value, which it then refused to await. It would have been narrowed again for each unit. Reading the merge of the two features found it.
-- The oracle checked a forced payment's `supply_limit` against the default asset, and not its payer's. Seed 149 failed for that.
+- The oracle checked a forced payment's `supply_limit` against the default asset, and not its payer's. Nor did it know that an overdraft can be refused for that limit. Seed 149, which uses up an asset's supply, failed for both.
 
 ## Evidence
 

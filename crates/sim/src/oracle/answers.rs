@@ -186,6 +186,8 @@ impl Oracle {
             (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
             // The old release may have been put back since the operator looked.
             (Refusal::Invalid(_), Request::Upgrade(_)) => {}
+            (Refusal::Invalid(_), &Request::Bound(id, change, _))
+                if self.truth.is_beyond_supply(id, change) => {}
             (&Refusal::OtherAsset(id, asset), _) => {
                 ensure!(self.asset_of(id) == Some(asset), "assets", "falsely refused: {refusal}");
             }

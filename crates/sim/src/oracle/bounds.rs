@@ -48,6 +48,14 @@ impl Truth {
         -i128::from(self.bounds_of(id).0.min.min(0))
     }
 
+    /// Whether this change gives an overdraft that the supply limit forbids, with the slack that an issue has.
+    pub fn is_beyond_supply(&self, id: WalletId, change: BoundsChange) -> bool {
+        let (books, overdraft) = (self.books_of(id), -i128::from(change.min.unwrap_or(0)));
+        books.wallet(id).is_some_and(|it| {
+            overdraft > i128::from(books.issuable(it.asset).0.saturating_sub(1 << 40))
+        })
+    }
+
     /// The least free money that a debit could do with.
     pub fn least_needed(&self, debit: &Transfer) -> i128 {
         let need = if debit.up_to().is_some() { 1 } else { self.holds.need(debit).0.into() };
