@@ -434,3 +434,26 @@ async fn a_follower_ships_what_its_leader_had_not_if_no_other_is_elected() {
     dev.pay(from, to, 1, Tier::Safe).await;
     store.catches_up_with(&dev).await;
 }
+
+#[tokio::test]
+async fn a_backup_from_before_a_doubling_is_not_taken_for_up_to_date() {
+    let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
+    let (from, to, backup) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await, store.path("old"));
+    store.attach(&dev).await;
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    dev.pay(from, to, 7, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+    dev.run("store detach").await.says(0, "");
+    dev.run("reshard").await.says(0, "4 shards");
+    store.attach(&dev).await;
+    dev.pay(from, to, 20, Tier::Safe).await;
+    store.catches_up_with(&dev).await;
+    drop(dev);
+
+    store.run("restore old --dev --replicas 1 --dir restored").await.says(0, "");
+    let dev = Dev::start_with(2, 1, |config| config.dir = store.path("restored")).await;
+    dev.run(&format!("recover {}", store.words())).await.says(3, "Restore the store itself");
+    assert_eq!(dev.finals([from, to]).await, [100, 0]);
+    dev.run(&format!("recover {} --past-gaps", store.words())).await.says(0, "resharded");
+    assert_eq!(dev.finals([from, to]).await, [93, 7]);
+}

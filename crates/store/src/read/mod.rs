@@ -53,6 +53,8 @@ pub struct Source {
     pub has_other_key: bool,
     /// Whether it also has it with another number of shards.
     pub was_resharded: bool,
+    /// Whether it goes on with more shards than were chosen, so that this is not the end of its history.
+    pub was_doubled_later: bool,
     shards: Vec<Shard>,
     branches: Vec<String>,
 }
@@ -115,6 +117,7 @@ impl Source {
             cluster,
             has_other_key: keys.len() > 1,
             was_resharded: counts.len() > 1,
+            was_doubled_later: counts.last() > Some(&count),
             shards,
             branches,
         })

@@ -81,7 +81,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     let edge = match url {
         Some(url) => {
             let through = Vec::from_iter(driver.restored_through());
-            store::read(&client, (url, source), &through, &mut events).await?
+            store::read(&client, (url, source), &through, past_gaps, &mut events).await?
         }
         None => store::Edge::default(),
     };

@@ -16,7 +16,11 @@ use tollgate_ledger::{Fact, Step, TokenNames, TransferId};
 use tollgate_store::Url;
 
 use super::{events::Events, stream};
-use crate::store_flags::{SourceFlags, as_url};
+use crate::{
+    exit::Declined,
+    output::warn,
+    store_flags::{SourceFlags, as_url},
+};
 
 /// The transfers that have begun in the edge.
 #[derive(Default)]
@@ -39,6 +43,7 @@ pub async fn read(
     client: &Client,
     (url, flags): (Url, SourceFlags),
     restored_through: &[u64],
+    past_gaps: bool,
     events: &mut Events,
 ) -> Result<Edge> {
     let (cluster, through) = (client.cluster(), restored_through.to_vec());
@@ -50,6 +55,17 @@ pub async fn read(
     let context = format!("nothing was recovered, because of {url}");
     let fetch = move || {
         let source = flags.open(&url, Some(&cluster))?;
+        // Escrow drains before a doubling, so its ends are never on the far side of one.
+        if source.was_doubled_later && sought != Sought::EndsOfEscrow {
+            let why = "the cluster was resharded later, and no event after that fits this backup";
+            ensure!(
+                past_gaps,
+                Declined(format!(
+                    "{why}. Restore the store itself, or pass --past-gaps to lose those events"
+                ))
+            );
+            warn(why);
+        }
         let scratch =
             Scratch::new(std::env::temp_dir().join(format!("tollgate-{}", uuid::Uuid::new_v4())))?;
         later_events(&source, &through, sought, scratch.path())
