@@ -17,6 +17,8 @@ use crate::{Output, message::Body};
 
 const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(250);
+/// Longer, because after a power cut every replica may be asking.
+const LEADERLESS_PAUSE: Duration = Duration::from_secs(1);
 /// Short enough for a command that is refused a move, and asks again for 5 s.
 const HALTED_PAUSE: Duration = Duration::from_millis(500);
 /// A peer is silent after this long. One that has four peers tells each its digest every 8 s.
@@ -211,8 +213,21 @@ impl Gossip {
     /// Asks one seat of every other shard in turn, for a replica that knows it has missed a move.
     /// All the peers that it knows in its own shard may be gone.
     pub fn ask_other_shards(&mut self, now: Instant, out: &mut Output) {
+        self.ask_other_shards_every(ASKING_PAUSE, now, out);
+    }
+
+    /// Asks the other shards whether a silent peer has moved, once this shard has long had no leader.
+    /// Such news otherwise crosses shards only between leaders, and the peer stops as soon as it hears it.
+    pub fn ask_after_silent_peers(&mut self, now: Instant, leaderless: Duration, out: &mut Output) {
+        let is_silent = |peer: Node| !self.has_heard(now, peer.seat, GOSSIP_PAUSE);
+        if leaderless >= GOSSIP_PAUSE && self.own_shard().any(is_silent) {
+            self.ask_other_shards_every(LEADERLESS_PAUSE, now, out);
+        }
+    }
+
+    fn ask_other_shards_every(&mut self, pause: Duration, now: Instant, out: &mut Output) {
         let seat = match self.asked {
-            Some((_, at)) if now < at + ASKING_PAUSE => return,
+            Some((_, at)) if now < at + pause => return,
             Some((seat, _)) => (seat + 1) % self.cluster.seat_count(),
             None => 0,
         };
@@ -258,5 +273,35 @@ mod tests {
         let longest_gap = GOSSIP_PAUSE * (MAX_SEATS as u32 - 1);
         assert_eq!(gossip.silent(start + longest_gap), [2]);
         assert_eq!(gossip.silent(start + 2 * longest_gap), [1, 2]);
+    }
+
+    /// Bug 495.
+    #[test]
+    fn a_replica_without_a_leader_asks_other_shards_only_while_a_peer_is_silent() {
+        use tollgate_consensus::{Disk, Position, Recovered};
+        use tollgate_ledger::{Books, MemoryArchive};
+
+        use crate::{Boot, Replica};
+
+        let first_asked_ms = |heard: &[Seat]| {
+            let (node, start) = (Node { shard: 0, seat: 0 }, Instant::now());
+            let (cluster, books) = (Arc::new(crate::routing::tests::cluster(2)), Books::new(0, 2));
+            let snapshot = Position::default();
+            let recovered = Recovered::new(Disk::Founding, snapshot);
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+            let mut replica = Replica::new(boot, MemoryArchive::default(), start);
+            (0..10_000).step_by(100).find(|&ms| {
+                let (now, mut out) = (start + Duration::from_millis(ms), Output::default());
+                for &seat in heard {
+                    let digest = Body::ClusterDigest { digest: 0, epoch: 0 };
+                    replica.handle_peer(now, Node { seat, ..node }, digest.into());
+                }
+                replica.poll(now, ms, &mut out);
+                let mut to_others = out.peers.iter().filter(|(to, _)| to.shard == 1);
+                to_others.any(|(_, it)| matches!(it.0, Body::ClusterDigest { .. }))
+            })
+        };
+        assert_eq!(first_asked_ms(&[1, 2, 3]), Some(2_000));
+        assert_eq!(first_asked_ms(&[1, 2, 3, 4]), None);
     }
 }
