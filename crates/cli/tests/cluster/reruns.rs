@@ -43,7 +43,7 @@ async fn a_backup_an_export_and_a_restore_that_were_killed_can_be_run_again() {
         dev.run(&line).await.says(0, "");
         dev.run(&line).await.says(1, "a new ");
     }
-    assert_eq!(kept.path().join("csv").read_dir().unwrap().count(), 6);
+    assert_eq!(kept.path().join("csv").read_dir().unwrap().count(), 7);
 }
 
 #[tokio::test]
