@@ -65,6 +65,12 @@ impl Revocable {
     }
 }
 
+impl crate::dial::Duplex for Revocable {
+    fn tcp(&self) -> &TcpStream {
+        self.stream.get_ref().0
+    }
+}
+
 impl AsyncRead for Revocable {
     fn poll_read(
         self: Pin<&mut Self>,

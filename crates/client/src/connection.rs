@@ -1,5 +1,5 @@
 //! One connection to an event loop of a server: a stream to each replica there that is in use, and a
-//! [spare](tollgate_wire::spare) beside it once it has been busy.
+//! [spare](tollgate_wire::spare) beside it once it has been busy or has lost a packet.
 //!
 //! Calls leave in the order in which they were queued, until the socket falls behind. Then they wait
 //! with their streams, which take turns. So one shard's backlog delays another shard by no more than
@@ -19,7 +19,7 @@ use tollgate_wire::{
         self, Accepted, BadFrame, ClientFrame, ClientWelcome, FRAME_BYTES_MAX, STREAM_MAX,
         ServerFrame, StreamId,
     },
-    spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
+    spare::{PATCH_BYTES_MAX, Patch, Purpose, SPARE_RETRY_GAP, Turn, Turns},
 };
 use uuid::Uuid;
 
@@ -41,9 +41,6 @@ const CHUNKS_MAX: usize = 4_096;
 
 /// With this much of one frame read, and more to come, the path is busy with a large reply.
 const LARGE_FRAME_BYTES: usize = 4 << 10;
-
-/// The least time between two tries for a spare, which a crowded server refuses.
-const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
 /// What a server has sent about one replica.
 pub(crate) enum Incoming {
@@ -242,7 +239,10 @@ impl Connection {
         if self.spacing.held_until(now).is_some() {
             return Poll::Ready(Ok(()));
         }
-        if self.spacing.note_written(now) {
+        // The two share a path, and each sees only some of its losses.
+        let is_spare_lossy = self.spare.as_mut().is_some_and(|it| it.socket.watch_losses(now));
+        self.turns.is_lossy = self.main.watch_losses(now) || is_spare_lossy;
+        if self.spacing.note_written(now) || self.turns.is_lossy {
             self.try_for_spare(cx, now);
         }
         loop {
@@ -253,7 +253,7 @@ impl Connection {
                 ready.expect("it was ready").socket.output.push_frame(patch);
             }
             self.spare.take_if(|spare| matches!(spare.socket.poll_write(cx), Poll::Ready(Err(_))));
-            if turn == Turn::Main {
+            if turn == Turn::Main || self.main.output.is_empty() {
                 ready!(self.main.poll_write(cx))?;
             }
             if self.backlogged.is_empty() {

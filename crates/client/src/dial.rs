@@ -37,9 +37,21 @@ const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
 /// How long one of a name's addresses is tried alone, before the next is tried beside it.
 const HEAD_START: Duration = Duration::from_millis(100);
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {
+    fn tcp(&self) -> &TcpStream;
+}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+impl Duplex for TcpStream {
+    fn tcp(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Duplex for TlsStream<TcpStream> {
+    fn tcp(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
 
 /// A socket, with TLS or without.
 pub(crate) type Transport = Box<dyn Duplex>;

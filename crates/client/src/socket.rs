@@ -5,11 +5,12 @@ use std::{
     mem::MaybeUninit,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::Instant,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tollgate_wire::{Buffer, frame::Hello};
+use tollgate_wire::{Buffer, frame::Hello, loss::LossWatch};
 
 use crate::{dial::Transport, router::Loss};
 
@@ -30,17 +31,27 @@ pub(crate) struct Socket {
     read_bytes: u64,
     /// Whether TLS may hold bytes that the socket has not taken.
     unflushed: bool,
+    losses: LossWatch,
 }
 
 impl Socket {
     pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Transport, Loss>>) -> Self {
         let (socket, mut output) = (SocketIo::Dialing(dialing), Buffer::default());
         output.push_frame(hello);
-        Self { socket, input: Buffer::default(), output, read_bytes: 0, unflushed: false }
+        let (input, losses) = Default::default();
+        Self { socket, input, output, read_bytes: 0, unflushed: false, losses }
     }
 
     pub fn is_written(&self) -> bool {
         self.output.is_empty() && !self.unflushed
+    }
+
+    /// Says whether its path has lately lost a packet.
+    pub fn watch_losses(&mut self, now: Instant) -> bool {
+        if let SocketIo::Open(stream) = &self.socket {
+            self.losses.poll(now, stream.tcp());
+        }
+        self.losses.is_lossy()
     }
 
     /// Reads once.

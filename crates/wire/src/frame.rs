@@ -41,7 +41,7 @@ pub struct Hello {
     pub from: Option<Box<ServerInfo>>,
     /// The [epoch](crate::Cluster::epoch) of its cluster file, or 0.
     pub epoch: u64,
-    /// Only for a client that may open a spare connection.
+    /// Only for a caller that may open a spare connection.
     pub purpose: Option<Purpose>,
 }
 
@@ -62,7 +62,9 @@ pub enum ClientWelcome {
 impl Hello {
     /// Whether its sender is to be told [which versions](ClientWelcome::Speaking) the server speaks.
     pub fn asks_for_versions(&self) -> bool {
-        self.versions.newest >= VERSION_19 && matches!(self.purpose, Some(Purpose::Main(_)))
+        self.from.is_none()
+            && self.versions.newest >= VERSION_19
+            && matches!(self.purpose, Some(Purpose::Main(_)))
     }
 }
 

@@ -15,6 +15,7 @@ mod freeze;
 mod group;
 mod handling;
 mod hint;
+pub mod loss;
 mod needs;
 mod outage;
 mod reach;

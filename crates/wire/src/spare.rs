@@ -5,6 +5,9 @@
 //! the two in turns. Each write also repeats the one before, which went the other way. So a loss
 //! costs the time between two writes, and there are no more packets than before.
 //!
+//! A connection whose path [loses packets](crate::loss) gets a spare too, also between two servers. A write
+//! that follows a pause then goes both ways at once, since TCP would notice its loss only by a timeout.
+//!
 //! Why it is right: the main connection still carries every byte, in order, if sometimes a little
 //! later. The spare carries only [`Patch`]es, which are copies. A receiver
 //! [merges](Buffer::merge) both by their place in the stream, so any patch may be late, ignored
@@ -20,8 +23,15 @@ use crate::Buffer;
 /// The most that one write may be and still be copied. Bulk would gain nothing by it.
 const COPIED_BYTES_MAX: usize = 4 << 10;
 
-/// The largest frame on a spare.
+/// The same between servers, whose every write has the entries of many shards.
+const PEER_COPIED_BYTES_MAX: usize = 32 << 10;
+
+/// The largest frame on a client's spare, and on a server's.
 pub const PATCH_BYTES_MAX: usize = 2 * COPIED_BYTES_MAX + 32;
+pub const PEER_PATCH_BYTES_MAX: usize = 2 * PEER_COPIED_BYTES_MAX + 32;
+
+/// The least time between two tries for a spare, which a crowded server refuses.
+pub const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
 /// Writes that are further apart than this do not take turns.
 const BUSY_GAP: Duration = Duration::from_millis(5);
@@ -29,11 +39,11 @@ const BUSY_GAP: Duration = Duration::from_millis(5);
 /// How long the main connection waits for a next write, to carry what has gone by the spare.
 const CATCH_UP_AFTER: Duration = Duration::from_millis(10);
 
-/// What a client's connection is for. The number pairs the two, and since a spare speaks with the
+/// What a connection is for. The number pairs the two, and since a spare speaks with the
 /// main one's token, it must be as hard to guess.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// It carries calls and responses.
+    /// It carries calls and responses, or the frames of two servers.
     Main(u128),
     /// It carries patches.
     Spare(u128),
@@ -53,7 +63,7 @@ pub struct Patch {
 pub enum Turn {
     /// Write it.
     Main,
-    /// Leave it for now, and send this by the spare.
+    /// Send this by the spare, and leave any output for now.
     Spare(Patch),
     /// Leave it for now, since it has all gone by the spare.
     Neither,
@@ -65,6 +75,9 @@ pub struct Turns {
     last: Option<Last>,
     /// What the main connection's last write was the first to carry.
     news: Vec<u8>,
+    is_between_servers: bool,
+    /// Whether the path [loses packets](crate::loss).
+    pub is_lossy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -73,40 +86,57 @@ struct Last {
     /// Where in the stream it ended.
     end: u64,
     by_spare: bool,
+    follows_pause: bool,
 }
 
 impl Turns {
+    /// Those of a connection between two servers.
+    pub fn between_servers() -> Self {
+        Self { is_between_servers: true, ..Self::default() }
+    }
+
     /// Takes a turn. The spare `is_ready` if it is open and has nothing unsent.
     pub fn take(&mut self, now: Instant, output: &Buffer, is_ready: bool) -> Turn {
         let end = output.offset() + output.len() as u64;
-        let last = self.last.unwrap_or(Last { at: now, end: output.offset(), by_spare: false });
-        if output.is_empty() {
-            return Turn::Main;
-        }
-        if last.end == end && self.next_wake().is_some_and(|due| now < due) {
+        let first = Last { at: now, end: output.offset(), by_spare: false, follows_pause: false };
+        let last = self.last.unwrap_or(first);
+        if last.end == end && last.by_spare && now < last.at + CATCH_UP_AFTER {
             return Turn::Neither;
         }
-        let by_spare = is_ready
+        if output.is_empty() && self.next_wake().is_none() {
+            return Turn::Main;
+        }
+        let copied_max =
+            if self.is_between_servers { PEER_COPIED_BYTES_MAX } else { COPIED_BYTES_MAX };
+        let follows_pause = now >= last.at + BUSY_GAP;
+        let is_spares = is_ready
             && last.end == output.offset()
             && !self.news.is_empty()
-            && now < last.at + BUSY_GAP
-            && output.len() <= COPIED_BYTES_MAX;
-        self.last = Some(Last { at: now, end, by_spare });
-        if by_spare {
-            let bytes = [&self.news, output.bytes()].concat().into();
-            return Turn::Spare(Patch { offset: last.end - self.news.len() as u64, bytes });
-        }
+            && (!follows_pause || output.is_empty())
+            && output.len() <= copied_max;
+        let by_spare = is_spares && !output.is_empty();
+        self.last = Some(Last { at: now, end, by_spare, follows_pause });
+        let patch = is_spares.then(|| Patch {
+            offset: last.end - self.news.len() as u64,
+            bytes: [&self.news, output.bytes()].concat().into(),
+        });
         self.news.clear();
-        let news = &output.bytes()[(last.end - output.offset()) as usize..];
-        if is_ready && news.len() <= COPIED_BYTES_MAX {
+        // A server's backlog may have been written behind the last turn.
+        let news = &output.bytes()[last.end.saturating_sub(output.offset()) as usize..];
+        if patch.is_none() && is_ready && news.len() <= copied_max {
             self.news.extend_from_slice(news);
         }
-        Turn::Main
+        patch.map_or(Turn::Main, Turn::Spare)
     }
 
     /// When a turn must be taken, even with nothing new to write.
     pub fn next_wake(&self) -> Option<Instant> {
-        self.last.filter(|last| last.by_spare).map(|last| last.at + CATCH_UP_AFTER)
+        let last = self.last?;
+        if last.by_spare {
+            Some(last.at + CATCH_UP_AFTER)
+        } else {
+            (self.is_lossy && last.follows_pause && !self.news.is_empty()).then_some(last.at)
+        }
     }
 }
 
@@ -168,13 +198,30 @@ mod tests {
         assert_eq!((sender.main.len(), sender.spare.len()), (5, 0));
     }
 
+    #[test]
+    fn on_a_lossy_path_a_write_after_a_pause_goes_both_ways_at_once() {
+        let (start, mut sender) = (Instant::now(), Sender::default());
+        sender.turns.is_lossy = true;
+        for (ms, text) in [(0, "a"), (20, "b"), (21, "c"), (22, "d"), (23, "e")] {
+            let now = start + Duration::from_millis(ms);
+            sender.write(now, text.as_bytes(), true, usize::MAX);
+            if sender.turns.next_wake() == Some(now) {
+                sender.write(now, &[], true, usize::MAX);
+            }
+        }
+        assert_eq!(texts(&sender.main).concat(), "abcde");
+        assert_eq!(texts(&sender.spare), ["b", "cd"]);
+    }
+
     proptest! {
         #[test]
         fn the_stream_arrives_whole_whatever_becomes_of_the_patches(
             writes in prop::collection::vec((0..8u64, 0..9usize, any::<bool>(), 0..40usize), 0..60),
             picks in prop::collection::vec(any::<prop::sample::Index>(), 200),
+            is_lossy: bool,
         ) {
             let (mut now, mut sender) = (Instant::now(), Sender::default());
+            sender.turns.is_lossy = is_lossy;
             let mut stream = Vec::new();
             for (pause_ms, count, is_ready, room) in writes {
                 now += Duration::from_millis(pause_ms);

@@ -97,6 +97,22 @@ pub fn skip_peeked(socket: impl AsFd) -> bool {
     false
 }
 
+/// A count that rises when the path loses a packet, either way. Only Linux is asked.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn losses(socket: &impl AsFd) -> u32 {
+    #[cfg(target_os = "linux")]
+    return linux::losses(&SockRef::from(socket));
+    #[cfg(not(target_os = "linux"))]
+    0
+}
+
+/// Gives a socket the congestion control that [`tune`] chooses, or else BBR from its start, if the kernel has it.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn restart_congestion_control(socket: &impl AsFd, is_bbr: bool) {
+    #[cfg(target_os = "linux")]
+    linux::restart_congestion_control(&SockRef::from(socket), is_bbr);
+}
+
 /// How far apart one socket's small writes should be, on a path with this round trip.
 pub fn write_gap(round_trip: Duration) -> Duration {
     (round_trip / WRITES_PER_ROUND_TRIP).min(WRITE_GAP_MAX)
@@ -141,9 +157,17 @@ mod linux {
         set(socket, TCP_RTO_MAX_MS, BACKOFF_MAX_MS);
         // Where BBR is the default, it holds a stream to four packets for 200 ms in every ten
         // seconds, and paces what it takes for bulk data. These are small packets in a hurry.
-        CONGESTION_CONTROLS.into_iter().find(|name| socket.set_tcp_congestion(name).is_ok());
+        restart_congestion_control(socket, false);
         socket.set_tcp_thin_linear_timeouts(true).ok();
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX)).ok();
+    }
+
+    /// To ask for the one in use would change nothing.
+    pub(super) fn restart_congestion_control(socket: &Socket, is_bbr: bool) {
+        CONGESTION_CONTROLS.into_iter().find(|name| socket.set_tcp_congestion(name).is_ok());
+        if is_bbr {
+            socket.set_tcp_congestion(b"bbr").ok();
+        }
     }
 
     pub(super) fn has_short_timers() -> bool {
@@ -152,18 +176,28 @@ mod linux {
         })
     }
 
-    #[allow(unsafe_code, reason = "no library reads this option")]
     pub(super) fn round_trip(socket: &Socket) -> Option<Duration> {
+        let least_us = info(socket).tcpi_min_rtt;
+        (1..u32::MAX).contains(&least_us).then(|| Duration::from_micros(least_us.into()))
+    }
+
+    /// A segment that the other end got twice was not lost. One that came out of order follows a loss.
+    pub(super) fn losses(socket: &Socket) -> u32 {
+        let info = info(socket);
+        let sent = info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups);
+        sent.wrapping_add(info.tcpi_rcv_ooopack)
+    }
+
+    #[allow(unsafe_code, reason = "no library reads this option")]
+    fn info(socket: &Socket) -> libc::tcp_info {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: all its fields are integers, and the kernel writes at most `length` bytes of it.
-        let info = unsafe {
+        unsafe {
             let mut info: libc::tcp_info = std::mem::zeroed();
             let (descriptor, pointer) = (socket.as_raw_fd(), (&raw mut info).cast());
             libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut length);
             info
-        };
-        let is_known = (1..u32::MAX).contains(&info.tcpi_min_rtt);
-        is_known.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
+        }
     }
 
     pub(super) fn skip_peeked(socket: &Socket) -> bool {

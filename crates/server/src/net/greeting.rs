@@ -100,7 +100,10 @@ impl<M: Message> Network<M> {
     fn identify(&mut self, now: Instant, id: Id, hello: Hello) -> Result<Party, String> {
         self.check_destination(&hello)?;
         match (hello.from, hello.purpose) {
-            (Some(caller), _) => {
+            (Some(caller), purpose) => {
+                if let Some(Purpose::Main(name)) = purpose {
+                    self.name_peer(id, name);
+                }
                 let remote = self.admit_seats(id, *caller)?;
                 let peer = self.directory.peer_id(&remote.id(), remote.info.event_loop);
                 self.connection(id).remote = Some(remote);

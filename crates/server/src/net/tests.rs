@@ -21,6 +21,7 @@ mod busy;
 mod dial_limit;
 mod echoes;
 mod loops;
+mod lossy;
 mod overload;
 mod shared;
 mod unauthenticated;

@@ -30,6 +30,11 @@ impl Callers {
         })
     }
 
+    /// Whether all whom we talk to speak this version.
+    pub fn all_speak(&self, version: Version) -> bool {
+        self.welcome.oldest >= version
+    }
+
     pub fn add(&mut self, id: Id, speaks: Versions) {
         self.older.extend((speaks.newest < self.welcome.newest).then_some((id, speaks)));
     }

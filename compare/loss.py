@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""Offers five servers a load over a network that delays and loses real packets. Needs root.
+
+The machines and a client are network namespaces, joined by `lossy_network.rs`, so TCP itself sees
+the round trip. Every answer is checked. Cells are the percentage on time, and the p99 in ms.
+"""
+
+import argparse
+import json
+import os
+import shlex
+import subprocess
+import time
+from pathlib import Path
+
+from climb import scored_classes
+from harness import HERE, REPLICAS, WARMUP_S, Stage, arguments, credentials, run, succeeds, words
+
+CLIENT = REPLICAS
+HOSTS = range(CLIENT + 1)
+# From this round trip on, the budgets are those between regions.
+FAR_MS = 20
+
+
+def address(host: int) -> str:
+    return f"198.18.0.{host + 1}"
+
+
+def namespace(host: int) -> str:
+    return f"tg{os.getpid()}-{host}"
+
+
+def on(host: int) -> list[str]:
+    """Each machine has an eighth of the cores. The client shares the rest with the network."""
+    cores = sorted(os.sched_getaffinity(0))
+    each = len(cores) // 8
+    own = cores[host * each :] if host == CLIENT else cores[host * each : (host + 1) * each]
+    return ["taskset", "-c", ",".join(words(own or cores)), "ip", "netns", "exec", namespace(host)]
+
+
+class Network(Stage):
+    def wire(self, round_trip_ms: float) -> None:
+        program = self.dir / "lossy_network"
+        run("rustc", "-O", "--edition=2024", "-o", program, HERE / "lossy_network.rs")
+        flags = [f"tg{os.getpid()}-", len(HOSTS), round(round_trip_ms * 500)]
+        command = words([*on(CLIENT)[:3], program, *flags])
+        carrier = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
+        )
+        self.enter_context(carrier)
+        assert carrier.stdin and carrier.stdout and carrier.stdout.readline()
+        self.orders = carrier.stdin
+        for host in HOSTS:
+            name = namespace(host)
+            run("ip", "netns", "add", name)
+            self.callback(run, "ip", "netns", "delete", name)
+            run("ip", "link", "set", name, "netns", name)
+            setup = f"""link set lo up
+                link set {name} up txqueuelen 10000
+                address add {address(host)}/24 dev {name}"""
+            run(*on(host), "ip", "-batch", "-", input=setup)
+
+    def lose(self, percent: float) -> None:
+        print(percent / 100, file=self.orders, flush=True)
+
+    def packets(self) -> int:
+        counter = "/sys/class/net/{}/statistics/tx_packets"
+        return sum(int(run(*on(it), "cat", counter.format(namespace(it)))) for it in HOSTS)
+
+
+def measure(args: argparse.Namespace, binary: Path, network: Network) -> None:
+    network.wire(args.rtt)
+    file, machines = ["--cluster", network.dir / "cluster.toml"], map(address, range(REPLICAS))
+    run(binary, "init", *machines, "--shards", args.shards, "--out", network.dir)
+    for host in range(REPLICAS):
+        up = ["up", *file, "--machine", address(host), "--dir", f"host{host}", "--found"]
+        network.spawn(*on(host), binary, *up)
+    env = credentials(network.dir / "secrets")
+    status = [*on(CLIENT), binary, "status", "--check", *file]
+    network.until("the cluster", lambda: succeeds(*status, env=env))
+    bench = [*on(CLIENT), binary, "bench", *file, "--json", "-q", "--wallets", args.accounts]
+    bench += ["--rate", args.rate, *(["--network", "far"] if args.rtt >= FAR_MS else [])]
+    run(*bench, "--setup-only", env=env)
+    time.sleep(2)
+    for load in args.loads:
+        percent, *flags = shlex.split(load)
+        network.lose(float(percent))
+        before, times = network.packets(), ["--warmup", args.warmup, "--duration", args.seconds]
+        report = json.loads(run(*bench, "--skip-setup", *times, *flags, env=env))
+        packets = (network.packets() - before) / (report["offered"] + report["warmup_excluded"])
+        cells = (
+            f"{name} {100 * it['on_time']:.1f}/{it['p99_ms']:.0f}"
+            for name, it in scored_classes(report).items()
+        )
+        verdict = "held" if report["held_in_full"] else "missed"
+        print(f"{load}: {verdict}, {', '.join(cells)}, packets {packets:.1f}", flush=True)
+
+
+def main() -> None:
+    parser = arguments(__doc__, seconds=8)
+    parser.add_argument("--rtt", type=float, default=2, help="the round trip, in ms")
+    parser.add_argument("--shards", type=int, default=10, help="of five replicas")
+    parser.add_argument("--rate", type=int, default=50_000, help="transfers a second")
+    parser.add_argument("--warmup", type=int, default=WARMUP_S + 1, help="seconds")
+    parser.add_argument("--against", type=Path, help="another binary, to run in turns with")
+    loads = "each a percentage of packets to lose, and then any flags for `tollgate bench`"
+    parser.add_argument("loads", nargs="*", default=["0", "1"], help=loads)
+    args = parser.parse_args()
+    for _ in range(args.runs):
+        for binary in filter(None, [args.tollgate, args.against]):
+            print(binary)
+            with Network(args.dir) as network:
+                measure(args, binary.resolve(), network)
+
+
+if __name__ == "__main__":
+    main()
