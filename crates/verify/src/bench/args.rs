@@ -150,7 +150,7 @@ pub(super) struct Drawn {
     /// The share that empty wallets send, to be declined [default: 0.05, or 0.07 in the national mix]
     #[arg(long, value_name = "SHARE", value_parser = share)]
     pub declines: Option<f64>,
-    /// Send every transfer with "wait_for_funds": false, and have onward spends name their funding
+    /// Send every transfer but the onward spends with "wait_for_funds": false
     #[arg(long)]
     pub no_wait_for_funds: bool,
     /// The share that one employer sends as safe salaries [default: 0.1]

@@ -77,7 +77,7 @@ pub struct Mix {
     pub splits: f64,
     pub captures: f64,
     pub downgrade: bool,
-    /// Whether every transfer says so. An onward spend then names its funding.
+    /// Whether every transfer says so, except the onward spends.
     pub no_wait_for_funds: bool,
     pub keys: Keys,
 }
@@ -429,8 +429,8 @@ impl Traffic for Workload {
         let from_other_client =
             order.from_other_client ^ self.entropy.random_bool(self.mix.other_client);
         let onward = self.order(at_us, [payer, payee], order.transfer.amount, tier);
-        let after = onward.no_wait_for_funds.then(|| Box::new(order.transfer.id.clone()));
-        Some(Order { chain: Some(chain), after, from_other_client, ..onward })
+        // To name its funding would not do, since another chain through this relay may spend that.
+        Some(Order { chain: Some(chain), from_other_client, no_wait_for_funds: false, ..onward })
     }
 }
 
