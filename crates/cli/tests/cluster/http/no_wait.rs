@@ -57,7 +57,7 @@ async fn a_row_still_waits_for_the_money_of_earlier_rows() {
 }
 
 #[tokio::test]
-async fn a_load_that_names_its_fundings_has_only_its_overdrafts_declined() {
+async fn a_load_that_does_not_wait_has_only_its_overdrafts_declined() {
     let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
     for flags in ["", "--via http --skip-setup"] {
         let load = "--mix market --rate 300 --wallets 200 --warmup 200ms --duration 1s";
