@@ -21,13 +21,15 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 - **A ceiling** goes by the final balance at the credit's place in the log, which the leader predicts exactly. Pending value takes no room, or an offer that is later reverted could turn away real money. A lot that no longer fits is withdrawn instead.
 - **Refunds and returning money pass a ceiling.** Returning money has nowhere else to go.
 - **`up_to`** waits as an overdraft does, and is narrowed where that would be rejected. So it needs no protocol of its own to include all that was acknowledged. Narrowing at once would be faster, but would miss the day's last sale; that is `wait_for_funds: false`. The ID keeps the requested amount, so a resend matches.
-- **A recovery** applies each wallet's last bounds first, lends what a replayed payment lacks, and ignores ceilings, since the lost cluster has already decided.
+- **A recovery** applies each wallet's last bounds first, lends what a replayed payment lacks, and ignores ceilings where the lost cluster is known to have credited.
 
 ## Mistakes
 
 - A group asked for the scope `transfer` whatever its members were, so a forced member needed no `force`. The first test with real tokens found it.
 - A sweep that waits for no funds was narrowed to an amount with pending value, which it then refused to await. It would have been narrowed again for each unit. Reading the merge of the two features found it.
 - The oracle checked a forced payment's `supply_limit` against the default asset, and not its payer's. Nor did it know that an overdraft can be refused for that limit. Seed 149, which uses up an asset's supply, failed for both.
+- A request that changed nothing and named no version got a 200 without raising the version, so a delayed one could undo it. It is now counted, as a freeze is. A test by somebody else found it.
+- All escrow of a backup passed ceilings, even if nobody had said that it was credited. The payee's leader now labels the receipts that it is told of, and only those pass. The same tests found it.
 
 ## Evidence
 

@@ -104,9 +104,14 @@ impl Receipt {
         self.attempt == Some(Attempt::IN_DOUBT)
     }
 
-    /// Whether a lost cluster has credited it, or may have. No ceiling then sends it back.
+    /// Whether a lost cluster is known to have credited it. No ceiling then sends it back.
     pub(crate) fn is_recovered(&self) -> bool {
-        self.is_in_doubt() || self.attempt == Some(Attempt::RECOVERED)
+        self.attempt == Some(Attempt::RECOVERED)
+    }
+
+    /// Ends the doubt: the lost cluster has credited it.
+    pub fn mark_recovered(&mut self) {
+        self.attempt = Some(Attempt::RECOVERED);
     }
 }
 

@@ -35,10 +35,14 @@ impl BoundsRequests {
         let wallet = cx.books.wallet(id).ok_or(Refusal::NotFound)?;
         let (present, present_version) = cx.books.bounds(id, wallet);
         let bounds = change.applied_to(present);
-        if version != present_version && !planted::bug("bounds-without-version") {
-            // It may be the resend of the last change, and then undoes nothing.
-            let is_done = (bounds == present).then(|| reply(cx, &commons.speculation, id));
-            return is_done.map(Some).ok_or(Refusal::StaleBounds(present_version));
+        if bounds != present {
+            if version != present_version && !planted::bug("bounds-without-version") {
+                return Err(Refusal::StaleBounds(present_version));
+            }
+        } else if (1..present_version).contains(&version) {
+            // The rise since it was read has stopped every earlier request. One that names 0 may be new, and
+            // have left the number out, so it is counted.
+            return Ok(Some(reply(cx, &commons.speculation, id)));
         }
         bounds.flaw().map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
         commons.speculate(cx.now, |speculation, _| {

@@ -51,7 +51,16 @@ impl Recovery {
             self.held.entry(source).or_default().push_back((term, receipt));
             return None;
         }
-        Some(receipt)
+        Some(self.labelled(source, receipt))
+    }
+
+    /// Only the leader has been told that a receipt in doubt was credited, so its op must say so.
+    #[inline]
+    fn labelled(&self, source: ShardId, mut receipt: Receipt) -> Receipt {
+        if receipt.is_in_doubt() && self.credited.contains(&(source, receipt.head.sequence)) {
+            receipt.mark_recovered();
+        }
+        receipt
     }
 
     #[inline]
@@ -123,6 +132,7 @@ impl Commons {
             while let Some((term, receipt)) =
                 receipts.pop_front_if(|(_, it)| !self.recovery.must_wait(cx.books, source, it))
             {
+                let receipt = self.recovery.labelled(source, receipt);
                 self.recovery.credited.remove(&(source, receipt.head.sequence));
                 self.speculate(cx.now, |it, _| {
                     it.credit(cx.now, cx.books, (source, term), receipt)
