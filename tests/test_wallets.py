@@ -137,6 +137,13 @@ def test_a_late_change_undoes_no_later_one_and_bad_input_changes_nothing(dev):
     assert (found.final, found.min, found.max, found.frozen) == (5, -5, 9, False)
 
 
+def test_a_request_that_changes_nothing_and_names_no_version_stops_a_late_one(dev):
+    wallet = dev.wallet(0)
+    late = {"min": -1000, "bounds_version": dev.client().set_bounds(wallet, min=-10).bounds_version}
+    url = f"{dev.url}/v1/wallets/{wallet}"
+    assert [httpx.patch(url, json=it).status_code for it in ({"min": -10}, late)] == [200, 409]
+
+
 def test_debts_show_in_histories_statements_and_the_command(dev):
     def run(words):
         return dev.run(BINARY, *words.split())
@@ -234,6 +241,40 @@ def test_bounds_and_debts_come_back_from_a_backup_and_its_later_events(tmp_path,
         new.run("set", "--reset", "recovering")
         assert payments(ledger) == told
         assert books(ledger) == expected and ledger.audit()["balanced"]
+
+
+@pytest.mark.parametrize("is_told", [False, True], ids=["in doubt", "known to be credited"])
+def test_restored_escrow_passes_a_ceiling_only_if_it_was_credited(tmp_path, is_told):
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        ledger = lost.client()
+        ledger.open_wallets([1, 2])
+        ledger.issue(key="funds", to=1, amount=100)
+        lost.run("backup", "backup")
+        payment = send(ledger, 1, 2, 100)
+        lost.run("export", "lost")
+    events = (tmp_path / "lost/events.jsonl").open()
+    [debit] = [it for it in events if json.loads(it)["type"] == "debited"]
+    (tmp_path / "debit.jsonl").write_text(debit)
+
+    for name in ["secrets", *"abc"]:
+        shutil.rmtree(tmp_path / name)
+    (tmp_path / "cluster.toml").unlink()
+    with Fleet(BINARY, tmp_path) as new:
+        new.init("--restore=backup")
+        for name in new.machines:
+            new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
+        new.up()
+        new.wait_until_healthy()
+        ledger = new.client()
+        ledger.set_bounds(2, max=50)
+        assert new.report("recover", "debit.jsonl")["in_doubt"] == [payment.id]
+        if is_told:
+            assert new.report("recover", "lost")["refused"] == []
+        new.run("set", "--reset", "recovering")
+        ended = ledger.lookup(payment.id, wait="safe")
+        assert ended.reason == (None if is_told else "payee_limit")
+        assert finals(ledger, 1, 2) == ([0, 100] if is_told else [100, 0])
 
 
 SECONDS = float(os.environ.get("BOUNDS_SECONDS", "15"))

@@ -5,7 +5,7 @@
 //! | `floor` | No debit but a forced one or a capture leaves less than the floor and the holds. A payment up to an amount leaves at least zero too |
 //! | `up to` | Such a payment pays less only if its payer had no more at some time since it was sent |
 //! | `ceiling` | No credit but a refund passes the ceiling. Money is sent back for that reason only if it would |
-//! | `bounds` | A change commits only if it was asked for with the version before it |
+//! | `bounds` | A change commits only if it was asked for with the version before it, or with none if it changes nothing |
 //! | `linearizable` | What is said of a wallet's balance and bounds was so at some time during the request |
 
 use foldhash::{HashMap, HashSet};
@@ -141,7 +141,8 @@ impl Oracle {
 
     fn follow_change(&mut self, id: WalletId, bounds: Bounds) -> Check {
         let ((present, version), all) = (self.truth.bounds_of(id), &mut self.truth.bounds);
-        let mut asked = all.asked.get(&(id, version)).into_iter().flatten();
+        let named = [version].into_iter().chain((bounds == present).then_some(0));
+        let mut asked = named.filter_map(|it| all.asked.get(&(id, it))).flatten();
         let is_asked = asked.any(|it| {
             bounds
                 == Bounds { min: it.min.unwrap_or(present.min), max: it.max.unwrap_or(present.max) }
