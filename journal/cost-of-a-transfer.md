@@ -49,6 +49,34 @@ Four changes had no switch, and were not timed alone:
 - **Witnesses and settlements** are encoded and decoded a word at a time, as payments are.
 - **The pools are charged in coarse steps.** Each leader's turn had written a sum that every turn of the other loops reads.
 
+## All of them together
+
+`c7a88e14` and `0df91560` differ by these changes alone, and took turns for three runs of 4 s, with three loops for a server. **Neither aim is met.**
+
+| load | build | worst class, % on time | fast, % on time | a safe payment's median, ms | CPU, µs | segments |
+|---|---|---|---|---|---|---|
+| `wallet`, 100,000/s | before | 99.1, 100, 99.9 | 99.5, 100, 99.9 | 14.7, 13.9, 13.8 | 173-177 | 3.6-3.7 |
+| | after | 99.9, 99.2, 99.7 | 100, 99.4, 99.9 | 13.6, 13.5, 13.7 | 174-175 | 3.7 |
+| `wallet`, 200,000/s | before | 38, 68, 84 | 82, 93, 92 | 22.1, 18.3, 16.8 | 92-96 | 2.1-2.4 |
+| | after | 80, 58, 87 | 95, 83, 95 | 17.4, 19.1, 16.0 | 91-92 | 2.3-2.4 |
+| `national`, 100,000/s | before | 82, 75, 78 | 94, 90, 93 | 17.2, 18.2, 17.2 | 181-183 | 4.8-4.9 |
+| | after | 91, 97, 89 | 98, 98, 95 | 15.5, 15.1, 16.8 | 181 | 4.8-5.3 |
+
+`national` gained in every run, and its fast payments are back at 95% or more. For `wallet` the ranges overlap. CPU time and segments did not fall, because a loop turns what it saves into shorter passes.
+At these rates the instant tier is still 2 to 4 points short, with a median of 3 ms and a p99 of 7 to 8. So it is now rare long passes that must go, and we have not traced them.
+
+## Through five gateways
+
+One run of `0df91560` sent `wallet` over HTTP/2 with TLS, through five gateways of two threads each. They shared the 32 cores with the servers and `bench`, and were used in turn, without hints.
+
+| offered | worst class, % on time | completed a second | the gateways' cores | those of `bench` | segments |
+|---|---|---|---|---|---|
+| 25,000/s | 70 | 24,000 | about 7 | about 6 | 15.6 |
+| 50,000/s | 4 | 47,000 | about 7 | about 9 | 10.0 |
+| 100,000/s | 0 | 71,000 | about 7 | about 11 | 4.6 |
+
+**No rate was held.** The loops take fifteen cores at any of these rates, so the machine was full from about 50,000/s, and the run says little of gateways that have their own cores. We took no profile, and changed nothing.
+
 ## Third shards' commits once for a server: not built
 
 We had guessed that packing them for each frame was the cost, since a payroll's leader sends tens of thousands of frames a second. The fourth and last rows say that it is the rest: each receiver logs them, and five replicas store and apply them.
