@@ -141,7 +141,7 @@ pub struct LogHeader {
     pub witnessed: Vec<Commit>,
     /// Whether nothing has committed for a while since `last`.
     pub is_idle: bool,
-    /// An index that its writer has reached as the leader. No earlier leader can have committed that one.
+    /// The first index of its writer's term, or a later one. No earlier leader can have committed that one.
     pub led_index: u64,
     pub footing: Footing,
 }

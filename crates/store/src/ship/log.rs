@@ -42,6 +42,8 @@ pub struct Job {
     pub folder: String,
     /// An entry of the leader's own term.
     pub led: Position,
+    /// The index of the first.
+    pub led_index: u64,
     /// A base is due after this much log, or as much as the last base had if that is more.
     pub base_after_bytes: u64,
     pub events: EventReader,
@@ -225,7 +227,7 @@ impl Chain {
 
     /// Writes the next object, however long that takes.
     async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
-        let (name, header) = (self.next.path(), self.extend(&items, job.led));
+        let (name, header) = (self.next.path(), self.extend(&items, job.led_index));
         let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
         let bytes = object::seal(bucket, &name, &header, body, job.target.key_bytes());
         drop(items);
@@ -237,7 +239,7 @@ impl Chain {
     }
 
     /// Gives the header of the next object, which has these slices, and moves on.
-    fn extend(&mut self, items: &[Item], led: Position) -> LogHeader {
+    fn extend(&mut self, items: &[Item], led_index: u64) -> LogHeader {
         let (first, last) = (&items[0].slice, &items[items.len() - 1]);
         let footing = &mut self.footing;
         let reached = self.new_base.take_if(|it| it.position.index <= last.slice.last.index);
@@ -257,7 +259,7 @@ impl Chain {
             last_ms: last.slice.last_ms,
             witnessed: first.witnessed.clone(),
             is_idle: last.is_idle,
-            led_index: led.index,
+            led_index,
             footing: footing.clone(),
         }
     }

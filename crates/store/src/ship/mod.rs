@@ -13,6 +13,7 @@ use std::{
 
 use tokio::task::JoinHandle;
 use tollgate_consensus::Position;
+use tollgate_ledger::{Books, Stretch};
 use tollgate_replica::{Replica, Slice};
 use tollgate_storage::DiskArchive;
 use tollgate_wire::{Node, StoreTarget};
@@ -147,6 +148,14 @@ impl Shipments {
     }
 }
 
+/// The index with which the term of the `applied` entry began, or else that entry's own.
+fn first_index(books: &Books, applied: Position) -> u64 {
+    match books.lineage()[..] {
+        [present, Stretch { end: Some(end), .. }, ..] if present.term == applied.term => end + 1,
+        _ => applied.index,
+    }
+}
+
 impl Shipment {
     fn begin(
         now: Instant,
@@ -164,6 +173,7 @@ impl Shipment {
                 layout::shard_folder(books.shard(), books.shards())
             ),
             led,
+            led_index: first_index(books, led),
             base_after_bytes: cluster.settings.snapshot_bytes,
             events: replica.archive().handle().reader(),
         };
