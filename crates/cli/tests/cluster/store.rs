@@ -342,7 +342,9 @@ async fn a_store_that_has_been_emptied_is_filled_again() {
     let (store, dev) = (Store::new(), Dev::start(1, 1).await);
     let (from, to) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
     store.attach(&dev).await;
-    fs::rename(store.path("store"), store.path("gone")).unwrap();
+    let entries = fs::read_dir(store.path("store")).unwrap().map(|it| it.unwrap().path());
+    let folder = entries.into_iter().find(|it| it.is_dir()).unwrap();
+    fs::rename(folder, store.path("gone")).unwrap();
     let refill = async || {
         dev.client.submit(payment(from, to, 1), Tier::Safe, false).settled().await.unwrap();
         store.objects("books").len()
