@@ -33,6 +33,7 @@ So a restore takes the third. Its time is 250 ms before the end of the slowest b
 - `store attach` returned once every shard had a base. A test then broke the store at once, and nothing could be restored: one shard's base rested on commits that another had yet to ship. A first base now counts only after 1.5 s.
 - Every replica objected to a doubling while it knew of a store. A follower that had yet to apply the detachment then refused wrongly. Only leaders object.
 - The index that tells two histories apart was the one at which a leader began to ship, up to 100 ms into its term. A clone that paid sooner hid a short rival, and the test for that failed in one run of nine. It is now the first index of the term.
+- Servers checked that a folder exists only when they opened it. A tester unmounted its volume, and they created the path again on the root disk, and called the store current. Each write now checks for a marker file, before and after.
 - A replay seemed to need no history. But refunds, superseded attempts and runs look earlier events up, and so may any later op. It gets a whole archive, which is why a restore needs disk for the history twice.
 
 ## The key

@@ -11,6 +11,7 @@ use object_store::{
     local::LocalFileSystem,
     path::Path,
 };
+use tollgate_wire::durable;
 
 const FORMS: &str = "a store is s3://bucket/prefix or file:///folder";
 /// Any of these says where credentials come from.
@@ -21,6 +22,8 @@ const CREDENTIALS: [&str; 5] = [
     "AWS_CONTAINER_CREDENTIALS_FULL_URI",
     "AWS_METADATA_ENDPOINT",
 ];
+/// A folder that lacks this file may be where a volume should be mounted.
+const MARKER: &str = "tollgate-store";
 /// For an object that is read, or a large one that is written.
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -81,10 +84,12 @@ impl Url {
         text.split_once("://").is_some_and(|(scheme, _)| scheme.chars().all(char::is_alphanumeric))
     }
 
-    /// Creates its folder, if it is one. No server does, since it would then ship to a volume that is not mounted.
+    /// Creates its folder, if it is one, and the file without which no server writes there.
     pub fn create_folder(&self) -> Result<()> {
         let Place::Folder(dir) = &self.place else { return Ok(()) };
-        tollgate_wire::durable::create_folder(dir, 0o777)
+        let note = b"Tollgate ships to this folder only while this file is here.\n";
+        durable::create_folder(dir, 0o777)
+            .and_then(|()| durable::replace_file(&dir.join(MARKER), note))
             .with_context(|| format!("cannot create {}", dir.display()))
     }
 }
@@ -93,6 +98,7 @@ impl Url {
 #[derive(Clone)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
+    is_on_disk: bool,
     prefix: Path,
     /// The same from the store's URL on, which is how users know it.
     folder: String,
@@ -117,7 +123,8 @@ impl Bucket {
                 (Arc::new(s3(bucket, options).build()?), prefix.clone())
             }
         };
-        Ok(Self { store, prefix, folder: String::new(), patience: PATIENCE })
+        let is_on_disk = matches!(url.place, Place::Folder(_));
+        Ok(Self { store, is_on_disk, prefix, folder: String::new(), patience: PATIENCE })
     }
 
     /// One of its folders.
@@ -137,7 +144,19 @@ impl Bucket {
 
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let put = async |path| self.store.put(&path, bytes.into()).await;
-        self.call("write", name, put).await.map(drop)
+        self.check_volume().await?;
+        self.call("write", name, put).await?;
+        self.check_volume().await
+    }
+
+    /// Fails if the store is a folder whose volume is away, where a write would create all that is missing.
+    pub async fn check_volume(&self) -> Result<()> {
+        let top = Self { folder: String::new(), ..self.clone() };
+        ensure!(
+            !self.is_on_disk || top.has(MARKER).await.context("cannot write to the store")?,
+            "the store's folder lacks the file {MARKER}; mount its volume, or run `tollgate store attach` again"
+        );
+        Ok(())
     }
 
     /// Gives none only if the store says that there is no such object.

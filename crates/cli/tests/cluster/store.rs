@@ -459,3 +459,17 @@ async fn a_backup_from_before_a_doubling_is_not_taken_for_up_to_date() {
     dev.run(&format!("recover {} --past-gaps", store.words())).await.says(0, "resharded");
     assert_eq!(dev.finals([from, to]).await, [93, 7]);
 }
+
+#[tokio::test]
+async fn nothing_is_shipped_to_a_folder_whose_volume_is_away() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    fs::rename(store.path("store"), store.path("volume")).unwrap();
+    fs::create_dir(store.path("store")).unwrap();
+    dev.pay(from, to, 7, Tier::Safe).await;
+    until(async || dev.run("store status").await, |it| it.code == Some(3)).await.says(3, "mount");
+    fs::remove_dir_all(store.path("store")).unwrap();
+    fs::rename(store.path("volume"), store.path("store")).unwrap();
+    store.catches_up_with(&dev).await;
+}

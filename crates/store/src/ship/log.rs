@@ -181,6 +181,7 @@ async fn insist<T, F: Future<Output = Result<T>>>(
 impl Chain {
     /// Finds where the last leader has stopped. Also says whether any has had a term as high as that of `led`.
     async fn find(bucket: Bucket, led: Position) -> Result<(Self, bool)> {
+        bucket.check_volume().await?;
         let writers = Writer::list(&bucket).await?;
         let number = writers.last().map_or(0, |it| it.number + 1);
         let writer = Writer { number, term: led.term, nonce: led.nonce, salvage: None };
@@ -206,8 +207,9 @@ impl Chain {
     /// Whether the store says that its last base is not there, as it does once somebody has emptied it.
     async fn lacks_base(&mut self, bucket: &Bucket) -> bool {
         let Some(base) = self.footing.bases.last() else { return false };
-        let is_missing =
-            matches!(bucket.with_patience(PATIENCE_MIN).has(&base.part(0)).await, Ok(false));
+        let bucket = bucket.with_patience(PATIENCE_MIN);
+        let is_missing = matches!(bucket.has(&base.part(0)).await, Ok(false))
+            && bucket.check_volume().await.is_ok();
         if is_missing {
             tracing::warn!("the store's object {} is missing", bucket.full_name(&base.part(0)));
             self.footing = Footing::default();
