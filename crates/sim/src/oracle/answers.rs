@@ -194,7 +194,13 @@ impl Oracle {
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
-            (Refusal::FundsPending(_), _) => self.paths.hit(Path::FundsPending),
+            (Refusal::FundsPending(_), _) => {
+                self.paths.hit(Path::FundsPending);
+                question
+                    .submissions()
+                    .iter()
+                    .for_each(|(it, ..)| self.funding.note_put_off(&it.id));
+            }
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
             (_, request) => {
                 let baseless = matches!(
