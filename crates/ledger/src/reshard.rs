@@ -45,6 +45,8 @@ pub(crate) struct Resharding {
     /// The last for which they have paused.
     pub attempt: ReshardAttempt,
     pub is_paused: bool,
+    /// Their last event when that pause began.
+    pub paused_after: u64,
     pub is_decided: bool,
     pub plan: Box<[u8]>,
     pub forks: Vec<Fork>,
@@ -157,6 +159,7 @@ impl Books {
             ReshardStep::Pause(attempt, ref plan) => {
                 require(attempt > state.attempt && !state.is_decided, "a pause that is over")?;
                 (state.attempt, state.is_paused, state.plan) = (attempt, true, plan.clone());
+                state.paused_after = self.front.last_event;
             }
             ReshardStep::Resume(attempt) => {
                 require(is_open(attempt), "the end of another pause")?;
@@ -264,10 +267,12 @@ impl Front {
         (resharding.is_paused, resharding.is_decided, resharding.plan) = Default::default();
     }
 
-    /// Each half may have begun terms of its own since it was copied.
+    /// Each half may have begun terms of its own since it was copied. Those before the pause are shared,
+    /// and a retention may have forgotten all events but the last of them.
     fn fork(&self) -> Fork {
         let (mut event, mut starts) = (self.last_event, self.term_starts.iter().rev().peekable());
-        while starts.next_if(|&&(start, ..)| start == event).is_some() {
+        let paused_after = self.resharding.paused_after;
+        while event > paused_after && starts.next_if(|&&(start, ..)| start == event).is_some() {
             event -= 1;
         }
         let leader = starts.next().map_or((0, 0), |&(_, term, nonce)| (term, nonce));

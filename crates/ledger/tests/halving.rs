@@ -128,6 +128,16 @@ fn both_halves_have_one_fork_whatever_terms_each_has_begun() {
     assert_eq!([whole.half(1).0.forks(), upper.0.forks()], [[fork]; 2]);
 }
 
+/// A retention may forget all before them, and a reader that goes back to the fork would then be refused.
+#[test]
+fn the_fork_is_after_the_terms_that_began_before_the_pause() {
+    let mut whole = Shard::new(1);
+    whole.run([Op::Begin(2, [0; 32], 3), Op::Begin(3, [0; 32], 4), pause(1)]);
+    let fork = Fork { shards: 2, event: whole.0.last_event(), leader: (3, 4) };
+    whole.run([Op::Begin(4, [0; 32], 5)]);
+    assert_eq!(whole.half(3).0.forks(), [fork]);
+}
+
 #[test]
 fn the_halves_of_a_shard_at_its_supply_limit_can_issue_no_more() {
     let mut whole = Shard::new(0);

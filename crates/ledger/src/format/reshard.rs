@@ -24,6 +24,7 @@ enum StoredStep {
 struct StoredResharding {
     attempt: u64,
     is_paused: bool,
+    paused_after: u64,
     is_decided: bool,
     plan: Box<[u8]>,
     forks: Vec<Fork>,
