@@ -30,6 +30,8 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 - The oracle checked a forced payment's `supply_limit` against the default asset, and not its payer's. Nor did it know that an overdraft can be refused for that limit. Seed 149, which uses up an asset's supply, failed for both.
 - A request that changed nothing and named no version got a 200 without raising the version, so a delayed one could undo it. It is now counted, as a freeze is. A test by somebody else found it.
 - All escrow of a backup passed ceilings, even if nobody had said that it was credited. The payee's leader now labels the receipts that it is told of, and only those pass. The same tests found it.
+- A sweep was narrowed during a recovery, whose escrow in doubt no roll call counts. It is now refused then, as a decline is.
+- A sweep was rejected for its payee's ceiling with money that an earlier payment was waiting to take. It now waits as if there were no ceiling. Those tests found these two as well, and the oracle had a rule for neither.
 
 ## Evidence
 

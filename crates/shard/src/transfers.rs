@@ -365,10 +365,6 @@ impl Transfers {
             Decision::Unfunded if self.inflight.has_resend_naming_more(&submission) => {
                 self.refuse(cx, commons, submission, Refusal::FundsPending(None));
             }
-            Decision::Unfunded if let Some(amount) = narrowed(cx, commons, &submission) => {
-                let transfer = Transfer { amount, ..submission.transfer };
-                self.admit_again(cx, commons, Submission { transfer, ..submission });
-            }
             Decision::Unfunded if cx.books.is_recovering() => {
                 self.refuse(
                     cx,
@@ -376,6 +372,10 @@ impl Transfers {
                     submission,
                     Refusal::Recovering(Reason::InsufficientFunds),
                 );
+            }
+            Decision::Unfunded if let Some(amount) = narrowed(cx, commons, &submission) => {
+                let transfer = Transfer { amount, ..submission.transfer };
+                self.admit_again(cx, commons, Submission { transfer, ..submission });
             }
             Decision::Unfunded => {
                 if !submission.handling.wait_for_funds {
