@@ -21,7 +21,7 @@ from test_groups import FAULTS, family, finals, pay, refusal
 from test_statements import pause
 from test_tokens import Secure
 
-from tollgate import TollgateError, new_key
+from tollgate import Payment, TollgateError, new_key
 
 ALL = 10**9
 
@@ -92,6 +92,18 @@ def test_a_sweep_takes_what_was_acknowledged_and_only_once(dev, connect, tier):
     assert plain.cancel(key="day", payer=shop, payee=bank, amount=ALL, up_to=True).amount == 30
     assert send(plain, shop, bank, 7, up_to=True).amount == 7
     assert finals(plain, bank) == [37]
+
+
+def test_a_sweep_meets_a_ceiling_only_after_the_payments_ahead_of_it():
+    """The refund is still asking its payment's shard when the sweep is tried."""
+    with dev_cluster("--shards=2", "--replicas=1", "--rtt=20ms") as dev:
+        ledger, buyer, shop, bank = dev.client(), dev.wallet(1, 100), dev.wallet(0), dev.wallet(0)
+        ledger.set_bounds(bank, max=50)
+        sale = send(ledger, buyer, shop, 100)
+        assert send(ledger, shop, bank, ALL, up_to=True).reason == "payee_limit"
+        refund = Payment(key="back", payer=shop, refund_of=sale.id, amount=60)
+        outcomes = ledger.batch([refund, pay(shop, bank, 100, up_to=True)])
+        assert [(it.status, it.amount) for it in outcomes] == [("completed", 60), ("completed", 40)]
 
 
 def test_a_group_obeys_bounds_and_may_force(dev):
@@ -269,12 +281,15 @@ def test_restored_escrow_passes_a_ceiling_only_if_it_was_credited(tmp_path, is_t
         ledger = new.client()
         ledger.set_bounds(2, max=50)
         assert new.report("recover", "debit.jsonl")["in_doubt"] == [payment.id]
+        ledger.issue(key="own", to=2, amount=7)
+        with pytest.raises(TollgateError, match="recovering"):
+            ledger.transfer(key="day", payer=2, payee=1, amount=ALL, up_to=True)
         if is_told:
             assert new.report("recover", "lost")["refused"] == []
         new.run("set", "--reset", "recovering")
         ended = ledger.lookup(payment.id, wait="safe")
         assert ended.reason == (None if is_told else "payee_limit")
-        assert finals(ledger, 1, 2) == ([0, 100] if is_told else [100, 0])
+        assert finals(ledger, 1, 2) == ([0, 107] if is_told else [100, 7])
 
 
 SECONDS = float(os.environ.get("BOUNDS_SECONDS", "15"))
