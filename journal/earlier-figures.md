@@ -468,3 +468,149 @@ The first comparison was at `1a996e7`, on an otherwise idle 32-core AMD EPYC vir
 
 That was 1.8 times its throughput. With its data in memory instead,
 TigerBeetle reached 214,000 to 262,000/s in short trials on a busy machine, so on a quicker disk the gap may close.
+
+## Three builds of one shard
+
+These took turns with TigerBeetle in [the comparison](../docs/comparisons.md).
+
+| | thousands of transfers a second | p50 at 50,000/s, ms | p99 at 50,000/s, ms |
+|---|---|---|---|
+| `35f56a4` | 513, 522, 606 | 2.1, 1.8, 1.8 | 7.7, 3.0, 3.3 |
+| `d3b4137` | 164, 154, 191 | 2.2, 2.1, 1.9 | 5.2, 6.0, 4.9 |
+| the first version, `6b3fa25` | 108, 124, 124 | 1.7, 1.7, 1.5 | 5.8, 12, 7.4 |
+
+## What the manual of `f6c168bc` reported
+
+`d3b4137` was then the previous release. The manual now keeps only a summary of these tables.
+
+### Five servers on one machine, at `f6c168bc`
+
+These runs had 64 shards of five replicas on five servers, which shared 32 AMD EPYC cores and one disk with the load generator.
+They had default settings, TLS, real syncs, an imitated round trip of 2 ms, 4 million wallets, and a merchant who receives 8,000 payments a second.
+The first six rows are three runs of 6 s with `81ab7401`. The others are three runs of 8 s with `35f56a4`, which took turns with `d3b4137`. [`compare/climb.py`](../compare/climb.py) makes such runs.
+
+| load | runs held, of 3 | worst class, % on time | the same for `d3b4137` | servers' CPU for a transfer, µs | TCP segments for a transfer |
+|---|---|---|---|---|---|
+| `wallet`, 50,000/s | 3 | 100, 99.6, 99.9 | 2, 2, 0 | 285-291 | 4.9 |
+| `wallet`, 100,000/s | 3 | 99.7, 99.9, 100 | | 170-174 | 3.5-3.6 |
+| `wallet`, 200,000/s | **0** | 35, 71, 48 | | 90-91 | 2.1-2.5 |
+| `national`, 50,000/s | 3 | 99.9, 100, 100 | 0, 0, 0 | 341-343 | 7.8-7.9 |
+| `national`, 100,000/s | **0** | 26, 54, 51 | | 178-179 | 4.5-4.8 |
+| the same on 15 shards, with `TOLLGATE_LOOPS=3` | 3 | 99.6, 99.8, 99.3 | | 170-172 | 5.0 |
+| `market`, 50,000/s | 3 | 99.6 or more | | 304-311 | 5.0-5.1 |
+| replayed bursts, 25,000/s | **1 of 2** | 14, 99.2 | 31, 0 | | |
+| `wallet` at 50,000/s, with: | | | | | |
+| the merchant at 25,000/s | 3 | 99.9, 99.8, 99.9 | 6, 17, 0 | 274-279 | 4.7-4.8 |
+| one payer at 10,000/s | 3 | 99.1, 99.9, 99.9 | 3, 7, 0 | 273-279 | 4.7-4.8 |
+| a threefold burst of 5 s | **1** | 98.1, 99.7, 90 | 0, 0, 0 | | |
+| 256 shards | **1** | 95, 99.9, 97 | 0, 0, 0 | 325-333 | 5.3-5.5 |
+| 40 million wallets, for 120 s (`d3b4137`: 8 s) | 3 | 99.3, 99.5, 99.5 | 0, 0 | | |
+
+The host took 79 s of CPU time from the replay that missed. At higher rates safe payments are the first to be late, because the event loop that leads the payroll's shard runs short of CPU.
+The shared disk also stalls for 200 to 400 ms about twice a minute, which spoils a run this short. [The journal](shorter-waits.md) has the profile.
+
+A process for each replica saturates this machine at 25,000 a second. Fast and safe payments are then **14% to 23% slower** than with `d3b4137`, and several times slower on a crowded host, for an unknown reason.
+
+### Overload, at `f6c168bc`
+
+The `brief` mix at 1,000,000 a second should have no refusal, and a p99 under 250 ms. Two runs of 8 s met that, with 166 and 109 ms. In a third the host took 156 s of CPU time, and **a third of the load was refused**.
+
+Offered three times their best rate, the servers should keep 80% of it, refuse the rest at once, and be on time within a second of the end.
+`compare/overload.py` offered that for 3 s. The first three runs in each cell are of `2a4df7b`, and the last two of `35f56a4`. In the fourth, the host took over 120 s of CPU time.
+
+| mix | best rate, thousands/s | offered | completed | a refusal's median wait, ms | on time again after, s |
+|---|---|---|---|---|---|
+| `wallet` | 993 | 2,900 | **791**, 898, 908, **500**, 884 | 59, 29, 43, 725, 42 | **2.1**, 0.7, 0.7, **not in the run**, 0.5 |
+| `brief` | about 1,450 | 4,500 | **1,128**, 1,436, 1,328, **581**, 1,354 | 46, 27, 29, 1,221, 31 | **2.5**, **1.1**, 0.8, **not in the run**, 0.8 |
+
+With the `wallet` mix, 1% of refusals take 2 to 3 s.
+
+### Very many wallets, at `f6c168bc`
+
+`compare/size.py` ran each cluster three times with the `national` mix, without TLS, with four cores for each server, and with no setting changed but `--memory`.
+[The journal](increments.md#figures) has the build and each run.
+
+| | 62 million, on 8 shards of five | 500 million, on 64 shards of one |
+|---|---|---|
+| the machine | idle | busy with other work |
+| a server's memory | 3.3 GiB | 25.6 GiB |
+| a restart from a warm cache | 1.0-1.2 s | 9-14 s |
+| a power cut | 5.9-6.5 s, on imitated disks of 125 MiB a second | 13-17 s, on a fast disk |
+| the worst tier on time | 99.9% or more, at 12,500 a second | **76-95%**, at 20,000 a second |
+| the p99 of the median second, and of the worst | 4 ms, and 5-6 ms | 16-25 ms, and 35-70 ms |
+
+A first start of 256 shards takes 2.5 s. These operations depend on the history, and [the journal](backup.md) has their method and arithmetic:
+
+| | 2 million events | 20 million | estimate for twelve weeks of the `national` target |
+|---|---|---|---|
+| adding to a backup | under 0.8 s | under 0.8 s | follows the new events |
+| replacing a machine | 1.5-1.7 s | 10.2-10.3 s | 41 hours |
+| restoring | 0.6-0.8 s | 4.3-5.3 s | 17 hours |
+
+### Separate machines, at `f6c168bc`
+
+**On separate machines, Tollgate has carried each rate below and held none.** Their hosts were crowded, and their network was a tunnel in user space, which is late under load.
+So a plain UDP echo ran beside each load, to show what the network alone achieved. [Run it on your own machines](../docs/bench.md) before you judge Tollgate there.
+
+`compare/machines.py` made these runs of 6 to 15 s, with `35f56a4` or builds just before it. They had 64 shards of five, TLS, and the `wallet` mix at 50,000 a second unless a row says otherwise.
+Five servers had 8 cores each, and forty had 4. Between regions 30 ms apart, the budgets are 35, 70 and 140 ms. Cells are percentages on time.
+
+| machines | runs | instant | fast | safe | reads | declines | echo |
+|---|---|---|---|---|---|---|---|
+| five, 2 ms apart, 0.1% loss | 3 | 51-73 | 36-52 | 22-32 | 48-64 | 51-65 | 70-86 |
+| forty, with 40 million wallets | 1 | 82 | 85 | 34 | 86 | 5 | 86 |
+| the same as 320 processes | 1 | 70 | 70 | 25 | 73 | 0 | 75 |
+| five, `national` at 100,000/s | 1 | 9 | 0 | 1 | 2 | 0 | 59 |
+| five in three regions, 0.1% loss | 3 | 70-78 | 60-66 | 69-80 | 71-72 | 94-98 | 78-90 |
+| the runs there whose hosts were quiet, four of them without loss | 5 | 97.7-98.9 | 96.7-98.7 | 93.5-97.3 | 98.1-99.1 | 99.3-100 | 99.5-99.9 |
+| forty in three regions, no loss | 1 | 91 | 95 | 92 | 96 | 93 | 93 |
+| the same as 320 processes | 1 | 91 | 93 | 77 | 94 | 10 | 93 |
+
+On forty machines, safe payments and declines can be far later than the network explains. A decline waits for the slowest machine, and takes up to five round trips if each replica has its own process.
+There the 320 processes sent 12.3 packets for a transfer, against 13.2 to 13.4 for `d3b4137`.
+
+Losing a region at the peak stalled no shard for more than 589 ms. After a power cut under load, five servers with 62 million wallets each and disks of 125 MiB a second served within 7.4 s, in one run of `47f5c87`.
+[The journal](real-machines.md) has each run.
+
+### One shard, at `f6c168bc`
+
+Five replicas and the load generator shared an idle machine with 32 cores and one disk, with TLS and real syncs. The builds took turns for runs of 2 to 3 s, as in `compare/one_shard.py`.
+The first three rates are what the shard completed while it was offered more.
+
+| | `d3b4137` | `2a4ef85` | aim |
+|---|---|---|---|
+| safe transfers, thousands a second | 275, 396, 317 | 608, 781, 644 | |
+| the same with random keys, after 110 million | | 449, 455, 468 | |
+| instant transfers | 241, 259, 262 | **558, 547, 546** | 600 |
+| instant transfers from one payer, of 300 offered | 289, 294, 230 | 300, 300, 300 | 300 |
+| median wait of a lone safe transfer, ms | 0.99-1.40 | **1.19-1.45** | no longer than before |
+| median wait of a lone balance read, ms | 0.57-0.82 | 0.52-0.60 | |
+
+[The leader's thread is the limit](socket-thread.md). Splits, holds, assets and the other kinds of payment [add 4.1% to 4.6%](price-of-features.md) to its instructions for a plain transfer.
+A million open holds take 240 to 280 MiB on each replica.
+
+### The gateway, at `f6c168bc`
+
+`compare/gateway.py` ran the builds in turns for 2 s, over TLS on loopback, against four shards of one replica with their data in memory. The gateway had its cores to itself.
+
+| thousands of transfers a second | `d3b4137`, one core | `9a77dfa`, one core | aim | `9a77dfa`, four cores |
+|---|---|---|---|---|
+| HTTP/1.1 | 32, 35, 25 | 48, 48, 42 | 35 | 121, 142, 103 |
+| HTTP/2 | 39, 42, 38 | **59**, 86, 60 | 60 | 242, 267, 228 |
+| batches of 1,000 | 203, 208, 184 | **438**, 523, **458** | 500 | 887, 932, 801 |
+
+HTTP adds 0.6 to 0.8 ms to an instant payment's p99 at 10,000 a second, which is one gateway's share of the target on five machines.
+With all 50,000 through one gateway it adds **2.4 to 5.5 ms**, where the aim is 1 ms.
+
+### The Python client, at `f6c168bc`
+
+These are from one process of CPython 3.11 over TLS, in three runs of 1 to 2 s with `clients/python/bench.py`. The aim for threads and for tasks is 10,000 single calls a second.
+
+| thousands of payments a second | `d3b4137`, instant | `9a77dfa`, instant | `9a77dfa`, safe |
+|---|---|---|---|
+| 1 thread | 0.8-0.9 | 2.1-2.4 | 0.9-1.0 |
+| 16 threads | 0.5-0.6 | **6.2-7.1** | **5.4-6.0** |
+| 1,000 tasks | | **9.5**-10.5 | **8.3-9.0** |
+| batches of 5,000 | 33-34 | 55-61 | 40-50 |
+
+A thread that computes in the same process slows the sixteen to about 1,000 a second.

@@ -123,3 +123,23 @@ Whatever reads all of a replica's wallets runs on other threads: loading it and 
 Background threads give way to the loops and to the log's thread (`storage/src/priority.rs`). On a large machine they also [keep to other cores](../docs/settings.md#a-servers-event-loops).
 The last two usually need only the wallets that have changed, which the books note in an undo log (`ledger/src/journal.rs`).
 A snapshot adds those to the file of the one before, and that file is written anew once it has grown by a quarter. A checkpoint carries the last one's sums forward, and reads a part of the other wallets afresh.
+
+## What saves packets and CPU
+
+While a loop is busy, its followers apply entries in its idle moments, about half a second late at most.
+If a server's only loop has at most four replicas and is at full load, [two more threads](socket-thread.md) take over its reading and writing.
+On a path with a round trip of 6 ms or more, a busy connection's small writes are spaced up to 2 ms apart, so that they fit TCP's window. While a path [loses packets](lost-packets.md), writes take turns on two connections, and each repeats the last. A busy loop spaces its answers to nearer clients too.
+
+The host's driver first follows the cluster file, the version and the mark, then stores and sends, and last closes stopped replicas. A loop without a leader sends before it stores, since it may wait for the sync.
+
+A leader's parts borrow the books and some shared state, the `commons`. Of that, `Speculation` is the books as they will be once everything proposed has committed, and it can propose only within `Commons::speculate`, which passes the ops on. `Peers` has one `Peer` for each other shard.
+
+Calls arrive in *blocks* of up to 64, which the server queues, authorises and prefetches together, and then decides one by one. Nobody waits for a block to fill, so a lone transfer is a block of one.
+
+An offer leaves at once, but a busy leader among many servers, or on a saturated one, lets offers share a packet.
+
+For reads alone a loop pings only the quickest followers, and an acknowledged append proves a read's leader too. If neither comes in time, the leader sends its followers a heartbeat.
+
+With more than 20 loops a roll call would take too many pings, so one leader, the *hub*, asks for all the others every 2 to 5 ms.
+
+While a connection offers far more than its server can take, its queue is held to 25 ms. A leader that cannot commit answers `overloaded` once 65,536 changes are waiting.
