@@ -12,7 +12,7 @@
 
 **Two histories.** A restore follows the highest term. It refuses if another of the last eight writers came later with a lower term, has the same term with another nonce, or has shipped an index that the chosen leader had reached itself. None of these can happen unless commits were lost or a copy has run, and none reads a clock. A deposed leader would look like the first case, so one that finds a higher term waits 5 s, and writes only if it still leads.
 
-**Idle shards** were to ship a heartbeat every second. For 64 shards that is 5.5 million puts a day. Instead a shard says once that it is idle, and a restore does not wait for it. An idle shard writes two objects a minute, for its checkpoint.
+**Idle shards** were to ship a heartbeat every second. For 64 shards that is 5.5 million puts a day. So at first a shard said only once that it was idle. A tester then broke an idle shard's shipping, paid there, and got a restore that claimed a time 20 s into the outage. Now an idle shard writes every 4 s, which is 1.4 million puts a day for 64, and a restore believes that for 7 s.
 
 ## The cut
 

@@ -141,9 +141,19 @@ pub struct LogHeader {
     pub witnessed: Vec<Commit>,
     /// Whether nothing has committed for a while since `last`.
     pub is_idle: bool,
+    /// For at least how long, by its writer's monotonic clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle_ms: Option<u64>,
     /// The first index of its writer's term, or a later one. No earlier leader can have committed that one.
     pub led_index: u64,
     pub footing: Footing,
+}
+
+impl LogHeader {
+    /// The shard has no later entry up to this time.
+    pub fn seen_ms(&self) -> u64 {
+        self.last_ms.saturating_add(self.idle_ms.unwrap_or(0))
+    }
 }
 
 /// What an object of the log rests on.

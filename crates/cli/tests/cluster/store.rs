@@ -473,3 +473,21 @@ async fn nothing_is_shipped_to_a_folder_whose_volume_is_away() {
     fs::rename(store.path("volume"), store.path("store")).unwrap();
     store.catches_up_with(&dev).await;
 }
+
+#[tokio::test]
+async fn a_shard_that_could_not_ship_is_not_taken_for_idle() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let shard = store.objects("log")[0].ancestors().nth(4).unwrap().to_owned();
+    let mend = block(&shard);
+    dev.pay(from, to, 7, Tier::Safe).await;
+    sleep(Duration::from_secs(12)).await;
+    let at_ms = moment().await;
+    dev.wallet(1, 0).await;
+    dev.stop().await;
+    mend();
+
+    store.fetch("").await.says(0, "some shard's log in the store ends at");
+    store.fetch(&format!("--at {at_ms}")).await.says(1, "the last whole moment before is");
+}

@@ -65,7 +65,7 @@ pub struct Moment {
     pub at_ms: u64,
     /// It has all that is this old, as far as the store tells.
     pub whole_ms: u64,
-    /// The time of the newest entry in the store.
+    /// The latest time that any shard has told of.
     pub newest_ms: u64,
     places: Vec<Place>,
 }
@@ -196,12 +196,12 @@ impl Source {
     }
 }
 
-/// The time of the newest entry, and the latest that every busy shard has shipped well beyond.
+/// The latest time that any shard has told of, and the latest that every busy shard has shipped well beyond.
 ///
 /// Cutting all shards at one time keeps the order of things that no receipt connects, such as a wallet's opening
 /// and the first payment to it.
 fn times(ends: &[End]) -> (u64, u64) {
-    let newest_ms = ends.iter().map(|it| it.header.last_ms).max().unwrap_or(0);
+    let newest_ms = ends.iter().map(|it| it.header.seen_ms()).max().unwrap_or(0);
     let busy = ends.iter().filter(|it| !it.header.is_idle).map(|it| it.header.last_ms);
     let slowest_ms = busy.filter(|it| newest_ms - it <= STALE_MS).min();
     (newest_ms, slowest_ms.map_or(newest_ms, |it| it.saturating_sub(UNDER_WAY_MS)))

@@ -54,7 +54,7 @@ impl Place {
         let mut place = Self { name, header, entries: Vec::new(), bases, whole_ms: at_ms };
         place.enter(shard, name, object)?;
         if !is_whole {
-            place.whole_ms = at_ms.min(place.header.last_ms);
+            place.whole_ms = at_ms.min(place.header.seen_ms());
         }
         while place.entries.pop_if(|it| it.at_ms > at_ms).is_some() {}
         place.find_footing(shard).await.map(|()| place)
@@ -98,7 +98,7 @@ impl Place {
             let earlier = self.header.footing.before_gap.with_context(|| shard.too_early())?;
             self.bases.clear();
             self.enter(shard, earlier, shard.read(earlier).await?)?;
-            self.whole_ms = self.whole_ms.min(self.header.last_ms);
+            self.whole_ms = self.whole_ms.min(self.header.seen_ms());
         }
         Ok(())
     }

@@ -260,7 +260,8 @@ impl Chain {
             after_ms: first.after_ms,
             last_ms: last.slice.last_ms,
             witnessed: first.witnessed.clone(),
-            is_idle: last.is_idle,
+            is_idle: last.idle.is_some(),
+            idle_ms: last.idle.map(|it| it.as_millis() as u64),
             led_index,
             footing: footing.clone(),
         }

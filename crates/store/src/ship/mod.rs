@@ -25,6 +25,8 @@ use crate::layout;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a busy shard writes an object.
 const SHIP_INTERVAL: Duration = Duration::from_secs(1);
+/// How often an idle one does.
+const IDLE_INTERVAL: Duration = Duration::from_secs(4);
 /// How long a follower waits for another leader before it ships what the last one may not have.
 const SALVAGE_AFTER: Duration = Duration::from_secs(1);
 /// The queues of a loop may have this share of its server's memory, but each gets enough for a few seconds.
@@ -50,7 +52,9 @@ struct Shipment {
     /// The last entry that has been queued, which is of that leader's term.
     queued: Position,
     queued_at: Instant,
-    is_idle: bool,
+    /// When the last entry was queued, and when the shard has since last said that it is idle.
+    busy_at: Instant,
+    idle_at: Option<Instant>,
     shared: Arc<Shared>,
     task: JoinHandle<()>,
 }
@@ -177,14 +181,18 @@ impl Shipment {
             base_after_bytes: cluster.settings.snapshot_bytes,
             events: replica.archive().handle().reader(),
         };
-        let shared = Arc::new(Shared::new(now, Item::empty(now, replica, false), replica.books()));
+        let shared = Arc::new(Shared::new(now, Item::empty(now, replica, None), replica.books()));
         // The last leader may not have shipped these.
         let inherited = replica.log_tail().after(0).map(|slice| Item::of(now, slice));
         // Without a leader, a shard is idle.
-        shared.push(inherited.collect(), Item::empty(now, replica, is_salvage), usize::MAX);
+        shared.push(
+            inherited.collect(),
+            Item::empty(now, replica, is_salvage.then_some(Duration::ZERO)),
+            usize::MAX,
+        );
         shared.push_mark();
         let task = crate::runtime().spawn(log::run(job, shared.clone(), is_salvage));
-        Self { target, queued: led, queued_at: now, is_idle: false, shared, task }
+        Self { target, queued: led, queued_at: now, busy_at: now, idle_at: None, shared, task }
     }
 
     fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>, room: usize) {
@@ -199,7 +207,7 @@ impl Shipment {
         replica.set_store_status(Some(self.shared.status(now, &self.target)));
     }
 
-    /// A shard that becomes idle says so once, and then writes nothing.
+    /// An idle shard says so now and then, since a restore could not tell it from one that cannot write.
     fn queue(
         &mut self,
         now: Instant,
@@ -209,16 +217,22 @@ impl Shipment {
     ) {
         let since = mem::replace(&mut self.queued_at, now);
         let has_entries = self.queued != replica.applied();
-        if !has_entries && (self.is_idle || !is_idle) {
+        if has_entries {
+            self.busy_at = now;
+        } else if !is_idle || self.idle_at.is_some_and(|at| now < at + IDLE_INTERVAL) {
             return;
         }
         let slices = Vec::<Arc<Slice>>::from_iter(replica.log_tail().after(self.queued.index));
         let is_reached = slices.last().is_some_and(|it| it.last == replica.applied());
         let items = slices.into_iter().map(|slice| Item::of(since, slice)).collect();
-        self.shared.push(items, Item::empty(now, replica, is_idle), room);
+        self.shared.push(
+            items,
+            Item::empty(now, replica, is_idle.then(|| now - self.busy_at)),
+            room,
+        );
         if is_idle || !is_reached {
             self.shared.push_mark();
         }
-        (self.queued, self.is_idle) = (replica.applied(), is_idle);
+        (self.queued, self.idle_at) = (replica.applied(), is_idle.then_some(now));
     }
 }

@@ -24,19 +24,20 @@ const SLICE_BYTES: usize = 256;
 #[derive(Clone)]
 pub struct Item {
     pub slice: Arc<Slice>,
-    pub is_idle: bool,
+    /// For how long nothing has followed it, if the shard is idle.
+    pub idle: Option<Duration>,
     /// None of its entries is older.
     since: Instant,
 }
 
 impl Item {
     pub fn of(since: Instant, slice: Arc<Slice>) -> Self {
-        Self { slice, is_idle: false, since }
+        Self { slice, idle: None, since }
     }
 
     /// One with no entries, at the end of what this replica has applied.
-    pub fn empty(now: Instant, replica: &Replica<impl Archive>, is_idle: bool) -> Self {
-        Self { slice: Slice::empty(replica.applied(), replica.books()).into(), is_idle, since: now }
+    pub fn empty(now: Instant, replica: &Replica<impl Archive>, idle: Option<Duration>) -> Self {
+        Self { slice: Slice::empty(replica.applied(), replica.books()).into(), idle, since: now }
     }
 
     fn bytes(&self) -> usize {
