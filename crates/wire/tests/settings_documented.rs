@@ -19,6 +19,8 @@ fn flatten(prefix: &str, table: &Value, defaults: &mut BTreeMap<String, String>)
 fn every_setting_is_documented_with_its_default() {
     let mut defaults = BTreeMap::new();
     flatten("", &serde_json::to_value(Settings::default()).unwrap(), &mut defaults);
+    // It is not written while it is unset.
+    defaults.entry("families".into()).or_insert("unset".into());
 
     let rows = include_str!("../../../docs/settings.md").lines().filter_map(|line| {
         let (name, rest) = line.strip_prefix("| `")?.split_once("` | ")?;
