@@ -54,6 +54,11 @@ impl Forks {
         self.birth().map_or(0, |(_, last)| last.event)
     }
 
+    /// For each doubling, the shard that it was part of until then, and the last event before it.
+    pub fn lineage(&self) -> impl Iterator<Item = (ShardId, Cursor)> {
+        self.forks.iter().map(|&(shards, last)| (self.shard % shards, last))
+    }
+
     /// The last event that it shares with a shard that it descends from. None if that is itself.
     pub fn last_shared_with(&self, ancestor: ShardId) -> Option<Cursor> {
         let parts = |shards: u16| ancestor < shards && self.shard % (2 * shards) != ancestor;

@@ -1,6 +1,6 @@
 //! Which events a reader wants, and where it begins. The event stream and webhooks share this.
 
-use std::ops::Range;
+use std::{cmp::min_by_key, ops::Range};
 
 use futures::future::join_all;
 use serde::{Deserialize, de::value::StrDeserializer};
@@ -75,10 +75,13 @@ impl Types {
 }
 
 /// The feeds that a reader asks for, checked but not yet opened.
+#[derive(Clone)]
 pub struct Selection {
     wallet: Option<WalletId>,
     /// It says which shards are covered. Its places count only if the reader has given it.
     cursor: StreamCursor,
+    /// All of the cursor that the reader has given.
+    given: Option<StreamCursor>,
     begins: Begins,
 }
 
@@ -123,12 +126,12 @@ impl Selection {
             let places = all.clone().map(|_| Cursor::default());
             let begins = if cursor.is_some() { Begins::AtStart } else { Begins::Now };
             let cursor = StreamCursor::new(&cluster, cluster.shard_count(), all.start, places);
-            return Ok(Self { wallet, cursor, begins });
+            return Ok(Self { wallet, cursor, given: None, begins });
         };
         let given = given.ok_or_else(invalid)?;
         let then = shards(wallet, shard, ShardMap::first(given.shard_count()));
-        let cursor = then.ok().and_then(|then| given.part(then)).ok_or_else(invalid)?;
-        Ok(Self { wallet, cursor, begins: Begins::AtCursor })
+        let cursor = then.ok().and_then(|then| given.clone().part(then)).ok_or_else(invalid)?;
+        Ok(Self { wallet, cursor, given: Some(given), begins: Begins::AtCursor })
     }
 
     /// The shards whose feeds it reads.
@@ -143,7 +146,26 @@ impl Selection {
         client: &Client,
         feeds: &Feeds,
     ) -> Result<(StreamCursor, Vec<Follower>), Problem> {
-        client.across_doublings(|client| self.open_on(client, feeds)).await
+        let open = |client| async move {
+            self.past_inherited(&client).await?.open_on(client, feeds).await
+        };
+        client.across_doublings(open).await
+    }
+
+    /// A wider stream gives a wallet's events from before a doubling under the lower half, and meanwhile leaves
+    /// its place on the upper half alone. So the reader of one wallet goes on from whichever is further.
+    async fn past_inherited(&self, client: &Client) -> Result<Self, Problem> {
+        let mut selection = self.clone();
+        let (Some(wallet), Some(given)) = (self.wallet, &self.given) else { return Ok(selection) };
+        let (shard, covered) = (client.shard_of(wallet), given.covered(client.shard_count()));
+        let forks = client.forks(shard).await?;
+        let read = forks.lineage().filter(|(ancestor, _)| covered.contains(ancestor));
+        let read = read.map(|(it, last)| min_by_key(given.place(it), last, |at| at.event));
+        let own = self.cursor.place(self.source_of(shard));
+        if let Some(place) = read.max_by_key(|at| at.event).filter(|at| at.event > own.event) {
+            selection.cursor.advance(shard, place);
+        }
+        Ok(selection)
     }
 
     async fn open_on(
