@@ -301,7 +301,7 @@ impl<A: Archive> Replica<A> {
         let (families, stage) = (self.settings().families(shards), books.stage());
         Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
             "has not finalized its upgrade".into()
-        } else if self.is_leader() && self.store().is_some() {
+        } else if self.store().is_some() {
             "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
                 .into()
         } else if books.is_recovering() {
@@ -330,7 +330,8 @@ impl<A: Archive> Replica<A> {
         } else if let Some(peer) = halted {
             format!("has halted its channel with shard {peer}")
         } else {
-            return self.misfit_for_doubling();
+            // A follower may have yet to apply what has put it right.
+            return self.misfit_for_doubling().filter(|_| self.is_leader());
         })
     }
 
