@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_wire::{Cluster, Node, Outage, Presence};
+use tollgate_wire::{Cluster, Node, Outage, Presence, Resharding};
 
-use crate::api::{Advice, ClusterStatus, Finding, Replica, Severity, Shard};
+use crate::{
+    api::{Advice, ClusterStatus, Finding, Replica, Severity, Shard},
+    survey::Survey,
+};
 
 /// The most serious comes first, and a cause before its effects.
-pub fn advise(cluster: &Cluster, status: &ClusterStatus) -> Vec<Advice> {
+pub fn advise(cluster: &Cluster, survey: &Survey, status: &ClusterStatus) -> Vec<Advice> {
     let outage = Outage::find(cluster, None, |node| presence(status, node));
     let first = [unbalanced(status), halted(status), outage.as_ref().and_then(missing)];
     let troubles = troubles(status, outage.as_ref());
     let mut all = Vec::from_iter(first.into_iter().flatten().chain(troubles).chain(links(status)));
+    all.extend(paused(survey, status));
     all.sort_by_key(|it| (it.severity, !matches!(&*it.code, "machine_missing" | "unreachable")));
     all
 }
@@ -48,6 +52,21 @@ fn links(status: &ClusterStatus) -> Option<Advice> {
     let remedy = "A new leader opens its links within seconds. If this lasts, repair the network \
         between the machines of those shards. Their payments stay in escrow meanwhile.";
     Advice::new(Severity::Impaired, "link_down", status.shards.iter().filter_map(finding), remedy)
+}
+
+/// A pause in a healthy cluster ends by itself.
+fn paused(survey: &Survey, status: &ClusterStatus) -> Option<Advice> {
+    let stage = |it: &Shard| survey.leader(it.shard)?.resharding;
+    let is_paused =
+        |it: &&Shard| matches!(stage(it), Some(Resharding::Pausing | Resharding::Paused));
+    let shards = status.shards.iter().filter(is_paused).filter(|_| !status.healthy);
+    let findings = shards.map(|it| Finding {
+        subject: format!("Shard {}", it.shard),
+        reason: "It is paused for `tollgate reshard`, and takes no payments.".into(),
+    });
+    let remedy = "Only shard 0 can end the pause. Bring back a majority of its replicas, and repair \
+        the network between it and those shards. They then go on by themselves, and nothing is lost.";
+    Advice::new(Severity::Impaired, "paused", findings, remedy)
 }
 
 fn about_peers(shard: &Shard, what: &str, peers: Vec<u16>) -> Option<Finding> {
