@@ -654,3 +654,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [493](bugs/bug-493-backup-during-a-recovery.md) | A backup from the middle of a recovery does not take the remaining events |
 | [494](bugs/bug-494-new-token-after-a-power-cut.md) | A new token sees running replicas as down after a power cut |
 | [495](bugs/bug-495-move-unheard-without-leaders.md) | After a power cut, a shard never heard that its seat had moved |
+| [496](bugs/bug-496-fork-among-forgotten-events.md) | A doubling ended streams that had caught up |
+| [497](bugs/bug-497-narrowed-cursor-repeats.md) | A cursor that was narrowed to a wallet repeated inherited events |
+| [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (open) |
+| [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |

@@ -6,6 +6,7 @@ import os
 import random
 import subprocess
 import threading
+import time
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -182,6 +183,18 @@ def test_a_cursor_from_any_moment_misses_and_repeats_nothing(story):
             assert_whole(story, [it.json for it in events[:cut] + rest], wallets)
 
 
+def test_a_cursor_among_the_inherited_events_can_be_narrowed_to_a_wallet(story):
+    events = list(takewhile(lambda it: it.amount != LAST, read(story.dev, cursor="start")))
+    for cut in range(1, len(events), len(events) // 6):
+        for wallet in (3, 6, 7):
+            rest = read(story.dev, [wallet], wallet=wallet, cursor=events[cut - 1].cursor)
+            assert_whole(story, [it.json for it in events[:cut] + rest], [wallet])
+            again = (
+                read(story.dev, [wallet], wallet=wallet, cursor=rest[0].cursor) if rest[1:] else []
+            )
+            assert [name(it.json) for it in again] == [name(it.json) for it in rest[1:]]
+
+
 def test_readers_of_single_shards_share_the_old_events(story):
     parts = [read(story.dev, [s or 8, (s or 8) + 8], shard=s, cursor="start") for s in range(8)]
     names = Counter(name(it.json) for part in parts for it in part)
@@ -279,3 +292,44 @@ def test_halves_that_have_forgotten_old_events_still_stream_and_export():
             for wallet in WALLETS:
                 ledger.issue(key=new_key(), to=wallet, amount=LAST)
             assert max(Counter(it.id for it in events.result(PATIENCE_S)).values()) == 1
+
+
+def test_a_doubling_can_follow_a_recovery_at_once(story, tmp_path):
+    flags = ["--dev", "--replicas=3", "--machines=3", f"--dir={tmp_path}"]
+    story.dev.run(BINARY, "restore", "before", *flags)
+    with dev_cluster("--set=heartbeat_ms=400", kept=tmp_path) as restored:
+        restored.wait_until_whole()
+        restored.run(BINARY, "set", "--reset", "recovering")
+        assert "has 4 shards" in restored.run(BINARY, "reshard")
+
+
+@pytest.fixture(scope="module")
+def stranded():
+    """Shard 0 loses its majority in a pause, which a slow disk of shard 1 has kept open."""
+    flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=8000")
+    with dev_cluster(*flags) as dev, dev.client() as ledger:
+        payer, payee = dev.wallet(1, funds=1), dev.wallet(1)
+        dev.wait_until_whole()
+        dev.fault("slow-disk", 1, hold_ms=4000)
+        with running(dev, "reshard", stderr=subprocess.PIPE) as command:
+            assert b"Doubling" in command.stderr.readline()
+            time.sleep(2)
+            dev.fault("lose-majority", 0)
+        dev.fault("heal", 1)
+        time.sleep(4)
+        body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": "fast"}
+        pay = lambda: httpx.post(f"{dev.url}/v1/transfers", json=body, timeout=PATIENCE_S)  # noqa: E731
+        it = SimpleNamespace(answer=pay(), advice=ledger.status()["advice"])
+        dev.fault("heal", 0)
+        until(lambda: pay().is_success)
+        return it
+
+
+def test_the_status_names_the_shards_that_wait_in_a_pause(stranded):
+    [paused] = [it for it in stranded.advice if it["code"] == "paused"]
+    assert [it["subject"] for it in paused["findings"]] == ["Shard 1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 498")
+def test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause(stranded):
+    assert stranded.answer.is_success
