@@ -21,7 +21,7 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 - **A ceiling** goes by the final balance at the credit's place in the log, which the leader predicts exactly. Pending value takes no room, or an offer that is later reverted could turn away real money. A lot that no longer fits is withdrawn instead.
 - **Refunds and returning money pass a ceiling.** Returning money has nowhere else to go.
 - **`up_to`** waits as an overdraft does, and is narrowed where that would be rejected. So it needs no protocol of its own to include all that was acknowledged. Narrowing at once would be faster, but would miss the day's last sale; that is `wait_for_funds: false`. The ID keeps the requested amount, so a resend matches.
-- **A recovery** applies each wallet's last bounds first, lends what a replayed payment lacks, and ignores ceilings where the lost cluster is known to have credited.
+- **A recovery** applies each wallet's lowest and last bounds first, lends a replayed payment up to the most that its payer may ever have owed, and ignores ceilings where the lost cluster is known to have credited.
 
 ## Mistakes
 
@@ -32,6 +32,8 @@ Credit counts against the supply limit. Otherwise two overdrafts could overflow 
 - All escrow of a backup passed ceilings, even if nobody had said that it was credited. The payee's leader now labels the receipts that it is told of, and only those pass. The same tests found it.
 - A sweep was narrowed during a recovery, whose escrow in doubt no roll call counts. It is now refused then, as a decline is.
 - A sweep was rejected for its payee's ceiling with money that an earlier payment was waiting to take. It now waits as if there were no ceiling. Those tests found these two as well, and the oracle had a rule for neither.
+- A recovery lent without limit to any wallet with bounds, so one with only a ceiling could end in debt if its funding was missing. Replaying bounds in their order would be exact in one run, but a second run with fuller files would meet a raised floor. So the books keep a high-water mark.
+- The Rust client took every answer's transfer for a narrowed sweep, and so dropped the group of a member that was sent alone.
 
 ## Evidence
 

@@ -36,6 +36,8 @@ pub(crate) struct Bounded {
     pub version: u64,
     /// The part of its stored balance that is not its own. That is at least its overdraft.
     pub credit: Amount,
+    /// The most that a recovered payment may make it owe. That is at least the most credit that it has ever had.
+    pub recoverable: Amount,
     /// The wallet's, since credit counts against the supply limit of that asset.
     pub asset: Asset,
 }

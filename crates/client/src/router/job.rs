@@ -162,7 +162,7 @@ impl Job {
                 return None;
             }
             // Its leader says how much it pays, and its ticket is for that amount.
-            if let Some(narrowed) = answer.transfer.take() {
+            if let Some(narrowed) = answer.transfer.take_if(|it| it.up_to().is_some()) {
                 transfer.amount = narrowed.amount;
             }
             let resent = self.in_doubt;

@@ -1,7 +1,9 @@
 //! The op that sets a wallet's [bounds](crate::bounds), and the credit that goes with them.
 
 use super::{Books, Breach, require, view::NOT_OPEN};
-use crate::{Amount, Archive, Bounds, Fact, Signed, VERSION_19, Wallet, WalletId, bounds::Bounded};
+use crate::{
+    Amount, Archive, Bounds, Fact, Signed, Transfer, VERSION_19, Wallet, WalletId, bounds::Bounded,
+};
 
 impl Books {
     /// Whether any wallet here has had bounds, or has been forced below zero.
@@ -75,6 +77,26 @@ impl Books {
         self.lend(id, self.restraints.bounded(id).unwrap_or_default(), debit)
     }
 
+    /// Lends a wallet what it lacks for a recovered debit, and says whether it may have owed that much.
+    ///
+    /// Its floor may have been lower then. A forced debit may also have been recovered ahead of an earlier one.
+    pub(super) fn lend_for_recovered(
+        &mut self,
+        id: WalletId,
+        debit: &Transfer,
+    ) -> Result<bool, Breach> {
+        let entry = self.restraints.bounded(id).unwrap_or_default();
+        if debit.is_forced() {
+            let recoverable = entry.recoverable.saturating_add(debit.amount);
+            self.lend(id, Bounded { recoverable, ..entry }, debit.amount)?;
+        } else if self.credit_needed(id, entry, debit.amount) <= entry.recoverable.0.into() {
+            self.lend_for(id, debit.amount)?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
     /// Records `entry` with just the credit that its wallet needs, if that is about to pay `debit`.
     fn lend(&mut self, id: WalletId, entry: Bounded, debit: Amount) -> Result<(), Breach> {
         let asset = self.open_wallet(id)?.asset;
@@ -115,7 +137,8 @@ impl Books {
         let stored = u64::try_from(stored + i128::from(credit.0));
         *wallet = wallet.with_balance(Amount(stored.map_err(|_| Breach("money from nowhere"))?));
         wallet.set_restrained(true);
-        self.restraints.set_bounded(id, Bounded { credit, ..entry });
+        let recoverable = entry.recoverable.max(credit);
+        self.restraints.set_bounded(id, Bounded { credit, recoverable, ..entry });
         Ok(())
     }
 }

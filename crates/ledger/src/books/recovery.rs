@@ -171,10 +171,9 @@ impl Books {
         let may_owe = |id| self.wallet(id).is_some_and(|it| self.may_have_owed(id, it));
         match (&hold, whole.payer()) {
             (Some(hold), _) => require(whole.amount <= hold.remaining, "it exceeds its hold")?,
-            // Its floor may have been another then, and a forced debit may have been recovered ahead of it.
             (None, Some(payer)) if whole.is_forced() || may_owe(payer) => {
                 require(!whole.is_hold() || matches!(step, Step::Held(_)), INCOMPLETE.0)?;
-                self.lend_for(payer, whole.amount)?
+                require(self.lend_for_recovered(payer, whole)?, SHORT.0)?
             }
             (None, Some(payer)) => require(whole.amount <= self.unheld(payer), SHORT.0)?,
             (None, None) => require(

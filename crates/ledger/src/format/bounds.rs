@@ -22,5 +22,6 @@ struct StoredBounded {
     bounds: Bounds,
     version: u64,
     credit: Amount,
+    recoverable: Amount,
     asset: Asset,
 }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anyhow::{Result, ensure};
 use tollgate_client::Client;
 use tollgate_ledger::{
-    Amount, Asset, Fact, PartId, Reason, Recovered, Step, Tally, Tier, Transfer, TransferId,
-    WalletId,
+    Amount, Asset, Bounds, Fact, PartId, Reason, Recovered, Step, Tally, Tier, Transfer,
+    TransferId, WalletId,
 };
 use tollgate_wire::Refusal;
 
@@ -22,7 +22,7 @@ pub struct Item {
     pub at_ms: u64,
 }
 
-/// Wallets are opened and given their last bounds before any money moves, and frozen and closed after all has.
+/// Wallets are opened and given their lowest and their last bounds before any money moves, and frozen and closed after all has.
 #[derive(Default)]
 pub struct Plan {
     pub openings: Vec<Item>,
@@ -61,6 +61,21 @@ struct Wallets {
     closed: BTreeSet<WalletId>,
 }
 
+/// A wallet's lowest floor comes before its last, so that the books know how much it may have owed.
+fn bounds_items(
+    wallet: WalletId,
+    [lowest, last]: [(Bounds, u64); 2],
+) -> impl Iterator<Item = Item> {
+    // A time becomes a version, and those must differ.
+    let earlier = (lowest != last).then_some((lowest.0, lowest.1.min(last.1.saturating_sub(1))));
+    earlier.into_iter().chain([last]).map(move |(set, at_ms)| Item {
+        outcome: Recovered::Bounded(wallet, set, at_ms),
+        wallet,
+        is_new: true,
+        at_ms,
+    })
+}
+
 impl Plan {
     pub fn new(events: &Events, restored_through: &[u64]) -> Result<Self> {
         let (mut stories, mut turns) = (BTreeMap::<TransferId, Story>::new(), Vec::new());
@@ -75,7 +90,11 @@ impl Plan {
             let item = |wallet, outcome| Item { outcome, wallet, is_new, at_ms };
             match fact.clone() {
                 Fact::Bounded(wallet, set, _) if is_new => {
-                    bounds.insert(wallet, item(wallet, Recovered::Bounded(wallet, set, at_ms)));
+                    let [lowest, last] = bounds.entry(wallet).or_insert([(set, at_ms); 2]);
+                    *last = (set, at_ms);
+                    if set.min <= lowest.0.min {
+                        *lowest = *last;
+                    }
                 }
                 Fact::Freeze(wallet, frozen, _) if is_new => {
                     freezes.insert(wallet, item(wallet, Recovered::Frozen(wallet, frozen, at_ms)));
@@ -128,7 +147,7 @@ impl Plan {
                 .collect(),
             uncounted: (0..transfers.len()).filter(|&it| is_uncounted(&transfers[it])).collect(),
             transfers,
-            bounds: bounds.into_values().collect(),
+            bounds: bounds.into_iter().flat_map(|(id, it)| bounds_items(id, it)).collect(),
             freezes: freezes.into_values().collect(),
             closings: wallets
                 .closed
