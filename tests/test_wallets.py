@@ -10,7 +10,7 @@ import subprocess
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import httpx
 import pytest
@@ -28,6 +28,20 @@ ALL = 10**9
 
 def send(ledger, payer, payee, amount, **more):
     return ledger.transfer(key=new_key(), payer=payer, payee=payee, amount=amount, **more)
+
+
+@contextmanager
+def restored(tmp_path):
+    for name in ["secrets", *"abc"]:
+        shutil.rmtree(tmp_path / name)
+    (tmp_path / "cluster.toml").unlink()
+    with Fleet(BINARY, tmp_path) as new:
+        new.init("--restore=backup")
+        for name in new.machines:
+            new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
+        new.up()
+        new.wait_until_healthy()
+        yield new
 
 
 def test_the_guide_works(dev):
@@ -120,6 +134,14 @@ def test_a_group_obeys_bounds_and_may_force(dev):
         assert ledger.group(group)[1].reason == reason
     assert finals(ledger, one, two, capped) == [-10, -5, 15]
     assert refusal(ledger, [pay(capped, one, 1, up_to=True)]).status == 422
+
+
+def test_a_member_that_is_sent_alone_names_its_group(dev):
+    ledger = dev.client()
+    payer, payee = family(ledger, 10, 0)
+    first, culprit = ledger.group([pay(payer, payee, 5, "a"), pay(payer, payee, 50, "b")])
+    alone = ledger.transfer(key="a", payer=payer, payee=payee, amount=5)
+    assert (alone.group, alone.caused_by) == (first.id, culprit.id)
 
 
 def test_a_late_change_undoes_no_later_one_and_bad_input_changes_nothing(dev):
@@ -235,15 +257,7 @@ def test_bounds_and_debts_come_back_from_a_backup_and_its_later_events(tmp_path,
     rows = csv.DictReader((tmp_path / "lost/bounds.csv").open())
     assert ("1", "-30", "10") in [(it["wallet"], it["min"], it["max"]) for it in rows]
 
-    for name in ["secrets", *"abc"]:
-        shutil.rmtree(tmp_path / name)
-    (tmp_path / "cluster.toml").unlink()
-    with Fleet(BINARY, tmp_path) as new:
-        new.init("--restore=backup")
-        for name in new.machines:
-            new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
-        new.up()
-        new.wait_until_healthy()
+    with restored(tmp_path) as new:
         ledger = new.client()
         assert books(ledger)[:2] == [(-30, -30, 200), (30, 0, None)]
         assert "events.jsonl" in new.refusal(1, "recover", "lost/history.csv")
@@ -269,15 +283,7 @@ def test_restored_escrow_passes_a_ceiling_only_if_it_was_credited(tmp_path, is_t
     [debit] = [it for it in events if json.loads(it)["type"] == "debited"]
     (tmp_path / "debit.jsonl").write_text(debit)
 
-    for name in ["secrets", *"abc"]:
-        shutil.rmtree(tmp_path / name)
-    (tmp_path / "cluster.toml").unlink()
-    with Fleet(BINARY, tmp_path) as new:
-        new.init("--restore=backup")
-        for name in new.machines:
-            new.run("restore", "backup", f"--machine={name}", f"--dir={name}")
-        new.up()
-        new.wait_until_healthy()
+    with restored(tmp_path) as new:
         ledger = new.client()
         ledger.set_bounds(2, max=50)
         assert new.report("recover", "debit.jsonl")["in_doubt"] == [payment.id]
@@ -290,6 +296,28 @@ def test_restored_escrow_passes_a_ceiling_only_if_it_was_credited(tmp_path, is_t
         ended = ledger.lookup(payment.id, wait="safe")
         assert ended.reason == (None if is_told else "payee_limit")
         assert finals(ledger, 1, 2) == ([0, 107] if is_told else [100, 7])
+
+
+def test_a_recovery_lends_only_what_a_wallet_may_have_owed(tmp_path):
+    with Fleet(BINARY, tmp_path) as lost:
+        lost.found()
+        ledger = lost.client()
+        ledger.open_wallets([1, 2])
+        lost.run("backup", "backup")
+        ledger.set_bounds(1, min=-10)
+        ledger.issue(key="late", to=1, amount=100)
+        send(ledger, 1, 2, 110)
+        ledger.set_bounds(1, min=0)
+        send(ledger, 1, 2, 5, force=True)
+        lost.run("export", "lost")
+    lines = [it for it in (tmp_path / "lost/events.jsonl").open() if ":late" not in it]
+    (tmp_path / "part.jsonl").write_text("".join(lines))
+
+    with restored(tmp_path) as new:
+        assert "lacks the money" in new.refusal(3, "recover", "part.jsonl", "--past-gaps")
+        assert finals(new.client(), 1) == [-5]
+        assert new.report("recover", "lost")["refused"] == []
+        assert finals(new.client(), 1, 2) == [-15, 115]
 
 
 SECONDS = float(os.environ.get("BOUNDS_SECONDS", "15"))
