@@ -26,7 +26,9 @@ An experiment beforehand cut the real logs of 16 shards, with 100 sets of delays
 
 So a restore takes the third. Its time is 250 ms before the end of the slowest busy shard, so that the store has the end of what was in escrow then. A shard that is over 2 s behind sets no time, or one dead shard would cost all the others their last hour. Each header lists the commits of other shards that the books recorded at its start, so the cut is found from the last few objects, with no books. `init --restore` writes the time and a hash of the cut into the cluster file, and each machine then fetches only its own shards.
 
-`recover` feeds in what was shipped after the cut. The shards' logs end at different times, so in that last second a debit can lack its end, and its payee's opening too. Ending it "by how its payee stands" would turn `completed` into `refunded`. Such payments are left out, and so are those whose funding was not shipped.
+`recover` at first fed in all that was shipped after the cut, but for payments with no known end. That saved half a second, and was wrong. The shards' logs end at different times, and a tester got a payroll's rows back without their run, so it could be paid again. No `Witness` ties the two. Now only the ends of earlier transfers are taken from after the slowest shard's time. For the same reason a shard that was idle ships its first entry at once, since no cut waits for it. That takes up to 100 ms and one put, so it relies on a put taking under 150 ms.
+
+`recover` also read only from the latest base. Under a retention that had forgotten the escrow of an `--at`, and a later damaged object stopped it. It now reads only as far beyond the moment as the escrow takes to end, and follows segments back past the horizon for an older backup.
 
 **Wrong guesses.**
 
@@ -61,7 +63,7 @@ Nothing is compressed. zstd would leave 55%, measured beforehand, and the histor
 
 ## Disasters
 
-A script ran the `market` mix at 1,500/s, with groups, refunds and payments to new wallets beside it. It attached a store, killed every process, restored and recovered, and compared each outcome with what the old disks gave.
+A script ran the `market` mix at 1,500/s, with groups, refunds and payments to new wallets beside it. That was before `recover` gave up the last second. It attached a store, killed every process, restored and recovered, and compared each outcome with what the old disks gave.
 
 | before the disaster | runs | the oldest payment lost, ms | outcomes changed |
 |---|---|---|---|

@@ -129,7 +129,7 @@ fn write(
     let shards = Mutex::new(Vec::from_iter(moment.positions().iter().map(|it| (absent(it), None))));
     in_parallel(&Vec::from_iter(wanted), |&shard| {
         let scratch = Scratch::new(Part::Replay.path(dir, shard))?;
-        let replayed = source.replay(moment, shard, scratch.path())?;
+        let replayed = source.replay(moment, shard, u64::MAX, scratch.path())?;
         let (listed, cut) = block_on(write_shard(&replayed, dir))?;
         shards.lock().expect("nothing panics with it")[usize::from(shard)] = (listed, Some(cut));
         anyhow::Ok(())

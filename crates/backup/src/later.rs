@@ -16,6 +16,9 @@ use crate::{Scratch, file::Part};
 /// A credit of the restored escrow is among so many events after the restore's moment, or else its payer tells of it.
 const CREDITS_SOUGHT: u64 = 100_000;
 
+/// How far beyond a chosen moment the log is read, until the escrow of that moment has ended.
+const ESCROW_WAITS_MS: [u64; 4] = [250, 3_000, 30_000, 600_000];
+
 /// Events, each with its shard and its number.
 type Numbered = Vec<(ShardId, u64, Event)>;
 
@@ -29,11 +32,19 @@ pub struct Later {
 /// Which of a store's later events a recovery needs.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Sought {
-    /// Only how the escrow has ended, since the operator has chosen to lose the rest.
-    EndsOfEscrow,
+    /// Only how the escrow has ended, since the operator has chosen to lose all after this time.
+    EndsOfEscrow {
+        at_ms: u64,
+    },
     All,
     /// Also each shard's last restored event, which shows whether the backup was of the same history.
     AllAndOverlap,
+}
+
+impl Sought {
+    pub fn is_all(self) -> bool {
+        !matches!(self, Self::EndsOfEscrow { .. })
+    }
 }
 
 /// The events after each shard's number in `through`, and the earlier ones of the transfers that were in escrow then.
@@ -47,10 +58,31 @@ pub fn later_events(
         through.len() == usize::from(source.shard_count()),
         "the store has another number of shards"
     );
-    let (ends, found) = (source.ends()?, Mutex::new((Vec::new(), HashSet::new())));
+    // Much later objects may be damaged, or rest on books that have forgotten the escrow.
+    if let Sought::EndsOfEscrow { at_ms } = sought {
+        for wait_ms in ESCROW_WAITS_MS {
+            if let (later, true) =
+                read(source, at_ms.saturating_add(wait_ms), through, sought, scratch)?
+            {
+                return Ok(later);
+            }
+        }
+    }
+    read(source, u64::MAX, through, sought, scratch).map(|(later, _)| later)
+}
+
+/// Reads up to this time. Also says whether all of the escrow has ended by then.
+fn read(
+    source: &Source,
+    until_ms: u64,
+    through: &[u64],
+    sought: Sought,
+    scratch: &Path,
+) -> Result<(Later, bool)> {
+    let (ends, found) = (source.ends(until_ms)?, Mutex::new((Vec::new(), HashSet::new())));
     in_parallel(&Vec::from_iter(0..source.shard_count()), |&shard| {
         let scratch = Scratch::new(Part::Replay.path(scratch, shard))?;
-        let replayed = source.replay(&ends, shard, scratch.path())?;
+        let replayed = source.replay(&ends, shard, through[usize::from(shard)], scratch.path())?;
         let (events, escrow) = select(&replayed, through[usize::from(shard)], sought);
         let mut found = found.lock().expect("nothing panics with it");
         found.0.extend(events);
@@ -59,9 +91,14 @@ pub fn later_events(
     })?;
     let (mut events, escrow) = found.into_inner().expect("nothing has panicked");
     events.retain(|(.., it)| {
-        sought != Sought::EndsOfEscrow || step_of(it).is_some_and(|(id, _)| escrow.contains(id))
+        sought.is_all() || step_of(it).is_some_and(|(id, _)| escrow.contains(id))
     });
-    Ok(Later { events, whole_ms: ends.whole_ms })
+    let count = |is_counted: fn(&Step) -> bool| {
+        events.iter().filter_map(|it| step_of(&it.2)).filter(|it| is_counted(it.1)).count()
+    };
+    let has_ended = count(|it| matches!(it, Step::Debited(_)))
+        == count(|it| matches!(it, Step::Settled | Step::Refunded(_)));
+    Ok((Later { events, whole_ms: ends.whole_ms }, has_ended))
 }
 
 /// One transfer's events so far.
@@ -89,7 +126,7 @@ fn select(
         }
         if number <= through {
             follow(&mut escrow, (shard, number, event));
-        } else if sought != Sought::EndsOfEscrow || step_of(&event).is_some_and(is_wanted) {
+        } else if sought.is_all() || step_of(&event).is_some_and(is_wanted) {
             later.push((shard, number, event));
         }
     }

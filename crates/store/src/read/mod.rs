@@ -155,21 +155,28 @@ impl Source {
         })
     }
 
-    /// Each shard's last place that can be replayed, whatever the others have. Its `whole_ms` is the time
+    /// Each shard's last place by this time that can be replayed, whatever the others have. Its `whole_ms` is the time
     /// from which on a transfer may be in one shard's log, and not yet in another's.
-    pub fn ends(&self) -> Result<Moment> {
+    pub fn ends(&self, until_ms: u64) -> Result<Moment> {
         block_on(async {
-            let ends = self.each(|_, shard| shard.end(&self.branches, u64::MAX)).await?;
+            let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
             let (newest_ms, whole_ms) = times(&ends);
-            let places = self.each(|it, shard| Place::at(shard, &ends[it], u64::MAX)).await?;
+            let places = self.each(|it, shard| Place::at(shard, &ends[it], until_ms)).await?;
             Ok(Moment { at_ms: newest_ms, whole_ms, newest_ms, places })
         })
     }
 
     /// One shard's books and events at `moment`. It keeps the events in `scratch`, which must be an empty folder.
-    pub fn replay(&self, moment: &Moment, shard: ShardId, scratch: &Path) -> Result<Replayed> {
+    /// If its books have forgotten any after number `needed_after`, it has as much history as the store.
+    pub fn replay(
+        &self,
+        moment: &Moment,
+        shard: ShardId,
+        needed_after: u64,
+        scratch: &Path,
+    ) -> Result<Replayed> {
         let place = &moment.places[usize::from(shard)];
-        block_on(replay::run(&self.shards[usize::from(shard)], place, scratch))
+        block_on(replay::run(&self.shards[usize::from(shard)], place, needed_after, scratch))
     }
 
     async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Moment> {

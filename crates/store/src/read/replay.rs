@@ -29,13 +29,13 @@ pub struct Replayed {
     pub books: Books,
     archive: DiskArchive,
     /// It has the events after this one.
-    base_forgotten: u64,
+    kept_after: u64,
 }
 
 impl Replayed {
     /// The events after this one that it has, with their numbers, a few thousand at a time.
     pub fn events(&self, after: u64) -> impl Iterator<Item = (u64, Vec<Event>)> {
-        let mut next = after.max(self.base_forgotten) + 1;
+        let mut next = after.max(self.kept_after) + 1;
         iter::from_fn(move || {
             let (first, events) = (next, self.archive.read(next, READ_EVENTS));
             next += events.len() as u64;
@@ -44,12 +44,18 @@ impl Replayed {
     }
 }
 
-pub async fn run(shard: &Shard, place: &Place, scratch: &Path) -> Result<Replayed> {
+pub async fn run(
+    shard: &Shard,
+    place: &Place,
+    needed_after: u64,
+    scratch: &Path,
+) -> Result<Replayed> {
     let base = place.base().expect("every place has one");
     let mut books = read_books(shard, &base).await?;
-    let (mut archive, base_forgotten) =
+    let (mut archive, forgotten) =
         (tollgate_storage::scratch_archive(scratch)?, books.horizon().forgotten());
-    read_events(shard, &base, base_forgotten, &mut archive).await?;
+    let kept_after =
+        read_events(shard, &base, forgotten, needed_after < forgotten, &mut archive).await?;
     ensure!(
         archive.last() == books.last_event(),
         "the events in {} do not fit its books",
@@ -79,7 +85,7 @@ pub async fn run(shard: &Shard, place: &Place, scratch: &Path) -> Result<Replaye
         }
     }
     ensure!(applied == goal, "the log in {} does not lead from its books", shard.name());
-    Ok(Replayed { books, archive, base_forgotten })
+    Ok(Replayed { books, archive, kept_after })
 }
 
 async fn read_books(shard: &Shard, base: &Base) -> Result<Books> {
@@ -96,12 +102,14 @@ async fn read_books(shard: &Shard, base: &Base) -> Result<Books> {
     binder.finish().with_context(unreadable)
 }
 
+/// Reads those that are not `forgotten`, or else all that lead to them. Gives the number before the first.
 async fn read_events(
     shard: &Shard,
     base: &Base,
-    forgotten: u64,
+    mut forgotten: u64,
+    wants_all: bool,
     archive: &mut DiskArchive,
-) -> Result<()> {
+) -> Result<u64> {
     let all = Segment::list(&shard.bucket).await?;
     let rooted = Segment::rooted(&all, forgotten);
     let (mut needed, mut end) = (Vec::new(), base.last_event);
@@ -113,6 +121,15 @@ async fn read_events(
         };
         needed.push(*segment);
         end = segment.after;
+    }
+    if wants_all {
+        for segment in all.iter().rev() {
+            if segment.last == end {
+                needed.push(*segment);
+                end = segment.after;
+            }
+        }
+        forgotten = end.number;
     }
     if forgotten > 0 {
         archive.skip_to(forgotten + 1);
@@ -130,7 +147,7 @@ async fn read_events(
             wait_for_room(archive)?;
         }
     }
-    Ok(())
+    Ok(forgotten)
 }
 
 /// The objects that have the entries after `base`, up to `place`.

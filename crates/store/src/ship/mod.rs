@@ -197,7 +197,9 @@ impl Shipment {
 
     fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>, room: usize) {
         let wants_books = self.shared.note_books(replica.books());
-        if wants_books.is_some() || now >= self.queued_at + SHIP_INTERVAL {
+        // A restore does not wait for an idle shard, so it must be in the store before all that may follow from it.
+        let has_woken = self.idle_at.is_some() && self.queued != replica.applied();
+        if wants_books.is_some() || has_woken || now >= self.queued_at + SHIP_INTERVAL {
             let is_idle = wants_books.is_none() && self.queued == replica.applied();
             self.queue(now, replica, room, is_idle);
         }

@@ -103,7 +103,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     let gaps = events.gaps(&shared);
     driver.whole = events.whole_shards(&shared);
     driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
-    edge.drop_unended(&mut events);
+    edge.remove_from(&mut events);
     let mut plan = Plan::new(&events, &shared)?;
     let runs = runs::gather(&events, &shared);
     drop(events);
@@ -112,13 +112,6 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     let Report { recovered, present, mut refused, in_doubt, in_doubt_count } =
         driver.run(plan).await?;
     refused.extend(refused_runs);
-    let left_out = refused.extract_if(.., |(name, _)| edge.has(name)).count() as u64;
-    if left_out > 0 {
-        note(format_args!(
-            "Left out {} of the store's last second, of which it has only a part.",
-            counted(left_out, "transfer")
-        ));
-    }
 
     for (shard, first, last) in gaps.iter().take(SHOWN_MAX) {
         warn(format_args!("the files lack events {first} to {last} of shard {shard}"));

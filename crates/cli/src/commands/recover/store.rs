@@ -1,18 +1,15 @@
 //! Reads the events that an object store has beyond the restored moment.
 //!
 //! Each shard's log in the store ends at another time. So in its last second, the *edge*, a payment can lack its
-//! end, or the money that paid for it. Such a payment is left out, like all that was never shipped.
+//! end, its payee's opening, its funding or its payroll's run. Only the ends of earlier transfers are taken from there.
 
-use std::{
-    collections::{HashMap, HashSet},
-    path::PathBuf,
-};
+use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::{Later, Scratch, Sought, StoreMoment, later_events};
 use tollgate_client::Client;
 use tollgate_gateway::api::{Committed, Place};
-use tollgate_ledger::{Fact, Step, TokenNames, TransferId};
+use tollgate_ledger::{Fact, ShardId, TokenNames, TransferId};
 use tollgate_store::Url;
 
 use super::{events::Events, stream};
@@ -22,9 +19,9 @@ use crate::{
     store_flags::{SourceFlags, as_url},
 };
 
-/// The transfers that have begun in the edge.
+/// The shard and number of each event of the edge that is to be left out.
 #[derive(Default)]
-pub struct Edge(HashSet<TransferId>);
+pub struct Edge(Vec<(ShardId, u64)>);
 
 /// Tells the store among the command's arguments, if there is one, from the files.
 pub fn split_off(arguments: Vec<PathBuf>) -> Result<(Option<Url>, Vec<PathBuf>)> {
@@ -48,7 +45,7 @@ pub async fn read(
 ) -> Result<Edge> {
     let (cluster, through) = (client.cluster(), restored_through.to_vec());
     let sought = match StoreMoment::of(&cluster) {
-        Some(it) if it.is_chosen => Sought::EndsOfEscrow,
+        Some(it) if it.is_chosen => Sought::EndsOfEscrow { at_ms: it.at_ms },
         Some(_) => Sought::All,
         None => Sought::AllAndOverlap,
     };
@@ -56,7 +53,7 @@ pub async fn read(
     let fetch = move || {
         let source = flags.open(&url, Some(&cluster))?;
         // Escrow drains before a doubling, so its ends are never on the far side of one.
-        if source.was_doubled_later && sought != Sought::EndsOfEscrow {
+        if source.was_doubled_later && sought.is_all() {
             let why = "the cluster was resharded later, and no event after that fits this backup";
             ensure!(
                 past_gaps,
@@ -70,52 +67,83 @@ pub async fn read(
             Scratch::new(std::env::temp_dir().join(format!("tollgate-{}", uuid::Uuid::new_v4())))?;
         later_events(&source, &through, sought, scratch.path())
     };
-    let Later { events: later, whole_ms } =
-        tokio::task::spawn_blocking(fetch).await?.context(context.clone())?;
-    events.are_numbered &= sought != Sought::EndsOfEscrow;
-    let mut is_in_edge = HashMap::new();
+    let later = tokio::task::spawn_blocking(fetch).await?.context(context.clone())?;
+    events.are_numbered &= sought.is_all();
+    add(later, restored_through, events).context(context)
+}
+
+fn add(
+    Later { events: later, whole_ms }: Later,
+    restored_through: &[u64],
+    events: &mut Events,
+) -> Result<Edge> {
+    let is_late = |shard: ShardId, number, at_ms| {
+        number > restored_through[usize::from(shard)] && at_ms > whole_ms
+    };
+    let earlier = later.iter().filter(|it| !is_late(it.0, it.1, it.2.at_ms)).map(|it| &it.2.fact);
+    let begun = earlier.chain(events.all.values().map(|it| &it.1)).filter_map(moved);
+    let (begun, mut edge) = (HashSet::<_>::from_iter(begun.cloned()), Edge::default());
     for (shard, number, event) in later {
-        if let Fact::Transfer { transfer, .. } = &event.fact {
-            let is_new = number > restored_through[usize::from(shard)];
-            *is_in_edge.entry(transfer.id.clone()).or_insert(true) &=
-                is_new && event.at_ms > whole_ms;
+        if is_late(shard, number, event.at_ms)
+            && !events.all.contains_key(&(shard, number))
+            && moved(&event.fact).is_none_or(|id| !begun.contains(id))
+        {
+            edge.0.push((shard, number));
         }
         // As a stream would tell it, so that files can tell of it too.
         let place = Place::new(shard, number, &event, &TokenNames::default());
         match Committed::of(place, event.fact.clone(), None) {
             Some(told) => stream::add(&serde_json::to_value(told)?, events, &mut false),
             None => events.add(Some(shard), number, event.at_ms, event.fact, None),
-        }
-        .with_context(|| context.clone())?;
+        }?;
     }
-    Ok(Edge(is_in_edge.into_iter().filter_map(|(id, is_in)| is_in.then_some(id)).collect()))
+    Ok(edge)
+}
+
+/// The transfer that has taken a step. The end of a hold is an outcome of its own.
+fn moved(fact: &Fact) -> Option<&TransferId> {
+    let Fact::Transfer { transfer, step, .. } = fact else { return None };
+    step.release().is_none().then_some(&transfer.id)
 }
 
 impl Edge {
-    /// Drops its payments that have a leg whose end is unknown. That could end otherwise than it did, since the
-    /// store may lack its payee's opening or closing too. A capture stays, because its hold's end rests on it.
-    pub fn drop_unended(&self, events: &mut Events) {
-        let mut has_ended = HashMap::new();
-        for (_, fact) in events.all.values() {
-            if let Fact::Transfer { transfer, step, .. } = fact
-                && self.0.contains(&transfer.id)
-                && transfer.capture().is_none()
-            {
-                let leg = (transfer.id.clone(), transfer.leg().map(|it| it.index));
-                *has_ended.entry(leg).or_default() |=
-                    !matches!(step, Step::Debited(_) | Step::Counted(_));
-            }
-        }
-        has_ended.retain(|_, has_ended: &mut bool| !*has_ended);
-        let unended = HashSet::<_>::from_iter(has_ended.into_keys().map(|(id, _)| id));
-        events.all.retain(|_, (_, fact)| {
-            !matches!(fact, Fact::Transfer { transfer, .. } if unended.contains(&transfer.id))
-        });
+    /// Takes its events out again. They are there until then, so that they leave no gap.
+    pub fn remove_from(self, events: &mut Events) {
+        self.0.iter().for_each(|place| _ = events.all.remove(place));
     }
+}
 
-    /// Whether a refusal with this name is of one of its transfers.
-    pub fn has(&self, name: &str) -> bool {
-        let id = ["the group ", "the end of "].iter().find_map(|it| name.strip_prefix(it));
-        id.unwrap_or(name).parse().is_ok_and(|id| self.0.contains(&id))
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Event, Kind, ShardMap, Step, Transfer};
+
+    use super::*;
+
+    #[test]
+    fn only_the_ends_of_earlier_transfers_are_taken_from_the_edge() {
+        let steps = [
+            (10, "2:early", Step::Debited(1)),
+            (20, "2:late", Step::Debited(2)),
+            (20, "2:early", Step::Settled),
+            (20, "2:late", Step::Settled),
+        ];
+        let numbered = (1..).zip(steps).map(|(number, (at_ms, id, step))| {
+            let payee = Kind::Payment("1".parse().unwrap());
+            let transfer = Transfer::new(id.parse().unwrap(), payee, Amount(1));
+            let fact = Fact::Transfer {
+                transfer,
+                step,
+                payer_earlier: 0,
+                payee_earlier: 0,
+                downgraded: None,
+            };
+            (0, number, Event { at_ms, fact, by: Default::default() })
+        });
+        let later = Later { events: numbered.collect(), whole_ms: 15 };
+        let mut events = Events::read(&[], ShardMap::first(2), vec![0, 0]).unwrap();
+        let edge = add(later, &[0, 0], &mut events).unwrap();
+        assert_eq!(events.gaps(&[0, 0]), []);
+        edge.remove_from(&mut events);
+        assert_eq!(Vec::from_iter(events.all.into_keys()), [(0, 1), (0, 3)]);
     }
 }
