@@ -332,7 +332,8 @@ impl Transfers {
     /// Whether a capture is ahead of the authorisation of its hold, or of that one's resend.
     fn awaits_grant(&self, cx: &Context, hold: &TransferId, capture: &Submission) -> bool {
         cx.books.hold(hold).is_none()
-            && (capture.fundings().contains(hold) || self.refused_holds.may_contain(hold))
+            // A trial has replaced its `after`, which may have named the hold.
+            && (capture.trial().is_some() || capture.fundings().contains(hold) || self.refused_holds.may_contain(hold))
             && self.is_unused(cx, hold)
     }
 

@@ -76,3 +76,16 @@ async fn a_row_that_names_itself_is_paid_or_keeps_its_key() {
     let words = until(async || send_batch(&http, &rows).await, is_through).await;
     assert_eq!(words, ["completed", "funds_pending"]);
 }
+
+/// Bug 500. Such a row is first sent on trial, which has no room for its `after`.
+#[tokio::test]
+async fn a_capture_that_overtakes_its_hold_waits_although_an_earlier_row_pays_its_payer() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 50).await, dev.wallet(0, 50).await);
+    let mut rows = [row("tip", alice, bob, 1), row("parcel", bob, alice, 50)];
+    let hold = format!("{bob}:cart");
+    (rows[1]["hold"], rows[1]["after"]) = (json!(hold), json!([hold]));
+    assert_eq!(send_batch(&http, &rows).await, ["completed", "funds_pending"]);
+    dev.run(&format!("hold authorize --from {bob} --amount 50 --key cart")).await.says(0, "");
+    assert_eq!(decide(&http, &rows).await, ["completed", "completed"]);
+}
