@@ -36,6 +36,8 @@ So a restore takes the third. Its time is 250 ms before the end of the slowest b
 - Every replica objected to a doubling while it knew of a store. A follower that had yet to apply the detachment then refused wrongly. Only leaders object.
 - The index that tells two histories apart was the one at which a leader began to ship, up to 100 ms into its term. A clone that paid sooner hid a short rival, and the test for that failed in one run of nine. It is now the first index of the term.
 - Servers checked that a folder exists only when they opened it. A tester unmounted its volume, and they created the path again on the root disk, and called the store current. Each write now checks for a marker file, before and after.
+- A new leader continued from the store's last writer, even if that was a copy's, so `--branch` with `--at` led into the other history. It now passes over leaders that its books do not list.
+- The status named the URL and not the key, so a change of key was called current at once. And after `--at`, a returned payment made `recover` close a wallet that was still open at that time.
 - A replay seemed to need no history. But refunds, superseded attempts and runs look earlier events up, and so may any later op. It gets a whole archive, which is why a restore needs disk for the history twice.
 
 ## The key
@@ -73,6 +75,8 @@ A script ran the `market` mix at 1,500/s, with groups, refunds and payments to n
 | every shard lost its majority 8 s earlier | 1 | 8,781 | 0 |
 | one shard did | 2 | 8,285, 8,925 | 0, 2 |
 | one shard did, with the salvage | 4 | 8,044, 1,029, 8,019, 819 | 0 |
+
+Since `recover` has given up the last second, one run of each of the first two rows lost 1,266 and 1,173 ms. One of the last row lost 1,026 ms, and refunded one completed payment, made just as the shard died.
 
 **The salvage.** Only leaders shipped at first, so a shard without a majority lacked its last second for as long as it had none. Two completed payments came back `refunded`, because their payees' openings were in that second. Now a follower that has had no leader for a second ships what it has applied, as one object, if that continues the store's log. Its folder is named by its last index, so two followers never write different histories under one name. What is left are the commits that no survivor knew to be committed, here the last 20 to 50 ms. If another shard has witnessed one of those, the cut goes back to it on all shards, `restore` warns, and `recover` brings back the rest.
 

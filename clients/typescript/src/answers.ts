@@ -350,7 +350,13 @@ const shard = z.object({
   links_relayed: z.array(count),
   halted: z.array(count),
   store: z
-    .object({ url: text, restorable: z.boolean(), lag_ms: count, error: text.nullable() })
+    .object({
+      url: text,
+      public_key: text.nullish(),
+      restorable: z.boolean(),
+      lag_ms: count,
+      error: text.nullable(),
+    })
     .nullish(),
   replicas: z.array(replica),
 });

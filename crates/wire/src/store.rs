@@ -50,8 +50,10 @@ impl StoreTarget {
 /// What a leader knows of its shard's copy in the store.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStatus {
-    /// Which store.
+    /// Which store, and for which key.
     pub url: String,
+    #[serde(default)]
+    pub public_key: Option<String>,
     /// Whether the store has books and history that the log which is being shipped continues.
     pub is_restorable: bool,
     /// For how long there have been commits that a restore would lack.

@@ -123,7 +123,7 @@ async fn order(client: &Client, target: Option<&StoreTarget>) -> Result<()> {
 /// What the leaders say.
 #[derive(Serialize)]
 struct Report {
-    /// Null unless all shards that have a leader ship to one store.
+    /// Null unless all shards that have a leader ship to one store, for one key.
     url: Option<String>,
     /// Whether a restore would lack at most 5 s.
     current: bool,
@@ -148,9 +148,12 @@ impl Report {
             copy: it.store,
         };
         let shards = Vec::from_iter(status.shards.into_iter().map(shard));
-        let urls =
-            shards.iter().filter(|it| it.has_leader).map(|it| it.copy.as_ref().map(|it| &it.url));
-        let url = urls.reduce(|one, other| one.filter(|_| one == other)).flatten().cloned();
+        let urls = shards
+            .iter()
+            .filter(|it| it.has_leader)
+            .map(|it| it.copy.as_ref().map(|it| (&it.url, &it.public_key)));
+        let url =
+            urls.reduce(|one, other| one.filter(|_| one == other)).flatten().map(|it| it.0.clone());
         let lag_ms = shards.iter().flat_map(|it| &it.copy).map(|it| it.lag_ms).max().unwrap_or(0);
         let current = url.is_some() && shards.iter().all(|it| it.trouble().is_none());
         Ok(Self { url, current, lag_ms, shards })
@@ -199,7 +202,8 @@ impl Report {
                 format!("{style}{verdict}{style:#}: {} lags by {} ms", printable(url), self.lag_ms)
             }
             None if is_attached => {
-                "The shards name no one store. `tollgate store attach URL` gives them one.".into()
+                "The shards name no one store and key. `tollgate store attach URL` gives them one."
+                    .into()
             }
             None => "No store is attached. `tollgate store attach URL` begins a continuous backup."
                 .into(),

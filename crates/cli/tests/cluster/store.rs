@@ -491,3 +491,13 @@ async fn a_shard_that_could_not_ship_is_not_taken_for_idle() {
     store.fetch("").await.says(0, "some shard's log in the store ends at");
     store.fetch(&format!("--at {at_ms}")).await.says(1, "the last whole moment before is");
 }
+
+#[tokio::test]
+async fn attaching_with_a_new_key_waits_for_a_copy_under_that_key() {
+    let (store, dev) = (Store::new(), Dev::start(1, 1).await);
+    store.attach(&dev).await;
+    fs::remove_file(store.path("key")).unwrap();
+    store.attach(&dev).await;
+    drop(dev);
+    store.fetch("").await.says(0, "under another key");
+}

@@ -136,6 +136,8 @@ pub struct Shard {
 pub struct StoreCopy {
     /// The store's URL.
     pub url: String,
+    /// The public half of the key that it is encrypted for. Null if it is not.
+    pub public_key: Option<String>,
     /// False while the store lacks books that the log continues, as it does at first and after a long outage.
     pub restorable: bool,
     /// For how long its leader has had commits that a restore would lack.
@@ -145,8 +147,8 @@ pub struct StoreCopy {
 }
 
 impl From<StoreStatus> for StoreCopy {
-    fn from(StoreStatus { url, is_restorable, lag_ms, error }: StoreStatus) -> Self {
-        Self { url, restorable: is_restorable, lag_ms, error }
+    fn from(StoreStatus { url, public_key, is_restorable, lag_ms, error }: StoreStatus) -> Self {
+        Self { url, public_key, restorable: is_restorable, lag_ms, error }
     }
 }
 

@@ -23,6 +23,15 @@ impl<A: Archive> Replica<A> {
         &mut self.log_tail
     }
 
+    /// Gives a test of whether a leader, by its term and nonce, is of another history than its books.
+    pub fn stranger_test(&self) -> impl Fn(u64, u64) -> bool + Send + Sync + use<A> {
+        let known = Vec::from_iter(self.books().leaders());
+        move |term, nonce| {
+            known.first().is_some_and(|first| first.0 <= term)
+                && !known.contains(&(term, super::recovery::short_nonce(nonce)))
+        }
+    }
+
     /// For how long it has known of no leader. That is zero while it doubts its own log.
     pub fn leaderless_for(&self, now: Instant) -> Duration {
         let since =
@@ -37,8 +46,9 @@ impl<A: Archive> Replica<A> {
 
     /// Its server may not have looked yet since it began to lead, or since the store was attached.
     pub(super) fn store_status(&self) -> Option<StoreStatus> {
-        let StoreTarget { url, .. } = self.store()?;
-        let known = self.store_status.clone().filter(|it| it.url == url);
-        known.or(Some(StoreStatus { url, ..StoreStatus::default() }))
+        let StoreTarget { url, public_key } = self.store()?;
+        let known =
+            self.store_status.clone().filter(|it| it.url == url && it.public_key == public_key);
+        known.or(Some(StoreStatus { url, public_key, ..StoreStatus::default() }))
     }
 }

@@ -44,6 +44,8 @@ pub struct Job {
     pub led: Position,
     /// The index of the first.
     pub led_index: u64,
+    /// Whether the leader with this term and nonce is of another history, as that of a copy is.
+    pub is_stranger: Box<dyn Fn(u64, u64) -> bool + Send + Sync>,
     /// A base is due after this much log, or as much as the last base had if that is more.
     pub base_after_bytes: u64,
     pub events: EventReader,
@@ -86,7 +88,7 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
 /// Ships what a follower has applied of a leader that is gone, if that adds to the store's log.
 async fn salvage(job: &Job, shared: &Shared) {
     let bucket = insist(job, shared, |_| job.open()).await;
-    let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job.led));
+    let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job));
     let (mut chain, is_outranked) = found.await;
     let last = chain.last.map(|it| it.1);
     let (items, is_continued) = shared.take(last, usize::MAX);
@@ -99,7 +101,7 @@ async fn salvage(job: &Job, shared: &Shared) {
 
 async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
     let bucket = insist(&job, shared, |_| job.open()).await;
-    let found = insist(&job, shared, |it| Chain::find(bucket.with_patience(it), job.led));
+    let found = insist(&job, shared, |it| Chain::find(bucket.with_patience(it), &job));
     let (mut chain, is_outranked) = found.await;
     // Only a shard that has lost commits goes on in an earlier term, and a restore takes it for that.
     for _ in (0..PAUSES_IN_DOUBT).filter(|_| is_outranked) {
@@ -179,8 +181,9 @@ async fn insist<T, F: Future<Output = Result<T>>>(
 }
 
 impl Chain {
-    /// Finds where the last leader has stopped. Also says whether any has had a term as high as that of `led`.
-    async fn find(bucket: Bucket, led: Position) -> Result<(Self, bool)> {
+    /// Finds where the last leader of its history has stopped. Also says whether any has had as high a term.
+    async fn find(bucket: Bucket, job: &Job) -> Result<(Self, bool)> {
+        let led = job.led;
         bucket.check_volume().await?;
         let writers = Writer::list(&bucket).await?;
         let number = writers.last().map_or(0, |it| it.number + 1);
@@ -188,7 +191,7 @@ impl Chain {
         let next = LogName { writer, number: 0 };
         let mut chain =
             Self { next, last: None, footing: Footing::default(), whole_from: 0, new_base: None };
-        for earlier in writers.iter().rev() {
+        for earlier in writers.iter().rev().filter(|it| !(job.is_stranger)(it.term, it.nonce)) {
             let Some(name) = earlier.last(&bucket).await? else { continue };
             match Object::<LogHeader>::read(&bucket, &name.path()).await {
                 Ok(Object { header, .. }) => {

@@ -177,6 +177,7 @@ impl Shipment {
                 layout::shard_folder(books.shard(), books.shards())
             ),
             led,
+            is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),
             base_after_bytes: cluster.settings.snapshot_bytes,
             events: replica.archive().handle().reader(),

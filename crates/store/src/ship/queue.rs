@@ -161,6 +161,7 @@ impl Shared {
         let since = state.behind_since.or(state.queue.front().map(|it| it.since));
         StoreStatus {
             url: target.url.clone(),
+            public_key: target.public_key.clone(),
             is_restorable: state.is_restorable
                 && state.based_at.is_none_or(|at| now >= at + SETTLING),
             lag_ms: since.map_or(0, |it| now.saturating_duration_since(it).as_millis() as u64),

@@ -105,6 +105,11 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
     edge.remove_from(&mut events);
     let mut plan = Plan::new(&events, &shared)?;
+    // A payment that came back shows that its payee was closed by then, which may be after a chosen moment.
+    let origin = tollgate_backup::StoreMoment::of(&client.cluster());
+    if files.is_empty() && origin.is_some_and(|it| it.is_chosen) {
+        plan.closings.clear();
+    }
     let runs = runs::gather(&events, &shared);
     drop(events);
     plan.look_up_refunded(&client).await?;
