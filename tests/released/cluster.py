@@ -142,7 +142,7 @@ class Cluster:
         """Crashes all processes, and removes their marks as a reboot does."""
         self.kill()
         for mark in Path("/dev/shm").glob("tollgate-*.mark"):
-            with suppress(FileNotFoundError, PermissionError):
+            with suppress(FileNotFoundError, IsADirectoryError, PermissionError):
                 if self.file["id"].encode() in mark.read_bytes():
                     mark.unlink()
 
