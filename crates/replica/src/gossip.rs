@@ -37,6 +37,8 @@ pub(crate) struct Gossip {
     told_at: Option<Instant>,
     /// The seat of the other shards that was last asked for the file, and when.
     asked: Option<(Seat, Instant)>,
+    /// When each other shard was last asked after a silent peer.
+    shards_asked: BTreeMap<ShardId, Instant>,
     /// When each seat of this shard was last heard, whatever it said.
     heard_at: [Option<Instant>; MAX_SEATS],
     reminded_at: Option<Instant>,
@@ -54,6 +56,7 @@ impl Gossip {
             turns: 0,
             told_at: None,
             asked: None,
+            shards_asked: BTreeMap::new(),
             heard_at: Default::default(),
             reminded_at: None,
             halted_told_at: None,
@@ -213,27 +216,33 @@ impl Gossip {
     /// Asks one seat of every other shard in turn, for a replica that knows it has missed a move.
     /// All the peers that it knows in its own shard may be gone.
     pub fn ask_other_shards(&mut self, now: Instant, out: &mut Output) {
-        self.ask_other_shards_every(ASKING_PAUSE, now, out);
-    }
-
-    /// Asks the other shards whether a silent peer has moved, once this shard has long had no leader.
-    /// Such news otherwise crosses shards only between leaders, and the peer stops as soon as it hears it.
-    pub fn ask_after_silent_peers(&mut self, now: Instant, leaderless: Duration, out: &mut Output) {
-        let is_silent = |peer: Node| !self.has_heard(now, peer.seat, GOSSIP_PAUSE);
-        if leaderless >= GOSSIP_PAUSE && self.own_shard().any(is_silent) {
-            self.ask_other_shards_every(LEADERLESS_PAUSE, now, out);
-        }
-    }
-
-    fn ask_other_shards_every(&mut self, pause: Duration, now: Instant, out: &mut Output) {
         let seat = match self.asked {
-            Some((_, at)) if now < at + pause => return,
+            Some((_, at)) if now < at + ASKING_PAUSE => return,
             Some((seat, _)) => (seat + 1) % self.cluster.seat_count(),
             None => 0,
         };
         self.asked = Some((seat, now));
         for shard in (0..self.cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
             self.tell(Node { shard, seat }, out);
+        }
+    }
+
+    /// Asks a replica of another shard whether a silent peer has moved, once this shard has long had no
+    /// leader. Such news otherwise crosses shards only between leaders, and the peer stops when it hears it.
+    /// Call it only for one that has just spoken, so that it takes no new connection.
+    pub fn ask_after_silent_peers(
+        &mut self,
+        now: Instant,
+        leaderless: Duration,
+        to: Node,
+        out: &mut Output,
+    ) {
+        let is_silent = |peer: Node| !self.has_heard(now, peer.seat, GOSSIP_PAUSE);
+        let is_due =
+            self.shards_asked.get(&to.shard).is_none_or(|&at| now >= at + LEADERLESS_PAUSE);
+        if leaderless >= GOSSIP_PAUSE && is_due && self.own_shard().any(is_silent) {
+            self.shards_asked.insert(to.shard, now);
+            self.tell(to, out);
         }
     }
 
@@ -296,6 +305,9 @@ mod tests {
                     let digest = Body::ClusterDigest { digest: 0, epoch: 0 };
                     replica.handle_peer(now, Node { seat, ..node }, digest.into());
                 }
+                let asker = Node { shard: 1, seat: 0 };
+                let summons = Body::Summons { asker, inquiry: None, via: None };
+                replica.handle_peer(now, asker, summons.into());
                 replica.poll(now, ms, &mut out);
                 let mut to_others = out.peers.iter().filter(|(to, _)| to.shard == 1);
                 to_others.any(|(_, it)| matches!(it.0, Body::ClusterDigest { .. }))
