@@ -501,3 +501,52 @@ async fn attaching_with_a_new_key_waits_for_a_copy_under_that_key() {
     drop(dev);
     store.fetch("").await.says(0, "under another key");
 }
+
+/// Makes shard 0's writes fail just after it has said that it is idle, until the result is called.
+async fn block_once_idle(store: &Store) -> impl FnOnce() + use<> {
+    sleep(Duration::from_secs(6)).await;
+    let before = store.objects("log").len();
+    until(async || store.objects("log").len(), |count| *count > before).await;
+    block(store.objects("log")[0].ancestors().nth(4).unwrap())
+}
+
+/// A known issue (bug 501).
+#[tokio::test]
+#[should_panic(expected = "it was paid twice")]
+async fn a_payroll_is_paid_once_although_its_runs_shard_could_not_ship() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (first, second) = (dev.wallet(1, 100).await, dev.wallet(1, 100).await);
+    let payee = dev.wallet(1, 0).await;
+    fs::write(store.path("jan.csv"), format!("to,amount\n{payee},10\n")).unwrap();
+    let pay = format!("transfer --csv {} --key jan", store.path("jan.csv").display());
+    store.attach(&dev).await;
+    let mend = block_once_idle(&store).await;
+    dev.run(&format!("{pay} --from {first}")).await.says(0, "paid now");
+    sleep(Duration::from_secs(3)).await;
+    dev.stop().await;
+    mend();
+
+    let restored = store.restore(2, "").await;
+    restored.run(&format!("{pay} --from {second}")).await;
+    assert_eq!(restored.finals([payee]).await, [10], "it was paid twice");
+}
+
+/// A known issue (bug 502).
+#[tokio::test]
+#[should_panic(expected = "it claims a moment that it lacks")]
+async fn a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    store.attach(&dev).await;
+    let mend = block_once_idle(&store).await;
+    dev.pay(from, to, 7, Tier::Safe).await;
+    let at_ms = moment().await;
+    sleep(Duration::from_secs(1)).await;
+    dev.wallet(1, 0).await;
+    sleep(Duration::from_secs(3)).await;
+    dev.stop().await;
+    mend();
+
+    let fetched = store.fetch(&format!("--at {at_ms}")).await;
+    assert_ne!(fetched.code, Some(0), "it claims a moment that it lacks");
+}
