@@ -320,6 +320,9 @@ def metrics_count_everything_once(it):
     wanted = {"leader": SHARDS, "replica_up": 3 * SHARDS, "checkpoint_issued": 10**4 * SHARDS}
     wanted |= dict.fromkeys(["downgraded_total", "rejected_total", "refunded_total"], 3 * SHARDS)
     until(lambda: all(total(name) == count for name, count in wanted.items()), f"the sums were {wanted}")
+    # One rule is about the object store, which has series only once there is one.
+    store = it.cluster.folder / "store"
+    assert it.run("store", "attach", f"file://{store}", "--store-key", store.with_suffix(".key")) == 0
     names = set(re.findall(r"tollgate_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
     assert not names.difference(re.findall(r"(?m)^\w+", it.metrics()))
     # The rule for a shard without a leader needs a series of that shard, and none that says that it has one.
