@@ -95,3 +95,26 @@ The five that looked best, turned on together, were no better than the first alo
   A fifth of those bytes are the zeros under the log. Leaving them out made each sync slower, since it must then change the file's extents. Reusing old segments would avoid both, but the log tells a torn frame from damage by those zeros.
 - **The loop that leads the payroll's shard.** A tenth of all payments come from one wallet in a quarter of each second, which is 160,000 a second at the goal. That loop's passes are half as long again as the others'. More shards cannot divide one wallet.
 - **Clients' connections.** With 4 threads in `bench` and not its default, a pass fell from about 230 to 170 µs, in one run.
+
+## The final comparison
+
+`b7871036` and `f6c168bc` took turns three times, in one session that we did not repeat. [The manual](../docs/performance.md#five-servers-on-one-machine) has the method, the worst classes and the CPU. Each layout and mix had a fresh cluster, which rested 12 s after its set-up and then climbed through its rates. No run reported a wrong answer.
+These are the instant tier's percentages on time:
+
+| shards, load | `f6c168bc` | `b7871036` |
+|---|---|---|
+| 15, `wallet` at 200,000/s | 99.1, 89.5, 99.1 | 100, 100, 100 |
+| at 300,000/s | 99.1, 48.9, 94.4 | 99.8, 96.3, 99.8 |
+| at 400,000/s | 96.8, 31.2, 96.3 | 98.0, 86.8, 99.4 |
+| 15, `national` at 100,000/s | 97.3, 96.7, 97.0 | 100, 99.8, 100 |
+| at 150,000/s | 97.4, 79.7, 96.6 | 99.7, 98.7, 99.7 |
+| at 200,000/s | 97.8, 97.0, 97.4 | 99.8, 99.5, 99.4 |
+| 64, `wallet` at 100,000/s | 99.6, 100, 93.2 | 99.7, 38.5, 69.9 |
+| at 200,000/s | 94.9, 98.3, 79.3 | 97.2, 81.6, 97.4 |
+| 64, `national` at 50,000/s | 100, 98.7, 99.9 | 99.9, 99.1, 98.8 |
+| at 100,000/s | 98.6, 98.6, 97.1 | 94.4, 80.7, 91.6 |
+
+- **The layout alone.** With the old code, going from 64 shards to 15 raised the worst class from 2-36% to 53-99.1% for `wallet` at 200,000/s, and from 47-71% to 94-97% for `national` at 100,000/s. It saved about 7% of the CPU.
+- **The code alone.** On 15 shards the new build had the better worst class in all 18 pairs, for about the same CPU. The host took less from it in the last two rounds, so only the first round is a fair pair. The clearest gain is the instant tier of `national`.
+- **On 64 shards, code and loops together gained nothing that these runs can show.** The new build held one cell of twelve, and the old one three. It used about 23% more CPU, and its instant tier was worse for `national` at 100,000/s in every round. We suspect the fourth loop, which leaves no core idle, but did not separate it from the code.
+- **The host was much noisier than before.** `81ab7401` [had held](earlier-figures.md#what-the-manual-of-f6c168bc-reported) `wallet` at 100,000/s and `national` at 50,000/s on 64 shards, and `national` at 100,000/s on 15, in three runs of three. Here `f6c168bc` held them in one, two and none.
