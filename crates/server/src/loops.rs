@@ -50,12 +50,7 @@ fn count_for(
 ) -> u8 {
     let for_replicas = (shards * seats / machines).div_ceil(REPLICAS_PER_LOOP_MAX);
     let for_replicas = for_replicas.min(cores / servers / 2).min(LoopId::COUNT_MAX.into());
-    let mut for_cores = usize::from(most(cores, servers));
-    // Servers that share a machine send no packets over a network, which is what limits the loops of others.
-    if servers > 1 && shards * seats / machines > for_cores * REPLICAS_PER_LOOP_MAX / 2 {
-        for_cores = (for_cores * 4 / 3).min(LoopId::COUNT_MAX.into());
-    }
-    shards.div_ceil(machines).min(for_replicas.max(for_cores)) as u8
+    shards.div_ceil(machines).min(for_replicas.max(most(cores, servers).into())) as u8
 }
 
 /// The servers of a dev cluster all share this machine.
@@ -115,6 +110,6 @@ mod tests {
     #[test]
     fn the_servers_of_a_dev_cluster_share_the_cores() {
         let count = |(shards, cores)| count_for((shards, 5, 5), (cores, 5));
-        assert_eq!([(15, 32), (64, 32), (15, 16), (64, 8)].map(count), [3, 4, 1, 1]);
+        assert_eq!([(15, 32), (64, 32), (15, 16), (64, 8)].map(count), [3, 3, 1, 1]);
     }
 }
