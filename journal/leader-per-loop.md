@@ -24,7 +24,7 @@ The code is that of `429a62b4`, unchanged.
 
 So one leader for each loop doubles the held rate, and beyond that the number of loops matters little. Four loops leave no core for the rest, and two leave the payroll's shard the most of the other traffic.
 A machine therefore keeps two cores, and gives its loops half of the others. That is three loops here and on 8 cores, and still one on the 4 cores of the brief's forty machines.
-The loops of a dev cluster cross no network, so they get a third more if each would have over 16 replicas. That is the second row.
+The loops of a dev cluster cross no network, so they got a third more if each would have over 16 replicas. That is the second row, and [it was a mistake](#the-fourth-loop-is-taken-back).
 Eight cores used to get two loops for 64 shards. We have not tried three on [a network where packets are the limit](fewer-packets.md).
 
 ## Which loop has a leader
@@ -118,3 +118,24 @@ These are the instant tier's percentages on time:
 - **The code alone.** On 15 shards the new build had the better worst class in all 18 pairs, for about the same CPU. The host took less from it in the last two rounds, so only the first round is a fair pair. The clearest gain is the instant tier of `national`.
 - **On 64 shards, code and loops together gained nothing that these runs can show.** The new build held one cell of twelve, and the old one three. It used about 23% more CPU, and its instant tier was worse for `national` at 100,000/s in every round. We suspect the fourth loop, which leaves no core idle, but did not separate it from the code.
 - **The host was much noisier than before.** `81ab7401` [had held](earlier-figures.md#what-the-manual-of-f6c168bc-reported) `wallet` at 100,000/s and `national` at 50,000/s on 64 shards, and `national` at 100,000/s on 15, in three runs of three. Here `f6c168bc` held them in one, two and none.
+
+## The fourth loop is taken back
+
+It had rested on one run of 3 s. Four loops and three then took turns on 64 shards, with the same code, in three runs of 6 s. The host took 29, 4 and 2 s from the runs with four, and 4, 1 and 1 s from those with three.
+
+| load | worst class with four loops, % on time | with three | CPU with four, µs | with three |
+|---|---|---|---|---|
+| `wallet`, 100,000/s | 94.7, 99.8, 99.9 | 99.9, 100, 99.9 | 213-219 | 170-173 |
+| `national`, 50,000/s | 96.3, 99.5, 99.0 | 99.4, 99.2, 99.0 | 419-428 | 339-341 |
+| `national`, 100,000/s | 31, 73, 86 | 72, 87, 93 | 224-225 | 177-178 |
+
+So the fourth loop was all of the extra CPU. No difference in punctuality is shown, since that follows what the host took. Both runs at 99.0% fell just short.
+
+These were the rows of 64 shards in the comparison with `f6c168bc`, with four loops and on the crowded host:
+
+| load | runs held, of 3 | worst class | the same for `f6c168bc` | CPU, µs | the same for `f6c168bc` |
+|---|---|---|---|---|---|
+| `wallet`, 100,000 | **0** | 98.0, 2, 18 | 97, 99.8, 25 | 167-215 | 167-175 |
+| `wallet`, 200,000 | **0** | 47, 8, 82 | 23, 36, 2 | 109-113 | 89-93 |
+| `national`, 50,000 | **1** | 99.9, 96, 94 | 99.7, 92, 99.4 | 416-424 | 339-341 |
+| `national`, 100,000 | **0** | 53, 31, 75 | 60, 71, 47 | 218-223 | 178 |
