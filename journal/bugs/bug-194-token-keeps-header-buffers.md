@@ -46,3 +46,5 @@ Those are medians of nine runs on a busy machine, and single runs differed by mo
 If two large bodies on one connection wait for a check, or one does while much else is sent, the other streams wait for that check too.
 Requests that are cancelled meanwhile are then read together, and more than 20 of those make the library close the connection, as they do after a stall of the network. We saw that with a paused leader, and kept that limit, since each may hold a head of 32 KiB.
 A header block of more than seven frames ends its connection with `PROTOCOL_ERROR`, where it was `ENHANCE_YOUR_CALM`.
+
+**Is the rewriter still needed?** We looked again at `h2` 0.4.21, which is the newest. `Header::new` still keeps `:path`, `:authority` and `:scheme` as slices of the buffer in which they arrived, so `hpack.rs` stays.

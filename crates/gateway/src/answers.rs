@@ -18,8 +18,8 @@ use smallvec::{SmallVec, smallvec};
 use tollgate_client::{Collector, Error, News};
 
 use crate::{
-    connections::lock,
     json::{self, OUTCOME_BYTES},
+    lock::lock,
 };
 
 /// Has a place for each payment. Dropping it frees its memory, even while payments are under way.

@@ -8,6 +8,7 @@ mod event;
 mod fault;
 mod health;
 mod hold;
+mod idempotency;
 mod problem;
 mod readiness;
 mod run;
@@ -22,6 +23,7 @@ pub use event::{Committed, Event, EventType, Freeze, History, Lifecycle, NewTerm
 pub use fault::{FaultDone, FaultRequest};
 pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};
 pub use hold::{Hold, HoldRequest, HoldStatus};
+pub(crate) use idempotency::IdempotencyKey;
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;
 pub use run::{Run, RunConflict, RunRequest, RunRow, RunRowRequest, RunStatus};

@@ -5,6 +5,7 @@
 //! Only fundings and trials are awaited in the order of their answers. The others are awaited in the batch's
 //! order, and each answer is written out as it arrives, so a row holds little while it is under way.
 
+pub mod items;
 mod payer;
 mod read;
 

@@ -11,7 +11,7 @@ use tollgate_ledger::TokenId;
 
 use crate::{
     api::{Code, Problem},
-    connections::lock,
+    lock::lock,
 };
 
 /// A token may hold this many times what it leaves free.

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_ledger::TokenId;
 use tollgate_wire::Token;
 
-use crate::{extract::token_text, listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
+use crate::{bearer::token_text, limits::TOKEN_TRUSTED_FOR, lock::lock, route_class::RouteClass};
 
 /// One in this many is evicted at a time, so that the search is shared by many newcomers.
 const EVICTED_ONE_IN: usize = 100;
@@ -148,10 +148,6 @@ impl Slot {
     fn usage(&self) -> MutexGuard<'_, Usage> {
         lock(&self.usage)
     }
-}
-
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("nothing panics with it")
 }
 
 /// The connections that have not been told to close, each under an `Id` of the owner's choosing.

@@ -12,7 +12,7 @@ use utoipa::openapi::{
 
 use crate::{
     api::{Code, Problem},
-    extract::decode_object,
+    decode::decode_object,
 };
 
 /// What each operation takes, by its path.

@@ -4,23 +4,21 @@ use std::{borrow::Cow, sync::Arc};
 
 use axum::{
     extract::{self, FromRequest, FromRequestParts, Request},
-    http::{HeaderMap, HeaderValue, Method, header, request::Parts},
+    http::{Method, request::Parts},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::de::DeserializeOwned;
 use tokio::sync::SemaphorePermit;
 use tollgate_client::Client;
-use tollgate_ledger::{Scope, TokenId};
-use tollgate_wire::Token;
+use tollgate_ledger::Scope;
 
 use crate::{
-    Gateway,
     api::{Code, Effect, Problem},
+    bearer::bearer,
+    decode::decode_object,
+    state::Gateway,
 };
-
-/// Far longer than any real token. It is passed on, so it must not be allowed to fill a frame.
-const TOKEN_BYTES_MAX: usize = 256;
 
 /// The client, with the caller's rights. The gateway has none of its own: replicas check tokens.
 pub struct Caller(pub Client);
@@ -63,29 +61,6 @@ impl FromRequestParts<Arc<Gateway>> for KnownCaller {
         known.map_err(|why| turned_away(&parts.method, why))?;
         Ok(Self(Caller::from_request_parts(parts, state).await?.0))
     }
-}
-
-/// The token that a request shows.
-pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
-    headers.get(header::AUTHORIZATION).and_then(token_in).ok_or_else(|| {
-        Problem::new(Code::Unauthenticated, "send a token, as `Authorization: Bearer <token>`")
-    })
-}
-
-/// The token in the value of an `Authorization` header.
-pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
-    token_text(authorization).map(Token::from)
-}
-
-/// The same, without a copy.
-pub fn token_text(authorization: &HeaderValue) -> Option<&str> {
-    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
-    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then_some(token)
-}
-
-/// The ID of that token, or the default ID if there is none.
-pub fn token_id(authorization: Option<&HeaderValue>) -> TokenId {
-    authorization.and_then(token_in).map(|token| token.id()).unwrap_or_default()
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as
@@ -137,45 +112,6 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
     async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
         decode_object(&Raw::from_request(request, state).await?.0).map(Self)
     }
-}
-
-/// Decodes a JSON object. Serde alone would also fill a struct from an array, by position.
-pub fn decode_object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
-    if json.trim_ascii_start().starts_with(b"{") {
-        return decode(json);
-    }
-    decode::<serde::de::IgnoredAny>(json)?;
-    Err(Problem::new(Code::InvalidInput, "expected a JSON object").without_effect())
-}
-
-/// Decodes JSON.
-pub fn decode<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
-    serde_json::from_slice(json).map_err(|error| {
-        if !error.is_data() {
-            let found = text_at(json, &error).unwrap_or_default();
-            let detail = format_args!("not JSON: {error}{found}");
-            return Problem::new(Code::MalformedJson, detail).without_effect();
-        }
-        // Keeping track of the field costs allocations, so only input that is bad pays for it.
-        let mut again = serde_json::Deserializer::from_slice(json);
-        let traced = serde_path_to_error::deserialize::<_, T>(&mut again).err();
-        let detail = traced.map_or_else(|| error.to_string(), |traced| traced.to_string());
-        Problem::new(Code::InvalidInput, detail).without_effect()
-    })
-}
-
-/// Quotes the text at which parsing stopped. If an editor would hide its first character, or show
-/// that like another, it gives the character's number.
-fn text_at(json: &[u8], error: &serde_json::Error) -> Option<String> {
-    if error.is_eof() {
-        return json.trim_ascii().is_empty().then(|| "; the body is empty".into());
-    }
-    let line = json.split(|&byte| byte == b'\n').nth(error.line().checked_sub(1)?)?;
-    let rest = line.get(error.column().checked_sub(1)?..)?.utf8_chunks().next()?.valid();
-    Some(match rest.chars().next()? {
-        ' '..='~' => format!(", where it has `{rest:.20}`"),
-        unusual => format!(", where it has {unusual:?} (U+{:04X})", u32::from(unusual)),
-    })
 }
 
 /// The path's parameter.

@@ -22,7 +22,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     api::{Code, Place, Problem},
     budget::{Budget, Charge},
-    unix_ms,
+    time::unix_ms,
 };
 
 /// The most feeds followed for one token. A stream follows one for each shard that it covers.

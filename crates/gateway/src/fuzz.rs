@@ -8,14 +8,13 @@ use serde_json::Value;
 
 use crate::{
     api::{
-        Effect, FaultRequest, IssueRequest, OpenRequest, Problem, RedemptionRequest,
-        TransferRequest,
+        Effect, FaultRequest, IdempotencyKey, IssueRequest, OpenRequest, Problem,
+        RedemptionRequest, TransferRequest,
     },
-    batch::read_in_one_pass,
+    batch::{items::split, read_in_one_pass},
     cursor::{StreamCursor, tests::cluster},
-    extract::decode_object,
-    idempotency::IdempotencyKey,
-    routes::{transfers::split, wallets::named},
+    decode::decode_object,
+    routes::wallets::named,
     submission::Submission,
 };
 

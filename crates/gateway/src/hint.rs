@@ -10,7 +10,7 @@ use tollgate_client::Client;
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cluster, Hint, Node};
 
-use crate::connections::lock;
+use crate::lock::lock;
 
 const HEADER: HeaderName = HeaderName::from_static(Hint::HEADER);
 

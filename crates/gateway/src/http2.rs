@@ -40,7 +40,7 @@ use tokio_util::sync::DropGuard;
 use crate::{
     budget::{Budget, Charge},
     connections::Slot,
-    listener::{IDLE_TIME_MAX, UNREAD_TIME_MAX},
+    limits::{IDLE_TIME_MAX, UNREAD_TIME_MAX},
     unread_bodies::UnreadBodies,
 };
 

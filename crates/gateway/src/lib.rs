@@ -3,17 +3,29 @@
 //! A gateway keeps no state and holds no authority. It passes each caller's token to the replicas,
 //! and tickets and cursors are kept by callers, so any gateway can take any request and one can die
 //! at any time. A request goes from `listener` through `middleware` to one of the `routes`.
+//!
+//! A module uses only those below it. From the top, the layers are:
+//!
+//! 1. `middleware`, and then `routes`, which has a handler for each operation.
+//! 2. `extract`, which gives handlers their inputs, and `state`, which is what they share.
+//! 3. The work itself, such as `batch`, `submission`, `feed` and `survey`. Beside it are `listener`
+//!    and the modules that bound connections, which know of no handler.
+//! 4. `bearer`, `budget` and `decode`.
+//! 5. `api`, which has the types of requests and answers.
 
 mod advice;
 mod answers;
 pub mod api;
 mod batch;
+mod bearer;
 mod budget;
 mod certificates;
+mod cluster_json;
 mod connections;
 mod contract;
 mod crowding;
 mod cursor;
+mod decode;
 mod extract;
 mod feed;
 mod forward;
@@ -23,22 +35,27 @@ mod group;
 mod hint;
 mod hpack;
 mod http2;
-mod idempotency;
 mod json;
+mod limits;
 mod listener;
+mod lock;
 mod long_poll;
 pub mod machines;
 mod metrics;
 mod middleware;
 mod newcomers;
+mod options;
 mod origin;
 mod portable;
 mod read_quota;
+mod route_class;
 mod routes;
 mod selection;
+mod state;
 mod submission;
 mod survey;
 mod threads;
+mod time;
 mod tokens;
 mod unread_bodies;
 mod woken;
@@ -52,144 +69,24 @@ pub mod events {
     };
 }
 
-use std::{
-    fs,
-    net::SocketAddr,
-    num::NonZeroU32,
-    ops::Deref,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::future::{join, join_all};
 use tokio::{runtime::Handle, task::spawn_blocking, time::sleep};
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
-use tollgate_ledger::Tier;
-use tollgate_wire::{Cluster, tls::CompanyCertificate};
+use tollgate_wire::Cluster;
 
 use crate::{
-    budget::{Budget, Budgets},
-    certificates::Certificates,
-    feed::Feeds,
-    hint::Hints,
-    metrics::Meters,
     middleware::Middleware,
-    routes::ClusterJson,
+    state::{Gateway, Shared},
     survey::Surveyor,
-    threads::OwnClient,
-    tokens::KnownTokens,
 };
+pub use crate::{options::Options, time::to_unix_ms};
 
-/// How long a request may take. It outlasts a failover several times over.
-const DEADLINE: Duration = Duration::from_secs(5);
 /// How often it looks whether its cluster file has changed.
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
-
-/// How to run a gateway.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The cluster to serve.
-    pub cluster: Cluster,
-    /// Where its file is, if later revisions are to be taken up. A gateway that is idle asks no
-    /// replica, and would go on showing tokens to a machine that has been removed.
-    pub watch: Option<PathBuf>,
-    /// Where to listen.
-    pub listen: SocketAddr,
-    /// The most connections that it keeps. Beyond that, a new one displaces the least useful.
-    pub connections_max: NonZeroU32,
-    /// The machine that it runs on: whose certificate it shows, and whose replicas its metrics
-    /// tell of. With none, the first machine's certificate and every replica.
-    pub machine: Option<String>,
-    /// The folder of certificates, for a cluster with TLS.
-    pub secrets: Option<PathBuf>,
-    /// A certificate from outside the cluster, for the callers that ask for one of its names.
-    pub company_certificate: Option<CompanyCertificate>,
-    /// The machines whose gateways its status does not ask for.
-    pub no_gateways: machines::NoGateways,
-    /// Serve a cluster that has neither TLS nor tokens, though it is not a dev cluster.
-    pub insecure: bool,
-    /// Where a dev cluster's supervisor takes faults.
-    pub dev_control: Option<SocketAddr>,
-}
-
-/// What the requests of one thread share.
-struct Gateway {
-    own_client: OwnClient,
-    hints: Hints,
-    shared: Arc<Shared>,
-}
-
-impl Gateway {
-    fn new(client: Client, shared: Arc<Shared>) -> Self {
-        Self { hints: Hints::new(), own_client: OwnClient::new(client), shared }
-    }
-}
-
-impl Deref for Gateway {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        &self.shared
-    }
-}
-
-/// What all requests share.
-struct Shared {
-    /// Has no token.
-    client: Client,
-    /// Whether the cluster has no tokens.
-    is_open: bool,
-    is_dev: bool,
-    certificates: Option<Certificates>,
-    everywhere: Surveyor,
-    nearby: Surveyor,
-    machines: machines::RecentLooks,
-    meters: Meters,
-    budgets: Budgets,
-    known_tokens: KnownTokens,
-    cluster_json: ClusterJson,
-    /// Places for lookups that wait long. They may hold a fifth of the connections.
-    long_polls: Budget,
-    feeds: Feeds,
-    stopping: CancellationToken,
-}
-
-impl Shared {
-    fn new(options: Options, connections_max: usize) -> anyhow::Result<Self> {
-        let certificates = options.certificates()?;
-        let Options { cluster, machine, .. } = options;
-        let client_options = tollgate_client::Options {
-            ca_file: certificates.as_ref().map(|it| it.ca.clone()),
-            deadline: DEADLINE,
-            circuit_breaker: true,
-            // It follows a transfer only so that a revert is committed and told.
-            follow_until: Tier::Fast,
-            ..Default::default()
-        };
-        let on_demand =
-            tollgate_client::Options { circuit_breaker: false, ..client_options.clone() };
-        let for_surveys = Client::new(cluster.clone(), on_demand)?;
-        Ok(Self {
-            is_open: cluster.root_token_hash.is_none(),
-            is_dev: cluster.dev,
-            client: Client::new(cluster, client_options)?.searching(None),
-            certificates,
-            everywhere: Surveyor::new(for_surveys.clone(), None),
-            nearby: Surveyor::new(for_surveys, machine),
-            machines: machines::RecentLooks::new(options.no_gateways),
-            meters: Meters::new(),
-            budgets: Budgets::new(),
-            known_tokens: KnownTokens::default(),
-            cluster_json: ClusterJson::default(),
-            long_polls: Budget::new(connections_max / 5),
-            feeds: Feeds::default(),
-            stopping: CancellationToken::new(),
-        })
-    }
-}
 
 /// Serves until `shutdown`, and then until the requests in flight are answered.
 pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> {
@@ -270,43 +167,4 @@ pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
         status = survey().await;
     }
     status.map_err(|problem| anyhow::anyhow!(problem.detail))
-}
-
-fn unix_ms() -> u64 {
-    to_unix_ms(SystemTime::now())
-}
-
-/// A time as the API gives it.
-pub fn to_unix_ms(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
-impl Options {
-    fn check(&self) -> anyhow::Result<()> {
-        let Self { cluster, listen, .. } = self;
-        ensure!(
-            !cluster.dev || listen.ip().is_loopback(),
-            "a dev cluster listens on loopback only, not on {listen}"
-        );
-        ensure!(
-            cluster.dev || cluster.root_token_hash.is_some() || self.insecure,
-            "this cluster has neither TLS nor tokens, so anyone who can reach it can issue money; \
-             make it with `tollgate init`, or pass --insecure"
-        );
-        if let Some(name) = &self.machine {
-            cluster.machine(name).with_context(|| format!("the cluster has no machine {name}"))?;
-        }
-        Ok(())
-    }
-
-    /// There are none unless the cluster has TLS.
-    fn certificates(&self) -> anyhow::Result<Option<Certificates>> {
-        if self.cluster.root_token_hash.is_none() {
-            return Ok(None);
-        }
-        let dir =
-            self.secrets.as_ref().context("this cluster has TLS; pass its --secrets folder")?;
-        let machine = self.machine.as_ref().unwrap_or(&self.cluster.machines[0].name);
-        Ok(Some(Certificates::watch(dir, machine, self.company_certificate.clone())?))
-    }
 }

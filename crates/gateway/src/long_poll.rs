@@ -12,7 +12,7 @@ use tollgate_client::{Client, Error, ErrorKind, Outcome};
 use tollgate_ledger::{Scope, ShardId, Status, Tier, TransferId};
 use tollgate_wire::{Refusal, Ticket};
 
-use crate::{DEADLINE, api::Problem, budget::Budget, tokens};
+use crate::{api::Problem, budget::Budget, limits::DEADLINE, tokens};
 
 /// How long a lookup may wait for healthy shards without a place.
 const SHORT_WAIT: Duration = Duration::from_secs(1);

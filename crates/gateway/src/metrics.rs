@@ -38,7 +38,7 @@ impl Collector for Expiries {
         let help = "When each certificate that this machine uses expires, in Unix time.";
         let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
         self.0.iter().try_for_each(|&(kind, at)| {
-            let at_s = crate::to_unix_ms(at) as i64 / 1000;
+            let at_s = crate::time::to_unix_ms(at) as i64 / 1000;
             family.encode_family(&[("kind", kind.name())])?.encode_gauge(&at_s)
         })
     }

@@ -24,15 +24,17 @@ use tollgate_wire::Token;
 use tower_service::Service;
 
 use crate::{
-    Gateway, Shared,
     api::{Code, Effect, Problem},
+    bearer::token_id,
     budget::{Budget, Charge},
     contract::Contract,
-    extract::token_id,
     extract::{Raw, turned_away},
+    limits::SMALL_BODY_BYTES,
     listener::Handler,
     origin,
-    routes::{RouteClass, transfers},
+    route_class::RouteClass,
+    routes::transfers,
+    state::{Gateway, Shared},
     tokens,
     unread_bodies::UnreadBodies,
 };
@@ -40,8 +42,7 @@ use crate::{
 /// Room for the largest batch, with the longest keys and numbers.
 const BODY_BYTES_MAX: usize = 4 << 20;
 const BODY_TIME_MAX: Duration = Duration::from_secs(10);
-/// Up to these sizes nothing is charged. Status and metrics must get out of a gateway that is full.
-pub const SMALL_BODY_BYTES: usize = 4 << 10;
+/// An answer up to this size is not charged, so that status and metrics get out of a full gateway.
 const SMALL_ANSWER_BYTES: u64 = 128 << 10;
 
 /// The way in.

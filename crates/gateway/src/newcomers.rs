@@ -31,7 +31,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{connections::lock, forward::forward_writes};
+use crate::{forward::forward_writes, lock::lock};
 
 /// How many connections may be read that have shown no valid token.
 pub const NEWCOMERS_MAX: usize = 1_024;

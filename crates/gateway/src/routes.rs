@@ -12,7 +12,7 @@ mod runs;
 pub mod transfers;
 pub mod wallets;
 
-pub(crate) use cluster::{ClusterJson, status_by};
+pub(crate) use cluster::status_by;
 use std::{net::SocketAddr, sync::Arc};
 
 use axum::{Extension, Router, http::header, response::IntoResponse};
@@ -27,10 +27,10 @@ use utoipa::{
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{
-    Gateway,
     api::{Code, Problem},
     contract::{Contract, operations},
     portable::portable,
+    state::Gateway,
 };
 
 #[derive(OpenApi)]
@@ -45,29 +45,6 @@ use crate::{
     components(schemas(Problem))
 )]
 struct Document;
-
-/// What it says of a caller that a request for some path succeeds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RouteClass {
-    /// Nothing, since the path needs no token.
-    Public,
-    /// The caller has a genuine token.
-    Protected,
-    /// So it has, and its connection now carries an event stream.
-    Stream,
-}
-
-impl RouteClass {
-    pub fn of(path: &str) -> Self {
-        match path {
-            "/v1/cluster" => Self::Public,
-            "/v1/events" => Self::Stream,
-            "/metrics" => Self::Protected,
-            _ if path.starts_with("/v1/") => Self::Protected,
-            _ => Self::Public,
-        }
-    }
-}
 
 /// The whole API, and what it takes. It takes faults only if there is a dev `supervisor` for them.
 pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router, Contract) {

@@ -8,8 +8,7 @@ use tollgate_wire::{Handling, Member, Trial, after_flaw};
 
 use crate::{
     answers::Answers,
-    api::{Code, Outcome, Problem, Text, TransferRequest},
-    idempotency::IdempotencyKey,
+    api::{Code, IdempotencyKey, Outcome, Problem, Text, TransferRequest},
 };
 
 /// A transfer that has been checked, and how to send it.

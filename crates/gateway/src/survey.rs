@@ -198,7 +198,7 @@ impl Surveyor {
         let (refresher, node) = (caller.clone(), self.take_turn(&cluster));
         tokio::spawn(async move { refresher.refresh_cluster(node).await });
 
-        let at_ms = crate::unix_ms();
+        let at_ms = crate::time::unix_ms();
         let (mut replicas, mut refused) = (BTreeMap::new(), BTreeSet::new());
         for (node, reply) in join_all(cluster.nodes().filter(is_ours).map(ask)).await {
             let status = replicas.entry(node).or_default();

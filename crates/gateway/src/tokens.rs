@@ -21,7 +21,7 @@ use tollgate_wire::{Request, clock};
 
 use crate::{
     api::{Code, Problem},
-    extract::bearer,
+    bearer::bearer,
 };
 
 /// How long a leader's yes is relied on. It spares a stream of batches a round trip each.

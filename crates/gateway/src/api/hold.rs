@@ -9,8 +9,7 @@ use tollgate_ledger::{
 };
 use utoipa::ToSchema;
 
-use super::{Membership, Positive, Problem, Sum, Text, TransferIdText};
-use crate::idempotency::IdempotencyKey;
+use super::{IdempotencyKey, Membership, Positive, Problem, Sum, Text, TransferIdText};
 
 /// Money to set aside in a wallet, for payments that name the hold.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -6,21 +6,15 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tollgate_ledger::{
-    self as ledger, Asset, Capture, Key, Kind, Leg, MEMBERS_MAX, PartId, Reference, Tier, Transfer,
-    TransferId,
+    self as ledger, Asset, Capture, Key, Kind, Leg, PartId, Reference, Tier, Transfer, TransferId,
 };
-use tollgate_wire::{Member, Ticket};
+use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
 use super::{
-    Code, HoldStatus, Object, Positive, Problem, Sum, Text, TierName, TransferIdText,
-    asset_or_default,
-};
-use crate::{
-    extract::decode_object, idempotency::IdempotencyKey, routes::transfers::split,
-    submission::Submission,
+    Code, HoldStatus, IdempotencyKey, Object, Positive, Problem, Sum, Text, TierName,
+    TransferIdText, asset_or_default,
 };
 
 /// A payment from one wallet to another, or to several.
@@ -250,23 +244,6 @@ pub struct Batch {
     /// payers must be of one family, and is never instant.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub atomic: Option<bool>,
-}
-
-impl Batch {
-    /// The members of the group that the JSON of a batch stands for, whether or not it says `atomic`.
-    pub fn read_group(json: &[u8]) -> Result<Vec<Member>, Problem> {
-        let rows = split(json)?;
-        let member = |(index, row): (usize, &RawValue)| {
-            let request = decode_object(row.get().as_bytes());
-            let submission = request.and_then(|it| Submission::of_payment(it, Default::default()));
-            submission.map(Submission::into_member).map_err(|problem| Problem {
-                detail: format!("member {index}: {}", problem.detail),
-                ..problem
-            })
-        };
-        // One too many is flaw enough.
-        rows.into_iter().take(MEMBERS_MAX + 1).enumerate().map(member).collect()
-    }
 }
 
 /// What became of a batch.

@@ -8,8 +8,7 @@ use serde_json::Deserializer;
 use tollgate_wire::BATCH_MAX;
 
 use crate::{
-    api::{Object, Positive, Problem, Text, TransferRequest},
-    idempotency::IdempotencyKey,
+    api::{IdempotencyKey, Object, Positive, Problem, Text, TransferRequest},
     submission::Submission,
 };
 
@@ -129,7 +128,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::{extract::decode_object, routes::transfers::split};
+    use crate::{batch::items::split, decode::decode_object};
 
     /// Mostly what a usual row has, and otherwise what comes close.
     fn fields() -> impl Strategy<Value = String> {

@@ -8,7 +8,12 @@ use tollgate_ledger::Status;
 use tollgate_wire::{self as wire, Leadership, Machine, Refusal, Reply, frame::Accepted};
 
 use super::HEADER;
-use crate::{Gateway, Options, Shared, extract::Raw, routes::transfers::pay};
+use crate::{
+    Options,
+    extract::Raw,
+    routes::transfers::pay,
+    state::{Gateway, Shared},
+};
 
 #[path = "../../../client/tests/scripted/mod.rs"]
 mod scripted;

@@ -26,7 +26,8 @@ use tollgate_wire::Token;
 
 use super::*;
 use crate::{
-    listener::{Endpoint, Handler, TOKEN_TRUSTED_FOR},
+    limits::TOKEN_TRUSTED_FOR,
+    listener::{Endpoint, Handler},
     newcomers::{DOWNLOADS_MAX, NEWCOMERS_MAX, TURN},
     read_quota::with_quota,
 };

@@ -14,7 +14,7 @@ use tollgate_wire::{
 use super::inspection::{self, Unseen};
 use crate::{
     api::{Expiry, GatewayStatus},
-    to_unix_ms,
+    time::to_unix_ms,
 };
 
 #[derive(Clone, Default)]

@@ -38,10 +38,10 @@ pub async fn survey(
         let checked = check(&url, cluster, &options).await;
         let expires_ms = checked.as_ref().ok().and_then(|it| it.company_certificate_expires_ms);
         // We are shown the cluster's certificate, and users the company's.
-        let expired = expires_ms.filter(|&at_ms| at_ms < crate::unix_ms());
+        let expired = expires_ms.filter(|&at_ms| at_ms < crate::time::unix_ms());
         let expired = expired.map(|_| "its company certificate has expired".into());
         let starts_ms = checked.as_ref().ok().and_then(|it| it.company_certificate_starts_ms);
-        let early = starts_ms.filter(|&at_ms| at_ms > crate::unix_ms());
+        let early = starts_ms.filter(|&at_ms| at_ms > crate::time::unix_ms());
         let early = early.map(|_| "its company certificate is not valid yet".into());
         GatewayStatus {
             machine: machine.name.clone(),

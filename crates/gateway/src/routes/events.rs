@@ -24,13 +24,13 @@ use tollgate_wire::FeedItem;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
-    Gateway,
     api::{Bounded, Committed, Event, Freeze, Lifecycle, NewTerm, Positive, Problem, RunEvent},
     budget::Charge,
     cursor::StreamCursor,
     extract::{Caller, Query},
     feed::FeedUpdate,
     selection::{Selection, Types},
+    state::Gateway,
     tokens,
 };
 

@@ -12,7 +12,8 @@ use tollgate_wire::Token;
 
 use crate::{
     api::{Code, FaultDone, FaultRequest, Problem},
-    extract::{Body, bearer},
+    bearer::bearer,
+    extract::Body,
     json::Json,
 };
 

@@ -9,10 +9,10 @@ use tollgate_ledger::{Fact, Scope, ShardId, Step};
 use tollgate_wire::{Cursor, FeedItem, Refusal, RevertRuns};
 
 use crate::{
-    Gateway,
     api::{Event, Machines, Place, Problem, Reverts},
     extract::Caller,
     json::Json,
+    state::Gateway,
     survey::Survey,
     tokens,
 };

@@ -10,11 +10,10 @@ use tollgate_wire::Refusal;
 use utoipa::IntoParams;
 
 use crate::{
-    Gateway,
-    api::{Code, Hold, HoldRequest, Problem, Text},
+    api::{Code, Hold, HoldRequest, IdempotencyKey, Problem, Text},
     extract::{Body, Caller, Path},
-    idempotency::IdempotencyKey,
     json::Json,
+    state::Gateway,
     submission::{Submission, handling},
 };
 

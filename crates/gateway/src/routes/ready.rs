@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::{Json, extract::State};
 
 use crate::{
-    Gateway,
     api::{Code, Problem, Readiness},
+    state::Gateway,
 };
 
 /// Can the gateway take payments?
@@ -30,10 +30,12 @@ pub async fn readyz(State(gateway): State<Arc<Gateway>>) -> Result<Json<Readines
         shards,
         unreachable,
         removals_refused: certificates.map(|it| it.ca.get().removals()),
-        company_certificate_starts_ms: company.map(|it| crate::to_unix_ms(it.validity().start)),
-        company_certificate_expires_ms: company.map(|it| crate::to_unix_ms(it.validity().end)),
+        company_certificate_starts_ms: company
+            .map(|it| crate::time::to_unix_ms(it.validity().start)),
+        company_certificate_expires_ms: company
+            .map(|it| crate::time::to_unix_ms(it.validity().end)),
         intermediate_expires_ms: company
             .and_then(|it| it.rest_of_chain_expires())
-            .map(crate::to_unix_ms),
+            .map(crate::time::to_unix_ms),
     }))
 }

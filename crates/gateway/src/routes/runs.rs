@@ -16,12 +16,12 @@ use tollgate_wire::Refusal;
 use utoipa::IntoParams;
 
 use crate::{
-    Gateway,
     api::{Code, Effect, Positive, Problem, Run, RunConflict, RunRequest, RunStatus, Text},
     budget::Charge,
-    connections::lock,
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
+    lock::lock,
+    state::Gateway,
 };
 
 const ROWS_MAX: usize = 20_000;

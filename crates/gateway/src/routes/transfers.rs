@@ -7,24 +7,23 @@ use std::{
 
 use axum::{extract::State, http::request::Parts, response::Response};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use tollgate_client::Client;
 use tollgate_ledger::{PartId, Tier, TransferId};
-use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
+use tollgate_wire::{Refusal, Ticket};
 use utoipa::IntoParams;
 
 use crate::{
-    Gateway,
     answers::Answers,
     api::{
-        Batch, BatchResults, Code, IssueRequest, Outcome, Problem, RedemptionRequest, Text,
-        TierName, TransferRequest,
+        Batch, BatchResults, Code, IdempotencyKey, IssueRequest, Outcome, Problem,
+        RedemptionRequest, Text, TierName, TransferRequest,
     },
-    batch::read_in_one_pass,
-    extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
-    idempotency::IdempotencyKey,
+    batch::{items::unwrap, read_in_one_pass},
+    decode::decode_object,
+    extract::{Body, Caller, KnownCaller, Path, Query, Raw},
     json::{self, Json},
     long_poll::LongPoll,
+    state::Gateway,
     submission::{Submission, handling},
 };
 
@@ -138,32 +137,6 @@ pub async fn batch(
 
 fn leg_bytes(rows: &[Result<Submission, Problem>]) -> usize {
     rows.iter().flatten().map(|row| row.transfer.legs().len() * LEG_BYTES).sum()
-}
-
-/// A batch's items, unread, so that a bad one spoils no other.
-pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
-    unwrap(json).map(|(items, _)| items)
-}
-
-/// A batch's unread items, and whether it is atomic.
-fn unwrap(json: &[u8]) -> Result<(Vec<&RawValue>, bool), Problem> {
-    #[derive(Deserialize)]
-    #[serde(deny_unknown_fields)]
-    struct Wrapped<'a> {
-        #[serde(borrow)]
-        transfers: Vec<&'a RawValue>,
-        atomic: Option<bool>,
-    }
-    let Wrapped { transfers: items, atomic } = match json.trim_ascii_start() {
-        [b'[', ..] => Wrapped { transfers: decode(json)?, atomic: None },
-        _ => decode_object(json)?,
-    };
-    let code = match items.len() {
-        1..=BATCH_MAX => return Ok((items, atomic == Some(true))),
-        0 => Code::InvalidInput,
-        _ => Code::BatchTooLarge,
-    };
-    Err(Problem::new(code, format_args!("a batch has 1 to {BATCH_MAX} transfers")).without_effect())
 }
 
 /// Issue new money

@@ -12,13 +12,13 @@ use tollgate_ledger::{Scope, WalletId};
 use utoipa::IntoParams;
 
 use crate::{
-    Gateway,
     api::{
         Closed, Code, Effect, OpenRequest, Opened, PastBalance, Positive, Problem, Range, Wallet,
         WalletChange, WalletRead, Wallets, asset_or_default, bounds,
     },
     extract::{Body, Caller, KnownCaller, Path, Query},
     json::Json,
+    state::Gateway,
 };
 
 const OPEN_MAX: usize = 100_000;

@@ -10,7 +10,7 @@ use axum::{
 use tollgate_ledger::{BadName, Key};
 use utoipa::IntoParams;
 
-use crate::api::{Code, Problem, Text};
+use super::{Code, Problem, Text};
 
 const HEADER: &str = "idempotency-key";
 

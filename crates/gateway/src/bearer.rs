@@ -1,0 +1,33 @@
+//! The token in a request's `Authorization` header.
+
+use axum::http::{HeaderMap, HeaderValue, header};
+use tollgate_ledger::TokenId;
+use tollgate_wire::Token;
+
+use crate::api::{Code, Problem};
+
+/// Far longer than any real token. It is passed on, so it must not be allowed to fill a frame.
+const TOKEN_BYTES_MAX: usize = 256;
+
+/// The token that a request shows.
+pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
+    headers.get(header::AUTHORIZATION).and_then(token_in).ok_or_else(|| {
+        Problem::new(Code::Unauthenticated, "send a token, as `Authorization: Bearer <token>`")
+    })
+}
+
+/// The token in the value of an `Authorization` header.
+pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
+    token_text(authorization).map(Token::from)
+}
+
+/// The text of the token in an `Authorization` header, without a copy.
+pub fn token_text(authorization: &HeaderValue) -> Option<&str> {
+    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then_some(token)
+}
+
+/// The ID of that token, or the default ID if there is none.
+pub fn token_id(authorization: Option<&HeaderValue>) -> TokenId {
+    authorization.and_then(token_in).map(|token| token.id()).unwrap_or_default()
+}
