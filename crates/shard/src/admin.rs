@@ -1,18 +1,20 @@
 //! Admin requests, from their proposal until they commit: opening and closing wallets, and changing
 //! tokens, settings and seats.
 
+mod closing;
+
 use std::{collections::VecDeque, time::Instant};
 
 use tollgate_ledger::{Asset, Books, Grant, Op, Stage, TokenHash, TokenLimits, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Cluster, Refusal, Reply, Request, Settings, StoreTarget};
 
+pub(crate) use self::closing::is_closed;
 use crate::{
     Caller, Context, Haste, Session,
     budgets::{Class, Permit},
     commons::Commons,
     request::{PATIENCE, check_overrides},
-    scheduler::{Cost, ITEM_COST},
     tokens::{check_grant, could_undo, describe_grant},
 };
 
@@ -72,52 +74,6 @@ impl Admin {
         commons.proposer.mark_urgent();
         self.begin(permit, Some(Opening { ids, created }));
         Ok(())
-    }
-
-    pub fn close(
-        &mut self,
-        cx: &Context,
-        commons: &mut Commons,
-        permit: Permit,
-        id: WalletId,
-    ) -> Result<(), Refusal> {
-        if !commons.speculate(cx.now, |it, peers| it.close(cx.books, peers, id)) {
-            return Err(Refusal::NotEmpty);
-        }
-        commons.proposer.mark_urgent();
-        self.begin(permit, None);
-        Ok(())
-    }
-
-    /// Refuses a closing. That is counted first, so that no other sending of it can follow.
-    pub fn refuse_close(
-        &mut self,
-        commons: &mut Commons,
-        permit: Permit,
-        id: WalletId,
-        refusal: Refusal,
-    ) {
-        commons.proposer.push_urgent(Op::RefuseClose(id));
-        self.refused_closings.push_back((permit, id, refusal));
-    }
-
-    pub fn finish_refusal(&mut self, cx: &mut Context) {
-        let (permit, _, refusal) = self.refused_closings.pop_front().expect("it was proposed");
-        cx.answer(permit.caller, Err(refusal));
-    }
-
-    /// Fails unless a closing that names `version` was made after the wallet's last one was refused.
-    pub fn check_close_version(
-        &self,
-        books: &Books,
-        id: WalletId,
-        version: u64,
-    ) -> Result<(), Refusal> {
-        if self.refused_closings.iter().any(|&(_, wallet, _)| wallet == id) {
-            return Err(Refusal::Undecided);
-        }
-        let present = books.close_version(id);
-        if version == present { Ok(()) } else { Err(Refusal::StaleClose(present)) }
     }
 
     pub fn set(
@@ -330,22 +286,4 @@ fn check_assets(
         Some(it) if it.asset != asset && !it.closed => Err(Refusal::OtherAsset(id, it.asset)),
         Some(_) | None => Ok(()),
     })
-}
-
-/// Whether a wallet that a client wants closed or frozen is closed already.
-pub(crate) fn is_closed(
-    books: &Books,
-    speculation: &Speculation,
-    id: WalletId,
-) -> Result<bool, Refusal> {
-    match books.wallet(id) {
-        None => Err(Refusal::NotFound),
-        Some(_) if speculation.is_closing(id) => Err(Refusal::Undecided),
-        Some(wallet) => Ok(wallet.closed),
-    }
-}
-
-/// Before a wallet is closed, all of escrow is searched for money that could still come back to it.
-pub(crate) fn closing_cost(books: &Books) -> Cost {
-    ITEM_COST * (0..books.shards()).map(|peer| books.channel(peer).outbox.len()).sum::<usize>()
 }

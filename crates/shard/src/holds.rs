@@ -1,17 +1,13 @@
-//! Requests to void a hold or to freeze a wallet, from their proposal until they commit.
+//! Requests to void a hold, from their proposal until they commit.
 //!
 //! Authorisations and captures are transfers, and take the way of any other.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::collections::BTreeMap;
 
-use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId, WalletId};
-use tollgate_speculation::{DEPENDS_ON_MAX, Speculation};
-use tollgate_wire::{Answer, Freeze, Refusal, Reply};
+use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId};
+use tollgate_wire::{Answer, Refusal, Reply};
 
-use crate::{
-    Caller, Context, budgets::Permit, commons::Commons, reads::read_balance, request::PATIENCE,
-    transfers::Transfers,
-};
+use crate::{Caller, Context, budgets::Permit, commons::Commons, transfers::Transfers};
 
 /// How many of the latest events are searched for the end of a hold that has outlasted the retention.
 const SEARCHED_MAX: u64 = 16_384;
@@ -20,7 +16,6 @@ const SEARCHED_MAX: u64 = 16_384;
 pub(crate) struct HoldRequests {
     /// Those who have asked to void each hold whose end has been proposed.
     voids: BTreeMap<TransferId, Vec<Permit>>,
-    freezes: BTreeMap<WalletId, Permit>,
     /// The events that have ended such holds, and how far they have been searched for.
     late_ends: BTreeMap<TransferId, u64>,
     searched: u64,
@@ -99,73 +94,9 @@ impl HoldRequests {
         Some(read_end(cx, *number)?.1)
     }
 
-    pub fn freeze(
-        &mut self,
-        now: Instant,
-        commons: &mut Commons,
-        permit: Permit,
-        wallet: WalletId,
-        frozen: bool,
-    ) {
-        commons.speculate(now, |it, _| it.freeze(wallet, frozen, permit.caller.token));
-        self.freezes.insert(wallet, permit);
-        commons.proposer.mark_urgent();
-    }
-
-    /// The wallet's freeze, or the end of it, has committed.
-    pub fn frozen(&mut self, cx: &mut Context, speculation: &Speculation, wallet: WalletId) {
-        let permit = self.freezes.remove(&wallet).expect("it was asked for");
-        let balance = read_balance(cx.books, speculation, wallet, DEPENDS_ON_MAX);
-        cx.answer(permit.caller, Ok(Reply::Balances(vec![balance])));
-    }
-
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        let permits = self.voids.into_values().flatten().chain(self.freezes.into_values());
-        permits.map(|permit| permit.caller)
+        self.voids.into_values().flatten().map(|permit| permit.caller)
     }
-}
-
-/// The answer to a request for the present state, if the wallet's count has risen since it was read.
-///
-/// That rise has stopped every earlier request. Counting this one too could only stop later ones.
-pub(crate) fn answer_repeated_freeze(
-    cx: &Context,
-    speculation: &Speculation,
-    wallet: WalletId,
-    Freeze { frozen, version }: Freeze,
-) -> Option<Reply> {
-    // One that names 0 may be new, and have left the number out.
-    let is_repeated = (1..cx.books.freeze_version(wallet)).contains(&version)
-        && frozen == cx.books.is_frozen(wallet)
-        && !speculation.is_freezing(wallet);
-    is_repeated
-        .then(|| Reply::Balances(vec![read_balance(cx.books, speculation, wallet, DEPENDS_ON_MAX)]))
-}
-
-/// Fails unless a freeze or an unfreeze of this open wallet can be proposed now.
-pub(crate) fn prepare_freeze(
-    cx: &Context,
-    speculation: &mut Speculation,
-    wallet: WalletId,
-    Freeze { frozen, version }: Freeze,
-) -> Result<(), Refusal> {
-    if speculation.is_freezing(wallet) {
-        return Err(Refusal::Undecided);
-    }
-    // A request for the present state undoes nothing, so a resend succeeds. It is still logged and
-    // counted, which stops any opposite request that is on its way.
-    let present = cx.books.freeze_version(wallet);
-    if version != present && frozen != cx.books.is_frozen(wallet) {
-        return Err(Refusal::StaleFreeze(present));
-    }
-    // A freeze that is waiting may well be the later request.
-    if !frozen && version != present && speculation.is_draining(wallet) {
-        return Err(Refusal::Undecided);
-    }
-    if frozen && speculation.drain_for_freeze(wallet, cx.now + PATIENCE) {
-        return Err(Refusal::Undecided);
-    }
-    Ok(())
 }
 
 /// If the event with this number has ended a hold: its ID, and the answer to a void of it.

@@ -27,8 +27,9 @@ use crate::{
     commons::Commons,
     cuts::{self, Cuts},
     dating::Dating,
+    freezes::Freezes,
     handover::Handover,
-    holds::{self, HoldRequests},
+    holds::HoldRequests,
     inflight::Need,
     pause::Pause,
     peer::{
@@ -67,6 +68,7 @@ pub struct Leader {
     dating: Dating,
     admin: Admin,
     holds: HoldRequests,
+    freezes: Freezes,
     bounds: BoundsRequests,
     runs: Runs,
     handover: Handover,
@@ -119,6 +121,7 @@ impl Leader {
             cuts: Cuts::new(now, books),
             admin: Admin::default(),
             holds: HoldRequests::default(),
+            freezes: Freezes::default(),
             bounds: BoundsRequests::default(),
             runs: Runs::default(),
             handover: Handover::new(seat, seats),
@@ -141,6 +144,7 @@ impl Leader {
             .chain(self.subscriptions.into_callers())
             .chain(self.admin.into_callers())
             .chain(self.holds.into_callers())
+            .chain(self.freezes.into_callers())
             .chain(self.bounds.into_callers())
             .chain(self.runs.into_callers())
             .chain(self.cuts.into_callers());
@@ -750,7 +754,7 @@ impl Leader {
             Op::Supersede(transfer) => self.transfers.inflight().superseded(cx, transfer),
             Op::Release(..) => self.holds.applied(cx),
             Op::Bound(wallet, _) => self.bounds.applied(cx, &self.commons.speculation, *wallet),
-            Op::Freeze(wallet, _) => self.holds.frozen(cx, &self.commons.speculation, *wallet),
+            Op::Freeze(wallet, _) => self.freezes.applied(cx, &self.commons.speculation, *wallet),
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
             Op::Store(_) => self.admin.finish(cx),
@@ -900,35 +904,6 @@ impl Leader {
         }
     }
 
-    fn close(
-        &mut self,
-        cx: &Context,
-        permit: Permit,
-        (id, version): (WalletId, u64),
-        cost: &mut Cost,
-    ) -> Result<Option<Reply>, Refusal> {
-        let Commons { speculation, peers, .. } = &self.commons;
-        let exists = cx.books.wallet(id).is_some();
-        if exists && admin::is_closed(cx.books, speculation, id)? {
-            return Ok(Some(Reply::Done));
-        }
-        self.transfers.check_load(cx, &self.commons)?;
-        *cost += admin::closing_cost(cx.books);
-        if self.transfers.has_line(id) || !speculation.is_closable(cx.books, peers, id) {
-            let refusal = if exists { Refusal::NotEmpty } else { Refusal::NotFound };
-            self.admin.refuse_close(&mut self.commons, permit, id, refusal);
-            return Ok(None);
-        }
-        self.admin.check_close_version(cx.books, id, version)?;
-        self.admin.admit_change(
-            cx.now,
-            permit.caller.session,
-            Subject::Wallet(id),
-            Request::Close(id),
-        )?;
-        self.admin.close(cx, &mut self.commons, permit, id).map(|()| None)
-    }
-
     #[expect(clippy::wildcard_enum_match_arm, reason = "the rest only read the books")]
     fn first_step(
         &mut self,
@@ -955,11 +930,8 @@ impl Leader {
             }
             Request::Close(id) | Request::CloseAfter(id, _) => {
                 let version = if let Request::CloseAfter(_, named) = request { named } else { 0 };
-                let result = self.close(cx, permit, (id, version), cost);
-                if result.as_ref().is_err_and(|it| *it != Refusal::Undecided) {
-                    self.admin.forget_askings_about(Subject::Wallet(id));
-                }
-                return result;
+                let parts = (&mut self.commons, &self.transfers);
+                return self.admin.close(cx, parts, permit, (id, version), cost);
             }
             Request::Void(id) => {
                 *cost += LOOKUP_COST;
@@ -978,15 +950,7 @@ impl Leader {
                 return self.first_step(cx, sums, permit, Request::Balances(vec![id]), cost);
             }
             Request::Freeze(id, freeze) => {
-                let reply =
-                    holds::answer_repeated_freeze(cx, &self.commons.speculation, id, freeze);
-                if reply.is_some() {
-                    return Ok(reply);
-                }
-                self.commons.check_open()?;
-                self.commons
-                    .speculate(cx.now, |it, _| holds::prepare_freeze(cx, it, id, freeze))?;
-                self.holds.freeze(cx.now, &mut self.commons, permit, id, freeze.frozen);
+                return self.freezes.serve(cx, &mut self.commons, permit, id, freeze);
             }
             read => return self.reads.begin(cx, &self.commons.speculation, permit, read, cost),
         }

@@ -23,6 +23,7 @@
 //! | `dating` | Logs when its dates are in doubt, and whether they were right |
 //! | `retention` | Moves the horizon, and turns away the IDs beyond it |
 //! | `admin`, `tokens` | Follow operators' requests until they commit |
+//! | `holds`, `freezes` | Follow voids and freezes until they commit |
 //! | `handover` | Steps down without reverting anything |
 //! | `budgets` | Bounds the memory that each class of request may hold |
 
@@ -37,6 +38,7 @@ mod context;
 mod cuts;
 mod dating;
 mod fair_queue;
+mod freezes;
 mod handover;
 mod holds;
 mod inflight;

@@ -850,7 +850,7 @@ fn an_unfreeze_from_before_the_upgrade_undoes_no_freeze_after_it() {
     let mut speculation = Speculation::new(1, limits(&Settings::default()));
     let results = [0, books.freeze_version(wallet)].map(|version| {
         let unfreeze = tollgate_wire::Freeze { frozen: false, version };
-        holds::prepare_freeze(&cx, &mut speculation, wallet, unfreeze)
+        crate::freezes::prepare_freeze(&cx, &mut speculation, wallet, unfreeze)
     });
     assert_eq!(results, [Err(Refusal::StaleFreeze(1_000_000_000)), Ok(())]);
 }
@@ -892,7 +892,7 @@ fn a_freeze_from_before_the_upgrade_undoes_no_unfreeze() {
     let cx = sinks.at(Instant::now(), &books, &archive);
     let mut speculation = Speculation::new(1, limits(&Settings::default()));
     let late = tollgate_wire::Freeze { frozen: true, version: 0 };
-    let result = holds::prepare_freeze(&cx, &mut speculation, wallet, late);
+    let result = crate::freezes::prepare_freeze(&cx, &mut speculation, wallet, late);
     assert!(result.is_err(), "the late freeze is taken");
 }
 
