@@ -12,6 +12,7 @@ in the repository.
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
 | [guards](guards.md) | Each danger that the design meets, the mechanism that answers it, and the words of the code |
 | [leader-parts](leader-parts.md) | The leader only routes events between parts with private state, which costs 1% in instructions and a fifth more lines |
+| [replica-parts](replica-parts.md) | Five files implement the replica, and its parts own their state and borrow the rest for one call |
 | [shard-map](shard-map.md) | One map places every wallet, and a bare count of shards no longer can |
 | [doubling](doubling.md) | A doubling copies each replica's whole Raft state, and each half then logs its own halving |
 | [following-a-doubling](following-a-doubling.md) | A client keeps its map of shards, and readers take old events from the lower half |

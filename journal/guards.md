@@ -35,8 +35,8 @@ Read this after [the architecture](../docs/architecture.md), and before you remo
 | An old or edited cluster file is handed out | Only a shard's log moves its seats, and copies are merged fact by fact | `replica/src/moves.rs`, `wire/src/cluster/merge.rs` |
 | A frame from a lost history arrives after the witness has answered | Each inquiry raises a fence, which later frames must name | `shard/src/peer/link.rs` |
 | Money is passed on, and both earlier shards go back | Receipts bring along the commits of third shards, which are logged no later than the credit | `shard/src/peer/sources.rs` |
-| A disk is exchanged after it has answered | After a reboot, a leader serves only once its receipts fit those of every other shard | `replica/src/replica/recovery/witnesses.rs`, `replica/src/replica/recovery/accounts.rs` |
-| All who know better are away | Witnesses are asked what they saw committed | `replica/src/replica/recovery/witnesses.rs` |
+| A disk is exchanged after it has answered | After a reboot, a leader serves only once its receipts fit those of every other shard | `replica/src/recovery/witnesses.rs`, `replica/src/recovery/accounts.rs` |
+| All who know better are away | Witnesses are asked what they saw committed | `replica/src/recovery/witnesses.rs` |
 | Two healthy leaders cannot reach each other | Their link is relayed by other replicas of their shards | `replica/src/routing` |
 | A spend outruns its funding | No rejection for lack of funds without the word of every other shard | `shard/src/roll/` |
 | Its funding's offer is still gathering | The client hurries the offer if it made both payments. Otherwise a roll call brings it along, or a query if the spend names its funding | `client/src/payees.rs`, `shard/src/peer/pacer.rs` |

@@ -10,7 +10,7 @@ The role was three options, of which some combinations meant nothing.
 | crate | the folder | what the rest sees |
 |---|---|---|
 | `consensus` | `consensus/recovery/` has those fields, privately | `screen` for each message, `advance_recovery` in each poll, and about twenty small questions and hooks |
-| `replica` | `replica/recovery/` has the witnesses, split into their messages, one inquiry and the decisions | A poll, a handler of four messages, and two notes of evidence |
+| `replica` | `recovery/` has the witnesses, split into their messages, one inquiry and the decisions | A poll, a handler of four messages, and two notes of evidence |
 
 Seats, entries and positions moved to `entry.rs`, and the messages of an inquiry to a file of their own. That ended the circles of imports through `record.rs` and `witnesses.rs`.
 A type and the files that extend it still name each other.

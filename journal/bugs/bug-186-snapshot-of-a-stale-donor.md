@@ -10,7 +10,7 @@ No wrong clock is needed.
 So no lost event enters the archive once either side can tell. The borrower checks again before it saves the snapshot, and after. If the history was lost during the save, it stops as diverged, and its next start disowns the snapshot and makes it a bad disk.
 A replica that adopts a peer's lineage for a snapshot also moves on to that lineage's term. Otherwise a leader in a lower term could commit entries that the lineage would hide from the next start.
 
-**Tests.** The four in `crates/replica/src/replica/stale_donor.rs`. Taking out the donor's check, the check of each piece, the check before the save, the one after it or the change of term fails one of them.
+**Tests.** The four in `crates/replica/src/replica/tests/stale_donor.rs`. Taking out the donor's check, the check of each piece, the check before the save, the one after it or the change of term fails one of them.
 
 **Cost.** A request and a piece are each about 20 bytes longer. A fetch from a stale donor is refused, and the next donor is asked.
 

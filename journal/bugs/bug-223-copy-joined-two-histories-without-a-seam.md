@@ -13,7 +13,7 @@ Without a gap it appended the shard's events to the lost ones, and every later s
 
 **Tests.** `the_shards_events_are_not_joined_to_lost_ones_where_the_donor_has_forgotten_the_seam` in `replica`, which fails without the fix. `a_skip_to_the_very_next_event_gives_up_the_earlier_ones_for_good` in `storage` shows that the archive on disk can do this.
 
-The seeded test in `replica/src/replica/random_copies.rs` runs real replicas whose disks go back, are wiped and crash at any write, with a retention. It checks their books and events against the history that each has applied.
+The seeded test in `replica/src/replica/tests/random_copies.rs` runs real replicas whose disks go back, are wiped and crash at any write, with a retention. It checks their books and events against the history that each has applied.
 It fails if the seam is not compared, or if the books do not compare the events that lie ahead of them. At first it missed this bug in 7,200 seeds, since it looked only at the events that the books remember.
 
 **Cost.** None. No format changes.

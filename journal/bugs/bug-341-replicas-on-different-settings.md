@@ -25,7 +25,7 @@ The remaining settings only pace work.
 
 **Cost.** Two bytes in each acknowledgment, and a log entry for each revision. With a heartbeat of a second or more, an idle leader's lease lapses between heartbeats. Once the file has been revised, a restart that waited 250 ms for a possible lease waits one second. The logged rules and the stated lease need version 18.
 
-**Tests.** `replica/src/replica/changed_settings.rs`, `moves_that_crossed_an_edit_do_not_undo_it` in `wire`, and the two tests of unequal timeouts in `consensus/tests/shard/elections.rs`.
+**Tests.** `replica/src/replica/tests/changed_settings.rs`, `moves_that_crossed_an_edit_do_not_undo_it` in `wire`, and the two tests of unequal timeouts in `consensus/tests/shard/elections.rs`.
 
 ## Tied revisions
 

@@ -10,7 +10,7 @@ against the keys in one direction only. `Uuid::now_v7` never goes back either.
 so this holds from its first entry. If the clocks are split evenly, the time of the last commit decides. A delayed message looks like a clock that has gone back, so a step back is believed only after a second.
 In case most clocks are wrong, the horizon gains on real time only as far as the keys show that it is behind, and is first set only when a key agrees with the time either way. `new_key()` reads the clock afresh.
 
-**Tests.** `replica/src/replica/wrong_clocks.rs`, the tests in `clocks.rs` and `leader/retention.rs`, and `client/tests/new_key.rs`.
+**Tests.** `replica/src/replica/tests/wrong_clocks.rs`, the tests in `clocks.rs` and `leader/retention.rs`, and `client/tests/new_key.rs`.
 
 **Cost.** Six bytes in each message of consensus, in protocol version 13. A leader with a right clock is outvoted by a majority of wrong ones. A shard without traffic does not catch up
 after an outage. Keys that one Rust process makes within a millisecond are no longer in order.

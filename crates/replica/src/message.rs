@@ -11,7 +11,7 @@ use crate::{
     echo::EchoMessage,
     fetch::CatchUp,
     joiner::CopyReport,
-    replica::recovery::{
+    recovery::{
         Flood,
         messages::{Progress, Question, Testimony},
     },
@@ -70,7 +70,7 @@ pub(crate) enum Body {
     /// that shard's seats that it has heard of.
     HeardOf(Vec<u32>),
     /// Between shard 0 and every other replica, from version 19.
-    Doubling(Box<crate::replica::doubling::Message>),
+    Doubling(Box<crate::doubling::Message>),
 }
 
 impl PeerMessage {

@@ -8,7 +8,7 @@
 //! | `inquiry`, `messages` | get one such question to every shard, and gather the answers |
 //! | `floods` | do so by any route, once the usual ones have failed |
 //! | `summons`, `accounts`, `rehearsal` | answer another shard's question |
-//! | `lost` | goes on without a machine that an operator has declared lost |
+//! | `lost` | hands out the end of its log, if an operator has declared its machine lost |
 //! | `put_back` | asks whether the log of a superseded disk rests on anything that is lost |
 
 mod accounts;
@@ -29,11 +29,10 @@ use tollgate_wire::{Cluster, Node, Trouble};
 
 use self::{accounts::Tail, witnesses::Witnesses};
 pub(crate) use self::{accounts::short_nonce, floods::Flood};
-use super::{Replica, State};
-use crate::Output;
+use crate::{Output, local::Local};
 
 #[derive(Default)]
-pub(super) struct Recovery {
+pub(crate) struct Recovery {
     witnesses: Witnesses,
     floods: floods::Seen,
     tail: Tail,
@@ -68,60 +67,40 @@ impl Recovery {
     pub fn note_word(&mut self, shard: ShardId, term: Term, index: u64) {
         self.witnesses.note_word(shard, term, index);
     }
-}
 
-impl<A: Archive> Replica<A> {
-    /// The word of a mark, or of an operator, that its disk has not gone back in time. Either may be
-    /// wrong, since a mark also keeps an operator's word for later starts.
-    pub fn vouch_for_disk(&mut self) {
-        self.recovery.witnesses.note_word_for_disk(&self.gossip.cluster, &mut self.consensus);
-        self.consensus.vouch_for_disk();
-    }
-
-    /// Whether its disk holds all that it has promised, so that a mark may vouch for its next start.
-    pub fn is_vouched_for(&self) -> bool {
-        self.consensus.is_vouched_for()
-    }
-
-    /// The operator's word that it may go by its disk, whatever speaks against that. Returns whether
-    /// it was waiting to rejoin, since the word means nothing otherwise.
-    pub fn trust_disk(&mut self) -> bool {
-        let is_rejoining = self.consensus.recovering().is_some() && !self.consensus.is_halted();
-        let awaits_others = self.consensus.awaits_founders() || !self.consensus.is_reconciled();
-        let waits = (is_rejoining || awaits_others) && !self.is_joiner();
-        if waits {
-            self.recovery.witnesses.note_word_for_disk(&self.gossip.cluster, &mut self.consensus);
-            self.consensus.trust_disk();
-        }
-        waits
+    /// A mark or an operator has spoken for its disk.
+    pub fn note_word_for_disk(&mut self, cluster: &Cluster, consensus: &mut Consensus) {
+        self.witnesses.note_word_for_disk(cluster, consensus);
     }
 
     /// Compares its books with those of the other shards, for its own sake or its leader's.
-    pub(super) fn reconcile(&mut self) {
-        let leads = self.is_reconciling() && !self.consensus.may_serve();
-        let State { books, out, .. } = &mut self.state;
-        let (place, applied) = ((&*self.gossip.cluster, self.node), (self.applied, &*books));
-        if self.recovery.witnesses.reconcile(self.now, place, applied, leads, out) {
-            self.consensus.handle_reconciled();
+    pub fn reconcile(&mut self, own: &mut Local<impl Archive>, is_reconciling: bool) {
+        let leads = is_reconciling && !own.consensus.may_serve();
+        let (place, applied) = ((own.cluster(), own.node), (own.applied, own.books));
+        if self.witnesses.reconcile(own.now, place, applied, leads, own.out) {
+            own.consensus.handle_reconciled();
         }
-        self.begin_floods();
+        self.begin_floods(own);
     }
 
-    pub(super) fn reconciliation_trouble(&self) -> Option<Trouble> {
-        let may_wait = self.is_reconciling() || !self.consensus.is_reconciled();
-        self.recovery.witnesses.reconciliation_trouble(self.applied).filter(|_| may_wait)
+    pub fn reconciliation_trouble(&self, applied: Position) -> Option<Trouble> {
+        self.witnesses.reconciliation_trouble(applied)
     }
 
     /// Adds to what consensus says the other shards that it is waiting for.
-    pub(super) fn name_awaited_shards(&self, trouble: Trouble) -> Trouble {
-        let witnesses = &self.recovery.witnesses;
+    pub fn name_awaited_shards(
+        &self,
+        trouble: Trouble,
+        cluster: &Cluster,
+        consensus: &Consensus,
+    ) -> Trouble {
         match trouble {
             Trouble::FirstStart { mut silent } => {
-                silent.extend(witnesses.silent(self.cluster()));
+                silent.extend(self.witnesses.silent(cluster));
                 Trouble::FirstStart { silent }
             }
-            Trouble::Grace { .. } if self.consensus.inquiry().is_some() => {
-                Trouble::AwaitsShards { shards: witnesses.awaited() }
+            Trouble::Grace { .. } if consensus.inquiry().is_some() => {
+                Trouble::AwaitsShards { shards: self.witnesses.awaited() }
             }
             trouble => trouble,
         }

@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{Op, Stage};
 
-use super::{trio::*, *};
+use super::{trio::Shard, *};
 
 #[test]
 fn a_leader_stops_if_most_replicas_refuse_its_op_but_not_if_one_does() {

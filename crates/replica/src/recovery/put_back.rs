@@ -11,12 +11,13 @@ use tollgate_ledger::{Archive, ShardId};
 use tollgate_wire::{Node, Seat};
 
 use super::{
-    Replica,
+    Recovery,
     accounts::Record,
     floods::Flood,
     inquiry::{Inquiry, REPEATS_PER_FLOOD, inquiry_pause, other_shards, summons},
     messages::{Question, Testimony},
 };
+use crate::local::Local;
 
 pub(super) struct PutBack {
     superseded_by: Holder,
@@ -48,21 +49,21 @@ impl Asked {
     }
 }
 
-impl<A: Archive> Replica<A> {
+impl Recovery {
     /// There is no timer: a replica that is rejoining is polled at every heartbeat.
-    pub(crate) fn confirm_superseded_log(&mut self) {
-        let holder = self.consensus.superseded_by();
-        let earlier = self.recovery.put_back.take().filter(|it| Some(it.superseded_by) == holder);
+    pub(crate) fn confirm_superseded_log(&mut self, own: &mut Local<impl Archive>) {
+        let holder = own.consensus.superseded_by();
+        let earlier = self.put_back.take().filter(|it| Some(it.superseded_by) == holder);
         let Some(holder) = holder else { return };
-        let mut put_back = earlier.unwrap_or_else(|| self.list_records(holder));
-        let ((repeats, at), seats) = (put_back.next, usize::from(self.cluster().seat_count()));
+        let mut put_back = earlier.unwrap_or_else(|| self.list_records(own, holder));
+        let ((repeats, at), seats) = (put_back.next, usize::from(own.cluster().seat_count()));
         if put_back.unconfirmed.is_empty() {
-            self.consensus.handle_records_confirmed();
-        } else if self.now >= at {
+            own.consensus.handle_records_confirmed();
+        } else if own.now >= at {
             let seat = (repeats % seats) as Seat;
             for (&shard, asked) in &put_back.unconfirmed {
-                let summons = summons(self.node, Node { shard, seat }, asked.question.clone());
-                self.state.out.peers.push(summons);
+                let summons = summons(own.node, Node { shard, seat }, asked.question.clone());
+                own.out.peers.push(summons);
             }
             let place = repeats / REPEATS_PER_FLOOD % put_back.unconfirmed.len();
             if repeats >= seats
@@ -70,30 +71,28 @@ impl<A: Archive> Replica<A> {
                 && let Some((&shard, asked)) = put_back.unconfirmed.iter().nth(place)
             {
                 self.handle_flood(
-                    self.node,
-                    Flood::new(self.node, shard, repeats as u64, asked.question.clone()),
+                    own,
+                    own.node,
+                    Flood::new(own.node, shard, repeats as u64, asked.question.clone()),
                 );
             }
-            put_back.next = (repeats + 1, self.now + inquiry_pause(self.cluster()));
+            put_back.next = (repeats + 1, own.now + inquiry_pause(own.cluster()));
         }
-        self.recovery.put_back = Some(put_back);
+        self.put_back = Some(put_back);
     }
 
-    fn list_records(&mut self, superseded_by: Holder) -> PutBack {
+    fn list_records(&mut self, own: &mut Local<impl Archive>, superseded_by: Holder) -> PutBack {
         // No answer that bears this name is older than this process, or than the stand-in's claim.
-        let process = self.consensus.incarnations()[usize::from(self.node.seat)];
+        let process = own.consensus.incarnations()[usize::from(own.node.seat)];
         let name =
             !process ^ superseded_by.disk_epoch ^ u64::from(superseded_by.tiebreak).reverse_bits();
-        let (books, mut unconfirmed) = (&self.state.books, BTreeMap::new());
+        let (books, mut unconfirmed) = (own.books, BTreeMap::new());
         let inquiry = Inquiry::new(name, std::iter::empty());
-        for shard in other_shards(&self.gossip.cluster, self.node) {
-            let latest = self.recovery.testimony(books, &self.consensus, shard);
+        for shard in other_shards(own.cluster(), own.node) {
+            let latest = self.testimony(books, &*own.consensus, shard);
             let channel = (shard, books.channel(shard).sent);
-            let account = self.recovery.tail.account(
-                (self.applied, books),
-                (&self.consensus, &self.state.archive),
-                channel,
-            );
+            let account =
+                self.tail.account((own.applied, books), (&*own.consensus, own.archive), channel);
             let record = account.map_or_else(|| Record::of(books, shard), |it| it.recorded);
             let record = Record { commit: (latest.term, latest.index), ..record };
             if latest.term > 0 {
@@ -102,13 +101,18 @@ impl<A: Archive> Replica<A> {
                 unconfirmed.insert(shard, Asked { question, answers: Default::default() });
             }
         }
-        PutBack { superseded_by, unconfirmed, next: (0, self.now) }
+        PutBack { superseded_by, unconfirmed, next: (0, own.now) }
     }
 
     /// Takes an answer, if it is to one of those questions.
-    pub(super) fn note_confirmation(&mut self, from: Node, testimony: &Testimony) {
-        let seats = self.cluster().seat_count();
-        if let Some(PutBack { unconfirmed, .. }) = &mut self.recovery.put_back
+    pub(super) fn note_confirmation(
+        &mut self,
+        own: &mut Local<impl Archive>,
+        from: Node,
+        testimony: &Testimony,
+    ) {
+        let seats = own.cluster().seat_count();
+        if let Some(PutBack { unconfirmed, .. }) = &mut self.put_back
             && let Some(asked) = unconfirmed.get_mut(&from.shard)
             && testimony.inquiry == Some(asked.question.name)
             && testimony.seat < seats

@@ -3,10 +3,7 @@
 use tollgate_consensus::{Disk, Record, Recovered, Standing};
 use tollgate_ledger::{Amount, Kind, MemoryArchive, Op, Reason, Transfer};
 
-use super::{
-    tests::{cluster, run_together},
-    *,
-};
+use super::*;
 
 fn reject(at_ms: u64, number: u8) -> (u64, Op) {
     let id = format!("1:00000000-{at_ms:04x}-7000-8000-{number:012x}");

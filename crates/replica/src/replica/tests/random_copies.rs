@@ -21,8 +21,8 @@ use tollgate_ledger::{
     Reason, Transfer, TransferId,
 };
 
-use super::{tests::cluster, *};
-use crate::{PeerMessage, Snapshot, replica::recovery::short_nonce};
+use super::*;
+use crate::{PeerMessage, Snapshot, recovery::short_nonce};
 
 const STEPS: u64 = 2_000;
 const STEP_MS: u64 = 20;

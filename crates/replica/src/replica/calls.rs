@@ -1,4 +1,4 @@
-//! Requests from clients: those that any replica answers, and the way to the leader for the rest.
+//! Requests from clients and operators: those that any replica answers, and the way to the leader for the rest.
 //!
 //! Tokens are checked against the replica's own books, which lack a revocation if it is cut off, or
 //! was paused or wiped. So nothing is changed or read on the word of that check alone. A request
@@ -10,16 +10,18 @@ use std::{
 };
 
 use smallvec::SmallVec;
-use tollgate_consensus::Consensus;
+use tollgate_consensus::{self as consensus, Consensus, Objection, Recovering};
 use tollgate_ledger::{Archive, Grant, Scope, TokenLimits};
 use tollgate_shard::Leader;
 use tollgate_wire::{
-    Call, Cluster, Fault, Gate, Move, Needs, Refusal, Reply, Request, frame::BLOCK_CALLS_MAX,
+    Call, Cluster, Fault, Gate, LeaderStatus, Move, Needs, Node, Refusal, ReplicaStatus, Reply,
+    Request, Role, Trouble, frame::BLOCK_CALLS_MAX,
 };
 
 use crate::{
-    Caller, Haste, Replica, Session, TokenId,
+    Caller, Haste, Replica, Session, TokenId, doubling,
     moves::{self, Kept},
+    trouble,
 };
 
 const HOLD_MAX_MS: u64 = 3_600_000;
@@ -212,7 +214,7 @@ impl<A: Archive> Replica<A> {
                 self.state.out.respond(caller, Ok(Reply::Done), Haste::OnceClusterIsSaved);
                 return Ok(None);
             }
-            Request::Move(_) | Request::CopyAndMove(_) if self.unsaved_move.is_some() => {
+            Request::Move(_) | Request::CopyAndMove(_) if self.succession.has_unsaved_move() => {
                 return Err(Refusal::Invalid("another move on this shard is being saved".into()));
             }
             Request::Move(order) => {
@@ -240,7 +242,7 @@ impl<A: Archive> Replica<A> {
                     "generation {generation} does not serve here"
                 )));
             }
-            Request::Serves(_, end) if !self.has_applied(end) => {
+            Request::Serves(_, end) if !self.succession.has_applied(end, self.applied) => {
                 return Err(Refusal::Invalid(
                     "its shard may have lost that log's last entries".into(),
                 ));
@@ -259,7 +261,10 @@ impl<A: Archive> Replica<A> {
                 self.inject(now, fault);
                 Reply::Done
             }
-            Request::Reshard(order) => return self.order_doubling(now, caller, order),
+            Request::Reshard(order) => {
+                let fitness = self.fitness();
+                return self.doubling.order(local!(self, now), &fitness, caller, order);
+            }
             Request::Grant(grant) => return self.grant(now, caller, (*grant, None)),
             Request::GrantWithin(both) => return self.grant(now, caller, (both.0, Some(both.1))),
             Request::Pages { checkpoint, from } => {
@@ -272,7 +277,7 @@ impl<A: Archive> Replica<A> {
                     let next = self.books().checkpoint().saturating_add(1);
                     self.checkpoints.note_asked(number.min(next));
                 } else if let Request::Upgrade(stage) = request {
-                    self.check_upgrade(stage)?;
+                    self.versioning.check_upgrade(self.books(), self.machine(), stage)?;
                 } else if let Request::Store(Some(target)) = &request
                     && let Some(flaw) = target.flaw(self.cluster().dev)
                 {
@@ -322,5 +327,114 @@ impl<A: Archive> Replica<A> {
             Fault::Isolate | Fault::SlowDisk(_) | Fault::CutOff(_) => {}
         }
         self.state.out.faults.push(fault);
+    }
+
+    /// What it would tell an operator.
+    pub fn status(&self, now: Instant) -> ReplicaStatus {
+        let books = self.books();
+        // Consensus may have moved on to a later term since the last poll.
+        let leader = self.leader.as_ref().filter(|leader| self.leads_in(leader.term()));
+        ReplicaStatus {
+            node: self.node,
+            role: match self.consensus.role() {
+                _ if leader.is_some() => Role::Leader,
+                _ if self.is_log_only() => Role::Rejoining,
+                consensus::Role::Recovering => Role::Rejoining,
+                consensus::Role::Follower => Role::Follower,
+                consensus::Role::Candidate | consensus::Role::Leader => Role::Candidate,
+            },
+            trouble: self.trouble(),
+            silent: self.gossip.silent(now),
+            leadership: self.leadership(),
+            last_index: self.consensus.last_index(),
+            applied_index: self.applied.index,
+            last_event: books.last_event(),
+            last_event_leader: books.last_leader(),
+            wallets: books.wallet_count(),
+            holds: books.hold_count(),
+            checkpoint: books.checkpoint(),
+            // One that holds commits which its shard has lost stays recovering, and keeps its disk.
+            diverged: self.checkpoints.dissent() > 0
+                || self.consensus.recovering() == Some(Recovering::Diverged),
+            keeps_mark: self.keeps_mark,
+            is_disk_full: self.is_disk_full,
+            is_reconciled: self.consensus.would_outlast_a_restart(),
+            resharding: doubling::resharding(self.cluster(), books, self.leader.as_ref()),
+            leader: leader.map(|leader| LeaderStatus {
+                links_relayed: self.routes.relayed().collect(),
+                ..leader.status(now, books)
+            }),
+            store: leader.and_then(|_| self.store()).map(|it| self.shipping.status(it)),
+            settings: self.settings(),
+            forks: books.forks().iter().map(|it| (it.shards, it.into())).collect(),
+            overridden: books.overrides().keys().cloned().collect(),
+            versions: self.versioning.status(),
+            counters: self.state.counters.clone(),
+        }
+    }
+
+    /// Why it is not serving, if it is not.
+    pub fn trouble(&self) -> Option<Trouble> {
+        let unreadable = self.unreadable.map(|index| Trouble::UnreadableEntry { index });
+        let newcomer = self.newcomers.doubted(self.cluster());
+        let diagnosis = || trouble::diagnose(&self.consensus, self.cluster(), self.node, newcomer);
+        let copying = || self.snapshots.trouble(&self.consensus, self.archive());
+        let archive = || self.archive().is_behind().then_some(Trouble::ArchiveBehind);
+        let storage = || {
+            self.is_disk_full
+                .then_some(Trouble::DiskFull)
+                .or_else(archive)
+                .or_else(|| self.snapshots.slow_save(self.now))
+        };
+        let may_wait = self.is_reconciling() || !self.consensus.is_reconciled();
+        let others = || self.recovery.reconciliation_trouble(self.applied).filter(|_| may_wait);
+        match self.versioning.trouble().or(unreadable).or_else(diagnosis) {
+            vague @ (None | Some(Trouble::CatchingUp | Trouble::NoLeader { .. })) => {
+                let history = self.is_missing_history().then_some(Trouble::MissingHistory);
+                copying().or(vague).or(history).or_else(others).or_else(storage)
+            }
+            Some(trouble) => {
+                Some(self.recovery.name_awaited_shards(trouble, self.cluster(), &self.consensus))
+            }
+        }
+    }
+
+    /// The word of a mark, or of an operator, that its disk has not gone back in time. Either may be
+    /// wrong, since a mark also keeps an operator's word for later starts.
+    pub fn vouch_for_disk(&mut self) {
+        self.recovery.note_word_for_disk(&self.gossip.cluster, &mut self.consensus);
+        self.consensus.vouch_for_disk();
+    }
+
+    /// Whether its disk holds all that it has promised, so that a mark may vouch for its next start.
+    pub fn is_vouched_for(&self) -> bool {
+        self.consensus.is_vouched_for()
+    }
+
+    /// The operator's word that it may go by its disk, whatever speaks against that. Returns whether
+    /// it was waiting to rejoin, since the word means nothing otherwise.
+    pub fn trust_disk(&mut self) -> bool {
+        let is_rejoining = self.consensus.recovering().is_some() && !self.consensus.is_halted();
+        let awaits_others = self.consensus.awaits_founders() || !self.consensus.is_reconciled();
+        let waits = (is_rejoining || awaits_others) && !self.is_joiner();
+        if waits {
+            self.recovery.note_word_for_disk(&self.gossip.cluster, &mut self.consensus);
+            self.consensus.trust_disk();
+        }
+        waits
+    }
+
+    /// The operator's word that these machines will not return. Their seats then count as empty disks.
+    pub fn declare_lost(&mut self, machines: &[String]) -> Result<(), Objection> {
+        let cluster = self.cluster();
+        let is_lost = |&seat: &_| {
+            machines.iter().any(|machine| cluster.is_on(Node { seat, ..self.node }, machine))
+        };
+        let seats = Vec::from_iter((0..cluster.seat_count()).filter(is_lost));
+        if self.is_joiner() {
+            Err(Objection::NotWaiting)
+        } else {
+            self.consensus.declare_lost(&seats)
+        }
     }
 }

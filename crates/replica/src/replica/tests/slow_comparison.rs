@@ -12,7 +12,7 @@ use tollgate_ledger::{
     Transfer, TransferId,
 };
 
-use super::{tests::cluster, *};
+use super::*;
 use crate::{PeerMessage, fetch::CatchUp};
 
 const LEADER: usize = 0;

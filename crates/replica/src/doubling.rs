@@ -17,12 +17,13 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Archive, Op, ReshardAttempt, ReshardStep, ShardId, VERSION_19};
+use tollgate_ledger::{Archive, Books, Op, ReshardAttempt, ReshardStep, ShardId, VERSION_19};
 use tollgate_shard::{Caller, Leader};
-use tollgate_wire::{Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding};
+use tollgate_wire::{
+    Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding, Settings, Trouble,
+};
 
-use super::Replica;
-use crate::message::Body;
+use crate::{Output, local::Local, message::Body, shipping};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 /// How long the replicas have to answer, and the shards to drain, unless an election takes longer.
@@ -53,9 +54,19 @@ pub(crate) enum Progress {
     Unfit(String),
 }
 
+/// What the replica's other parts have to say about a doubling.
+pub(crate) struct Fitness {
+    pub trouble: Option<Trouble>,
+    pub settings: Settings,
+    pub is_starting_or_stopping: bool,
+    /// Whether its server could hold its wallets twice.
+    pub has_memory: bool,
+    pub has_unsaved_move: bool,
+}
+
 #[derive(Default)]
-pub(super) struct Doubling {
-    check: Option<DoublingCheck>,
+pub(crate) struct Doubling {
+    pub check: Option<DoublingCheck>,
     has_announced: bool,
     /// The rest lasts for one term of its own.
     callers: Vec<Caller>,
@@ -83,76 +94,58 @@ enum Stage {
     CalledOff(String),
 }
 
-impl<A: Archive> Replica<A> {
-    /// Gives it the way to ask its server about a doubling.
-    pub fn set_doubling_check(&mut self, check: DoublingCheck) {
-        self.doubling.check = Some(check);
-    }
-
-    /// Whether the shards have been doubled, and its books are still those from before.
-    pub(crate) fn awaits_halving(&self) -> bool {
-        self.cluster().doublings > 0 && self.books().shards() < self.cluster().shard_count()
-    }
-
-    /// The op with which a leader then begins. Its log may have one already, and the second does nothing.
-    pub(super) fn halving(&self) -> Option<Op> {
-        let (shard, shards) = (self.node.shard, self.cluster().shard_count());
-        self.awaits_halving().then_some(Op::Reshard(ReshardStep::Halve { shard, shards }))
-    }
-
-    pub(super) fn resharding(&self) -> Option<Resharding> {
-        let stages = [
-            (self.awaits_halving(), Resharding::Halving),
-            (self.books().is_paused(), Resharding::Paused),
-            (self.leader.as_ref().is_some_and(Leader::is_pausing), Resharding::Pausing),
-        ];
-        stages.into_iter().find_map(|(is_there, stage)| is_there.then_some(stage))
-    }
-
+impl Doubling {
     /// Takes an order, as a leader. Gives the answer unless that comes later.
-    pub(crate) fn order_doubling(
+    pub fn order(
         &mut self,
-        now: Instant,
+        own: &mut Local<impl Archive>,
+        fitness: &Fitness,
         caller: Caller,
         order: ReshardOrder,
     ) -> Result<Option<Reply>, Refusal> {
-        let cluster = self.cluster().clone();
+        let (now, cluster) = (own.now, own.cluster());
         let (shards, founding) = (cluster.shard_count(), cluster.founding_shards());
         if (0..cluster.doublings).any(|doublings| founding << doublings == order.shards) {
             return Ok(Some(Reply::Done));
-        } else if (self.node.shard, order.shards) != (0, shards) {
+        } else if (own.node.shard, order.shards) != (0, shards) {
             return Err(Refusal::Invalid(format!("ask shard 0 to double its {shards} shards")));
-        } else if self.doubling.callers.len() == CALLERS_MAX {
+        } else if self.callers.len() == CALLERS_MAX {
             return Err(Refusal::Undecided);
         }
-        let until = now + self.patience();
-        let leader = self.leader.as_mut().expect("followers were turned away");
-        if matches!(self.doubling.stage, Stage::Idle) && !leader.is_pausing() {
+        let until = now + patience(own.cluster());
+        let leader = own.leader.as_mut().expect("followers were turned away");
+        if matches!(self.stage, Stage::Idle) && !leader.is_pausing() {
             let plan = cluster.doubled(&order.ports).map_err(|flaw| Refusal::Invalid(flaw.0))?;
             leader.admit_change(caller, Request::Reshard(order))?;
-            let own = self.obstacle_to_doubling(port_of_copy(&plan, self.node));
-            own.map_or(Ok(()), |why| Err(refusal(self.node, &why)))?;
-            let number = self.consensus.nonce() ^ caller.request ^ self.applied.index << 32;
-            let unheard = cluster.nodes().filter(|&node| node != self.node).collect();
-            self.doubling.stage = Stage::Asking { number, plan: plan.into(), unheard, until };
+            let obstacle = self.obstacle(own, fitness, port_of_copy(&plan, own.node));
+            obstacle.map_or(Ok(()), |why| Err(refusal(own.node, &why)))?;
+            let number = own.consensus.nonce() ^ caller.request ^ own.applied.index << 32;
+            let unheard = cluster.nodes().filter(|&node| node != own.node).collect();
+            self.stage = Stage::Asking { number, plan: plan.into(), unheard, until };
         }
-        self.doubling.callers.push(caller);
-        self.doubling.repeat_at = Some(now);
+        self.callers.push(caller);
+        self.repeat_at = Some(now);
         Ok(None)
     }
 
-    pub(super) fn handle_doubling(&mut self, now: Instant, from: Node, message: Message) {
-        let books = &self.state.books;
-        match (message, &mut self.leader, &mut self.doubling.stage) {
+    pub fn handle(
+        &mut self,
+        own: &mut Local<impl Archive>,
+        fitness: &Fitness,
+        from: Node,
+        message: Message,
+    ) {
+        let (now, books) = (own.now, own.books);
+        match (message, &mut *own.leader, &mut self.stage) {
             (Message::Ask(number, port), ..) if from.shard == 0 => {
-                let answer = Message::Answer(number, self.obstacle_to_doubling(port));
-                self.tell_of_doubling([from], &answer)
+                let answer = Message::Answer(number, self.obstacle(own, fitness, port));
+                tell(own.out, [from], &answer)
             }
             (Message::Answer(answered, why), _, Stage::Asking { number, unheard, .. })
                 if answered == *number =>
             {
                 unheard.remove(&from);
-                why.into_iter().for_each(|why| self.conclude_doubling(Err(refusal(from, &why))));
+                why.into_iter().for_each(|why| self.conclude(own.out, Err(refusal(from, &why))));
             }
             (Message::Pause(attempt), Some(leader), _) if from.shard == 0 => {
                 leader.pause(now, books, attempt, Box::default())
@@ -160,10 +153,10 @@ impl<A: Archive> Replica<A> {
             (Message::Resume(attempt), Some(leader), _) if from.shard == 0 => {
                 leader.end_pause(now, books, ReshardStep::Resume(attempt))
             }
-            (Message::Report(attempt, progress), _, stage) if self.node.shard == 0 => {
+            (Message::Report(attempt, progress), _, stage) if own.node.shard == 0 => {
                 let latest = books.reshard_attempt();
                 if attempt < latest || (attempt == latest && !books.is_paused()) {
-                    self.tell_of_doubling([from], &Message::Resume(attempt));
+                    tell(own.out, [from], &Message::Resume(attempt));
                 } else if let Stage::Draining { reports, .. } = stage
                     && attempt == latest
                     && progress != Progress::Draining
@@ -175,75 +168,76 @@ impl<A: Archive> Replica<A> {
         }
     }
 
+    /// Whether a doubling is under way, so that it needs [polling](Self::poll).
+    pub fn is_active(&self, leader: Option<&Leader>) -> bool {
+        leader.is_some_and(Leader::is_pausing) || self.repeat_at.is_some()
+    }
+
     /// Does what is due, before its leader is polled.
-    #[inline]
-    pub(super) fn poll_doubling(&mut self) {
-        if self.books().has_decided_to_double() {
-            self.announce_doubling();
-        } else if self.leader.as_ref().is_some_and(Leader::is_pausing)
-            || self.doubling.repeat_at.is_some()
-        {
-            let is_due = self.doubling.repeat_at.is_none_or(|at| at <= self.now);
-            if is_due {
-                self.doubling.repeat_at = Some(self.now + REPEAT_AFTER);
-            }
-            if self.node.shard == 0 { self.coordinate(is_due) } else { self.report_pause(is_due) }
+    pub fn poll(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness) {
+        let is_due = self.repeat_at.is_none_or(|at| at <= own.now);
+        if is_due {
+            self.repeat_at = Some(own.now + REPEAT_AFTER);
+        }
+        if own.node.shard == 0 {
+            self.coordinate(own, fitness, is_due)
+        } else {
+            self.report_pause(own, fitness, is_due)
         }
     }
 
-    fn coordinate(&mut self, is_due: bool) {
-        let (now, patience) = (self.now, self.patience());
-        let (books, leader) = (&self.state.books, self.leader.as_mut().expect("its term goes on"));
-        match &mut self.doubling.stage {
+    fn coordinate(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness, is_due: bool) {
+        let (now, patience) = (own.now, patience(own.cluster()));
+        let (books, leader) = (own.books, own.leader.as_mut().expect("its term goes on"));
+        match &mut self.stage {
             Stage::Asking { plan, unheard, .. } if unheard.is_empty() => {
                 let what = format!("double the shards to {}", plan.shard_count());
-                leader.record(now, self.doubling.callers[0], what);
+                leader.record(now, self.callers[0], what);
                 leader.pause(now, books, books.reshard_attempt() + 1, plan.to_stored());
-                self.doubling.stage = Stage::Idle;
+                self.stage = Stage::Idle;
             }
             Stage::Asking { unheard, until, .. } if now >= *until => {
                 let silent = *unheard.first().expect("it is not empty");
-                self.conclude_doubling(Err(refusal(silent, "does not answer")));
+                self.conclude(own.out, Err(refusal(silent, "does not answer")));
             }
             Stage::Asking { number, unheard, plan, .. } => {
                 let ask = |to| Body::Doubling(Message::Ask(*number, port_of_copy(plan, to)).into());
                 let due = unheard.iter().filter(|_| is_due);
-                self.state.out.peers.extend(due.map(|&to| (to, ask(to).into())));
+                own.out.peers.extend(due.map(|&to| (to, ask(to).into())));
             }
             Stage::CalledOff(why) if !leader.is_pausing() => {
                 let why = format!("the doubling was called off, and nothing has changed: {why}");
-                self.conclude_doubling(Err(Refusal::Invalid(why)));
+                self.conclude(own.out, Err(Refusal::Invalid(why)));
             }
             Stage::Idle if books.is_paused() => {
                 let (reports, until) = (BTreeMap::new(), now + patience);
-                self.doubling.stage = Stage::Draining { reports, until };
-                self.decide_doubling(true);
+                self.stage = Stage::Draining { reports, until };
+                self.decide(own, fitness, true);
             }
-            Stage::Draining { .. } => self.decide_doubling(is_due),
+            Stage::Draining { .. } => self.decide(own, fitness, is_due),
             Stage::Idle | Stage::CalledOff(_) => {}
         }
     }
 
-    fn decide_doubling(&mut self, is_due: bool) {
-        let (own, books) = (self.progress(), &self.state.books);
+    fn decide(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness, is_due: bool) {
+        let (ours, books) = (Self::progress(own, fitness), own.books);
         let (attempt, shards) = (books.reshard_attempt(), 0..books.shards());
-        let leader = self.leader.as_mut().filter(|it| it.paused_for(books).is_some());
-        let (Some(leader), Stage::Draining { reports, until }) = (leader, &self.doubling.stage)
-        else {
+        let leader = own.leader.as_mut().filter(|it| it.paused_for(books).is_some());
+        let (Some(leader), Stage::Draining { reports, until }) = (leader, &self.stage) else {
             return;
         };
-        let report = |shard| if shard == 0 { Some(&own) } else { reports.get(&shard) };
+        let report = |shard| if shard == 0 { Some(&ours) } else { reports.get(&shard) };
         let is_late = |&shard: &ShardId| report(shard).is_none_or(|it| *it == Progress::Draining);
         let mut late = Vec::from_iter(shards.clone().filter(is_late));
         late.retain(|&shard| shard == 0 || !planted::bug("double-before-all-have-drained"));
         let flaw = match late.first() {
-            Some(shard) if self.now >= *until => {
+            Some(shard) if own.now >= *until => {
                 Some(format!("shard {shard} did not drain in time"))
             }
             Some(_) => {
-                let nodes = self.gossip.cluster.nodes().filter(|it| is_due && it.shard != 0);
+                let nodes = own.cluster().nodes().filter(|it| is_due && it.shard != 0);
                 let to = Vec::from_iter(nodes.filter(|it| late.contains(&it.shard)));
-                return self.tell_of_doubling(to, &Message::Pause(attempt));
+                return tell(own.out, to, &Message::Pause(attempt));
             }
             None => {
                 let plan = Cluster::from_stored(books.reshard_plan()).expect("it was logged so");
@@ -260,53 +254,53 @@ impl<A: Archive> Replica<A> {
             }
         };
         let decision = if flaw.is_some() { ReshardStep::Resume } else { ReshardStep::Double };
-        leader.end_pause(self.now, books, decision(attempt));
+        leader.end_pause(own.now, books, decision(attempt));
         if let Some(why) = flaw {
             tracing::warn!(why, "calling the doubling off");
-            self.doubling.stage = Stage::CalledOff(why);
+            self.stage = Stage::CalledOff(why);
         }
     }
 
-    fn report_pause(&mut self, is_due: bool) {
-        let leader = self.leader.as_ref().expect("its term goes on");
+    fn report_pause(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness, is_due: bool) {
+        let leader = own.leader.as_ref().expect("its term goes on");
         if !leader.is_pausing() {
-            (self.doubling.repeat_at, self.doubling.reported) = (None, None);
-        } else if let Some(attempt) = leader.paused_for(self.books()) {
-            let is_logged = attempt == self.books().reshard_attempt();
-            let progress = if is_logged { self.progress() } else { Progress::Draining };
-            let is_news =
-                self.doubling.reported.replace(progress.clone()).as_ref() != Some(&progress);
-            let seats = (0..self.cluster().seat_count()).filter(|_| is_due || is_news);
+            (self.repeat_at, self.reported) = (None, None);
+        } else if let Some(attempt) = leader.paused_for(own.books) {
+            let is_logged = attempt == own.books.reshard_attempt();
+            let progress =
+                if is_logged { Self::progress(own, fitness) } else { Progress::Draining };
+            let is_news = self.reported.replace(progress.clone()).as_ref() != Some(&progress);
+            let seats = (0..own.cluster().seat_count()).filter(|_| is_due || is_news);
             let report = Message::Report(attempt, progress);
-            self.tell_of_doubling(seats.map(|seat| Node { shard: 0, seat }), &report);
+            tell(own.out, seats.map(|seat| Node { shard: 0, seat }), &report);
         }
     }
 
     /// How far its paused books are.
-    fn progress(&self) -> Progress {
-        let generations = super::generations(self.cluster(), self.node);
+    fn progress(own: &Local<impl Archive>, fitness: &Fitness) -> Progress {
+        let generations = own.cluster().shards[usize::from(own.node.shard)].generations();
         // A leader that has installed a snapshot may know of a move from consensus before it has the file.
-        let is_current = self.unsaved_move.is_none()
-            && (0..).zip(&generations).all(|(seat, &it)| self.consensus.generation(seat) == it);
-        match self.misfit_for_doubling() {
+        let is_current = !fitness.has_unsaved_move
+            && (0..).zip(&generations).all(|(seat, &it)| own.consensus.generation(seat) == it);
+        match Self::misfit(own, fitness) {
             Some(why) => Progress::Unfit(why),
-            None if is_current && self.books().is_drained() => Progress::Drained(generations),
+            None if is_current && own.books.is_drained() => Progress::Drained(generations),
             None => Progress::Draining,
         }
     }
 
     /// What its shard has logged that rules a doubling out.
-    fn misfit_for_doubling(&self) -> Option<String> {
-        let (books, shards) = (self.books(), self.cluster().shard_count());
-        let (families, stage) = (self.settings().families(shards), books.stage());
+    fn misfit(own: &Local<impl Archive>, fitness: &Fitness) -> Option<String> {
+        let (books, shards) = (own.books, own.cluster().shard_count());
+        let (families, stage) = (fitness.settings.families(shards), books.stage());
         Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
             "has not finalized its upgrade".into()
-        } else if self.store().is_some() {
+        } else if shipping::target(books, own.cluster()).is_some() {
             "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
                 .into()
         } else if books.is_recovering() {
             "is recovering from a restore".into()
-        } else if let Some((node, _)) = self.cluster().joining(self.node.shard) {
+        } else if let Some((node, _)) = own.cluster().joining(own.node.shard) {
             format!("waits for {node} to be moved")
         } else if !families.fit(2 * shards) {
             format!("has {} families, which {} shards do not divide", families.count(), 2 * shards)
@@ -316,56 +310,82 @@ impl<A: Archive> Replica<A> {
     }
 
     /// Why this replica is against a doubling now, in words that follow its name.
-    fn obstacle_to_doubling(&self, port: u16) -> Option<String> {
-        let halted = self.leader.as_ref().and_then(|leader| leader.peers().halted().next());
-        let is_behind = self.is_rejoining() || self.awaits_halving();
-        Some(if let Some(obstacle) = self.doubling.check.as_ref().and_then(|check| check(port)) {
+    fn obstacle(&self, own: &Local<impl Archive>, fitness: &Fitness, port: u16) -> Option<String> {
+        let halted = own.leader.as_ref().and_then(|leader| leader.peers().halted().next());
+        let is_unsteady =
+            fitness.is_starting_or_stopping || awaits_halving(own.cluster(), own.books);
+        Some(if let Some(obstacle) = self.check.as_ref().and_then(|check| check(port)) {
             obstacle
-        } else if let Some(trouble) = self.trouble() {
+        } else if let Some(trouble) = &fitness.trouble {
             format!("is in trouble: {trouble}")
-        } else if is_behind || self.draining || !self.consensus.would_outlast_a_restart() {
+        } else if is_unsteady || !own.consensus.would_outlast_a_restart() {
             "is starting or stopping".into()
-        } else if !self.allowance.may_double {
+        } else if !fitness.has_memory {
             "is on a server that cannot hold its wallets twice; raise its --memory".into()
         } else if let Some(peer) = halted {
             format!("has halted its channel with shard {peer}")
         } else {
             // A follower may have yet to apply what has put it right.
-            return self.misfit_for_doubling().filter(|_| self.is_leader());
+            return Self::misfit(own, fitness).filter(|_| own.leader.is_some());
         })
     }
 
     /// Hands the new cluster file to its own server and to every other. One that misses it hears from its peers.
-    fn announce_doubling(&mut self) {
-        if self.awaits_halving() || mem::replace(&mut self.doubling.has_announced, true) {
+    pub fn announce(&mut self, own: &mut Local<impl Archive>) {
+        if awaits_halving(own.cluster(), own.books) || mem::replace(&mut self.has_announced, true) {
             return;
         }
-        let plan = Cluster::from_stored(self.books().reshard_plan()).expect("it was logged so");
-        let file = Arc::new(self.cluster().merged(&plan));
+        let plan = Cluster::from_stored(own.books.reshard_plan()).expect("it was logged so");
+        let file = Arc::new(own.cluster().merged(&plan));
         tracing::info!(shards = file.shard_count(), "the shards are being doubled");
-        let others = self.cluster().nodes().filter(|&node| node != self.node);
+        let others = own.cluster().nodes().filter(|&node| node != own.node);
         let on_machine = |node| Some((&file.placement(node)?.machine, node));
         let receivers = BTreeMap::from_iter(others.filter_map(on_machine)).into_values();
-        self.state.out.peers.extend(receivers.map(|to| (to, Body::Cluster(file.clone()).into())));
-        self.state.out.doubled = Some(file);
-        self.conclude_doubling(Ok(Reply::Done));
+        own.out.peers.extend(receivers.map(|to| (to, Body::Cluster(file.clone()).into())));
+        own.out.doubled = Some(file);
+        self.conclude(own.out, Ok(Reply::Done));
     }
 
     /// Answers all who wait, and forgets what it knew of the attempt as a leader.
-    pub(super) fn conclude_doubling(&mut self, result: Result<Reply, Refusal>) {
-        let Doubling { callers, stage, repeat_at, reported, .. } = &mut self.doubling;
-        callers.drain(..).for_each(|caller| self.state.out.answer(caller, result.clone()));
+    pub fn conclude(&mut self, out: &mut Output, result: Result<Reply, Refusal>) {
+        let Doubling { callers, stage, repeat_at, reported, .. } = self;
+        callers.drain(..).for_each(|caller| out.answer(caller, result.clone()));
         (*stage, *repeat_at, *reported) = Default::default();
     }
+}
 
-    fn tell_of_doubling(&mut self, to: impl IntoIterator<Item = Node>, message: &Message) {
-        let body = || Body::Doubling(Box::new(message.clone())).into();
-        self.state.out.peers.extend(to.into_iter().map(|to| (to, body())));
-    }
+/// Whether the shards have been doubled, and these books are still those from before.
+pub(crate) fn awaits_halving(cluster: &Cluster, books: &Books) -> bool {
+    cluster.doublings > 0 && books.shards() < cluster.shard_count()
+}
 
-    fn patience(&self) -> Duration {
-        PATIENCE.max(Duration::from_millis(self.cluster().settings.election_timeout_ms))
-    }
+/// The op with which a leader then begins. Its log may have one already, and the second does nothing.
+pub(crate) fn halving(cluster: &Cluster, books: &Books, shard: ShardId) -> Option<Op> {
+    let step = ReshardStep::Halve { shard, shards: cluster.shard_count() };
+    awaits_halving(cluster, books).then_some(Op::Reshard(step))
+}
+
+/// How far a replica is in a doubling, for its status.
+pub(crate) fn resharding(
+    cluster: &Cluster,
+    books: &Books,
+    leader: Option<&Leader>,
+) -> Option<Resharding> {
+    let stages = [
+        (awaits_halving(cluster, books), Resharding::Halving),
+        (books.is_paused(), Resharding::Paused),
+        (leader.is_some_and(Leader::is_pausing), Resharding::Pausing),
+    ];
+    stages.into_iter().find_map(|(is_there, stage)| is_there.then_some(stage))
+}
+
+fn tell(out: &mut Output, to: impl IntoIterator<Item = Node>, message: &Message) {
+    let body = || Body::Doubling(Box::new(message.clone())).into();
+    out.peers.extend(to.into_iter().map(|to| (to, body())));
+}
+
+fn patience(cluster: &Cluster) -> Duration {
+    PATIENCE.max(Duration::from_millis(cluster.settings.election_timeout_ms))
 }
 
 fn port_of_copy(plan: &Cluster, original: Node) -> u16 {

@@ -3,7 +3,7 @@
 use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{MemoryArchive, Op};
 
-use super::{tests::cluster, *};
+use super::*;
 use crate::{
     PeerMessage,
     joiner::CopyReport,
@@ -337,7 +337,7 @@ fn with_joiner_named() -> Shard {
     shard.run_for(10, |seats, _| seats == (LEADER, STALE), |_| false);
     let digest = file.digest();
     shard.replicas[LEADER].adopt_cluster(shard.now, &file.into(), digest);
-    shard.replicas[LEADER].unsaved_move = None;
+    shard.replicas[LEADER].succession.unsaved_move = None;
     shard
 }
 
@@ -346,11 +346,11 @@ fn is_seat_given(shard: &mut Shard) -> bool {
     let leader = &mut shard.replicas[LEADER];
     let placement = leader.cluster().joining(0).unwrap().1.clone();
     let (progress, saved, named_at) =
-        (Default::default(), Some(leader.applied), leader.last_move_index);
+        (Default::default(), Some(leader.applied), leader.succession.last_move_index);
     let report = CopyReport { placement, progress, saved, is_recent: true };
-    leader.handle_copy_report(Node::joiner(0), &report);
+    leader.succession.handle_copy_report(local!(leader), Node::joiner(0), &report);
     shard.run_for(10, |seats, _| seats == (LEADER, STALE), |_| false);
-    shard.replicas[LEADER].last_move_index > named_at
+    shard.replicas[LEADER].succession.last_move_index > named_at
 }
 
 #[test]
@@ -366,16 +366,16 @@ fn a_seat_moves_only_once_its_holder_has_logged_the_joiner_or_has_fallen_silent(
 
 /// Whether the seat moves within two seconds, if the joiner begins to report after `delay` steps.
 fn is_seat_given_soon(shard: &mut Shard, leader: usize, delay: usize, network: Network) -> bool {
-    let named_at = shard.replicas[leader].last_move_index;
+    let named_at = shard.replicas[leader].succession.last_move_index;
     shard.run_for(delay, network, |_| false);
     (0..20).any(|_| {
         let replica = &mut shard.replicas[leader];
         let placement = replica.cluster().joining(0).unwrap().1.clone();
         let (progress, saved) = (Default::default(), Some(replica.applied));
         let report = CopyReport { placement, progress, saved, is_recent: true };
-        replica.handle_copy_report(Node::joiner(0), &report);
+        replica.succession.handle_copy_report(local!(replica), Node::joiner(0), &report);
         shard.run_for(20, network, |_| false);
-        shard.replicas[leader].last_move_index > named_at
+        shard.replicas[leader].succession.last_move_index > named_at
     })
 }
 
@@ -416,7 +416,7 @@ fn nor_one_that_has_just_started_or_has_diverged_or_is_far_behind() {
         |shard| shard.replicas[LOG_ONLY].consensus.diverge(),
         |shard| {
             shard.commit(20, |seats, _| seats == (LEADER, STALE));
-            shard.replicas[LEADER].last_move_at = shard.now;
+            shard.replicas[LEADER].succession.last_move_at = shard.now;
         },
     ];
     for fault in faults {
@@ -433,7 +433,7 @@ fn a_new_leader_waits_for_the_holder_no_longer_than_the_old_one() {
     let file = shard.replicas[LEADER].cluster().clone();
     shard.replicas[STALE].adopt_cluster(shard.now, &file, file.digest());
     shard.run_for(20, |_, _| true, |_| false);
-    shard.replicas[STALE].unsaved_move = None;
+    shard.replicas[STALE].succession.unsaved_move = None;
     shard.replicas[LEADER].leader.as_mut().unwrap().hand_over(shard.now, Some(STALE as u8));
     shard.run_until(|_, _| true, |shard| shard.replicas[STALE].leader.is_some());
     assert!(is_seat_given_soon(&mut shard, STALE, 0, |_, _| true));

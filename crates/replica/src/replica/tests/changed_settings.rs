@@ -2,7 +2,10 @@
 
 use tollgate_wire::{Call, Request};
 
-use super::{trio::*, *};
+use super::{
+    trio::{Shard, *},
+    *,
+};
 
 impl Shard {
     fn revise(&mut self, seat: usize, edit: impl FnOnce(&mut Settings)) {

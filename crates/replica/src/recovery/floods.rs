@@ -10,11 +10,11 @@ use tollgate_ledger::{Archive, ShardId};
 use tollgate_wire::{Node, Seat};
 
 use super::{
-    Replica,
+    Recovery,
     inquiry::replicas,
     messages::{Question, Testimony},
 };
-use crate::message::Body;
+use crate::{local::Local, message::Body};
 
 /// How many floods a replica remembers having passed on.
 const SEEN_MAX: usize = 1_024;
@@ -63,40 +63,46 @@ impl Flood {
     }
 }
 
-impl<A: Archive> Replica<A> {
+impl Recovery {
     /// Sends those that its inquiries want.
-    pub(super) fn begin_floods(&mut self) {
-        while let Some(flood) = self.recovery.witnesses.take_flood() {
-            self.handle_flood(self.node, flood);
+    pub(super) fn begin_floods(&mut self, own: &mut Local<impl Archive>) {
+        while let Some(flood) = self.witnesses.take_flood() {
+            self.handle_flood(own, own.node, flood);
         }
     }
 
-    pub(super) fn handle_flood(&mut self, from: Node, mut flood: Flood) {
-        let (own, shards) = (self.node, [flood.asker.shard, flood.witnesses]);
+    pub(super) fn handle_flood(
+        &mut self,
+        own: &mut Local<impl Archive>,
+        from: Node,
+        mut flood: Flood,
+    ) {
+        let (node, shards) = (own.node, [flood.asker.shard, flood.witnesses]);
         let is_between_them = shards[0] != shards[1]
             && shards.contains(&from.shard)
-            && shards.contains(&own.shard)
-            && shards.iter().all(|&it| it < self.cluster().shard_count());
-        if !is_between_them || !self.recovery.floods.insert(&flood) {
+            && shards.contains(&node.shard)
+            && shards.iter().all(|&it| it < own.cluster().shard_count());
+        if !is_between_them || !self.floods.insert(&flood) {
             return;
         }
-        flood.passed.push(own);
+        flood.passed.push(node);
         match &flood.cargo {
-            Cargo::Answer(answer) if own == flood.asker => {
+            Cargo::Answer(answer) if node == flood.asker => {
                 let witness = Node { shard: flood.witnesses, seat: answer.seat };
-                return self.note_answer(witness, answer.clone());
+                return self.note_answer(own, witness, answer.clone());
             }
-            Cargo::Question(question) if own.shard == flood.witnesses => {
-                if let Some(answer) = self.testify(flood.asker, Some(question), None) {
+            Cargo::Question(question) if node.shard == flood.witnesses => {
+                if let Some(answer) = self.testify(own, flood.asker, Some(question), None) {
                     let (passed, cargo) = (Vec::new(), Cargo::Answer(answer));
-                    self.handle_flood(own, Flood { passed, cargo, ..flood });
+                    self.handle_flood(own, node, Flood { passed, cargo, ..flood });
                 }
             }
             Cargo::Question(_) | Cargo::Answer(_) => {}
         }
-        let nodes = shards.into_iter().flat_map(|shard| replicas(&self.gossip.cluster, shard));
+        let cluster = own.cluster();
+        let nodes = shards.into_iter().flat_map(|shard| replicas(cluster, shard));
         for to in nodes.filter(|it| !flood.passed.contains(it)) {
-            self.state.out.peers.push((to, Body::Flood(Box::new(flood.clone())).into()));
+            own.out.peers.push((to, Body::Flood(Box::new(flood.clone())).into()));
         }
     }
 }

@@ -1,11 +1,26 @@
 //! What a replica does with a log that no story can give it.
 
+mod changed_settings;
+mod full_archive;
+mod leader;
+mod lineage_gaps;
+mod old_keys;
+mod random_copies;
+mod refused_ops;
+mod replay;
+mod slow_comparison;
+mod stale_donor;
+mod trio;
+mod wrong_clocks;
+
 use tollgate_consensus::{Disk, Entry, Limits, Record, Recovered};
 use tollgate_ledger::{
     Amount, Batch, Event, Fact, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
 };
 use tollgate_shard::Sums;
 use tollgate_wire::{Placement, Shard};
+
+use tollgate_wire::{Role, Trouble};
 
 use super::*;
 
@@ -404,7 +419,7 @@ fn is_removed_after_a_move(mut replica: Replica<MemoryArchive>) -> bool {
     let joiner = Placement { generation: 1, ..Placement::first("n", 1) };
     let mut moved = Cluster::clone(replica.cluster());
     moved.shards[0].seats[usize::from(replica.node.seat)] = joiner.clone();
-    replica.logged_joiner = Some(joiner);
+    replica.succession.logged_joiner = Some(joiner);
     let digest = moved.digest();
     replica.adopt_cluster(replica.now, &moved.into(), digest);
     replica.is_replaced_by_joiner()
@@ -420,7 +435,7 @@ fn nor_is_its_folder_removed_when_its_seat_moves() {
 fn nor_if_consensus_tells_it_of_the_move_before_the_cluster_file_does() {
     let (mut replica, _) = with_other_books(1);
     let joiner = Placement { generation: 1, ..Placement::first("n", 1) };
-    replica.logged_joiner = Some(joiner.clone());
+    replica.succession.logged_joiner = Some(joiner.clone());
     let (now, mut out) = (replica.now, Output::default());
     let mut peer = start_from_snapshot(now, 0, 50, "key");
     peer.consensus.set_generations(now, &[0, 0, 1]);
@@ -464,8 +479,11 @@ fn nor_is_that_of_a_replica_which_hears_of_the_move_first() {
         let [mut replayed, mut polled] = [(); 2].map(|()| with_log(leaders, commit));
         replayed.replay();
         polled.poll(polled.now, 0, &mut Output::default());
-        assert_eq!(replayed.has_applied(end), polled.has_applied(end));
-        polled.has_applied(end)
+        assert_eq!(
+            replayed.succession.has_applied(end, replayed.applied),
+            polled.succession.has_applied(end, polled.applied)
+        );
+        polled.succession.has_applied(end, polled.applied)
     };
     assert!(is_removed(&[first; 3], 3));
     assert!(is_removed(&[first, first, first, second], 4));

@@ -3,7 +3,10 @@
 use tollgate_ledger::{Grant, Period, Scope, TokenLimits};
 use tollgate_wire::{Call, Refusal, Reply, Request, Token};
 
-use super::{trio::*, *};
+use super::{
+    trio::{Shard, *},
+    *,
+};
 
 impl Shard {
     /// One whose leader has heard only one follower in its term.

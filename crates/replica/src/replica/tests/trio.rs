@@ -4,7 +4,7 @@ use tollgate_consensus::{Disk, Recovered};
 use tollgate_ledger::{Amount, Kind, MemoryArchive, Tier, Transfer, TransferId};
 use tollgate_wire::{Call, Machine, Refusal, Reply, Request};
 
-use super::{tests::cluster, *};
+use super::*;
 
 pub const YEAR_MS: i64 = 365 * 86_400_000;
 pub const START_MS: u64 = 50 * YEAR_MS as u64;
