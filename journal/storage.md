@@ -55,6 +55,20 @@ something that preserves times. Tests restore a copy in six ways, taken stopped 
 - A copy whose files do not fit together (taken while a snapshot trimmed the log, or laid over newer
   segments) is damage rather than a copy.
 
+### A change of owner
+
+After a reboot, an SELinux relabel or a `chown -R` stopped every shard (bug 481), because `cp -a` over a folder leaves exactly the same inodes and times.
+
+| design | why not, or why |
+|---|---|
+| Ignore change times | A copy in place of most of a shard's folders would become a silent rollback |
+| Record the owner, mode and label, and excuse a time if one has changed | Kubernetes sets the same group again, and a relabel after a copy would hide it |
+| Put the log's position in a file's name, which a copy would not remove | It needs a rename every second, and misses the last one |
+| **Reserve 41 blocks beyond the end of each segment** | Chosen. Truncating frees them, no copy has them, and nothing new is stored |
+
+While the newest segment has that *tripwire*, times are not held against the log, nor against a replica's folder whose snapshot is as new as the log records. A lost birth time is excused likewise; that case has no test.
+Without it the old rules apply, as at the first start after an upgrade, or on a file system that cannot reserve blocks. It was tried on ext4 and tmpfs only. `dd conv=notrunc` over every file, followed by a `chown`, is no longer seen.
+
 ## Snapshots
 
 One file, one checksum, renamed into place. 625,000 wallets take about 100 ms, written 256 KiB at a

@@ -6,6 +6,7 @@
 
 mod memory;
 mod real;
+mod tripwire;
 
 use std::{io, ops::RangeInclusive, sync::Arc};
 
@@ -39,6 +40,11 @@ pub(crate) trait Files: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
     fn stamp(&self, name: &str) -> io::Result<Stamp>;
+
+    /// Whether the file has its [tripwire](File::set_tripwire), and so is no copy, whatever its times say.
+    fn has_tripwire(&self, _name: &str) -> bool {
+        false
+    }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
@@ -76,6 +82,9 @@ pub(crate) trait File: Send {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Gives it something that a copy would lose, if the file system can. Growing loses it too.
+    fn set_tripwire(&mut self) {}
 }
 
 /// A file open for reading.

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{ASIDE, File, Files, Reader, Stamp};
+use super::{ASIDE, File, Files, Reader, Stamp, tripwire};
 use crate::{Error, background::Pace, disposal, error::Result, unreadable::Source};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
@@ -140,6 +140,10 @@ impl Files for RealFiles {
         })
     }
 
+    fn has_tripwire(&self, name: &str) -> bool {
+        fs::metadata(self.path.join(name)).is_ok_and(|meta| tripwire::is_intact(&meta))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         disposal::rename(&self.path.join(from), &self.path.join(to))?;
         // Renaming changes the file's stamp, which has to outlast a power cut too.
@@ -217,5 +221,9 @@ impl File for fs::File {
 
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn set_tripwire(&mut self) {
+        tripwire::set(self);
     }
 }

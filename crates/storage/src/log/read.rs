@@ -128,7 +128,15 @@ impl Contents {
         let Some(Active { number, head, .. }) = &self.active else { return Ok(false) };
         // A segment's change time moves with each write, and a power cut may keep either without
         // the other. So it is not compared.
-        Ok(!files.stamp(&segment_name(*number))?.has_inode_of(head.own))
+        let stamp = files.stamp(&segment_name(*number))?;
+        // Some file systems lose a birth time in a power cut.
+        Ok(stamp.inode != head.own.inode
+            || !(stamp.has_inode_of(head.own) || self.has_tripwire(files)))
+    }
+
+    /// Whether the newest segment shows that no copy has been written over it.
+    pub(super) fn has_tripwire(&self, files: &dyn Files) -> bool {
+        self.active.as_ref().is_some_and(|it| files.has_tripwire(&segment_name(it.number)))
     }
 
     /// Whether it has changed since its last write, as by a `chown` or by a copy that keeps the times.

@@ -70,6 +70,7 @@ impl Segment {
         let mut file = files.open(&name)?;
         files.sync_names()?;
         write_zeros(files, &mut *file, bytes, pace)?;
+        file.set_tripwire();
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
         Ok(Self { number, file, bytes, length: bytes, stamp: files.stamp(&name)? })
@@ -82,6 +83,7 @@ impl Segment {
         if needed > self.length {
             let length = needed + self.bytes / GROWTH_SHARE;
             self.file.write_at(self.length, &vec![0; (length - self.length) as usize])?;
+            self.file.set_tripwire();
             self.file.sync()?;
             self.length = length;
         }

@@ -54,7 +54,9 @@ impl Writer {
         let (active, end, head) =
             if let Some(Active { number, head, end, length }) = contents.active {
                 let name = segment_name(number);
-                let (file, stamp) = (files.open(&name)?, files.stamp(&name)?);
+                let (mut file, stamp) = (files.open(&name)?, files.stamp(&name)?);
+                // Whatever its lack has shown is on the disk by now.
+                file.set_tripwire();
                 let active = Segment { number, file, bytes: head.bytes, length, stamp };
                 let head = is_copy.then(|| active.head(head.previous_end));
                 (active, end, head)

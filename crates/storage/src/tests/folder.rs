@@ -129,6 +129,39 @@ fn every_way_of_restoring_a_copy_shows() {
     }
 }
 
+/// Opens the folder as after a reboot, once this command has run beside it.
+fn disk_after(dir: &Path, command: &str) -> Disk {
+    // File times are coarse.
+    thread::sleep(Duration::from_millis(50));
+    shell(dir.parent().unwrap(), command);
+    fs::remove_file(crate::mark_path(&cluster(3), &SERVER).unwrap()).ok();
+    open(dir).disk
+}
+
+const NEW_OWNER: &str = "chown -R $(id -u):$(id -g) 0.0; chmod -R g+r 0.0";
+
+#[test]
+fn a_new_owner_is_not_taken_for_a_copy() {
+    let (_root, dir) = used_folder();
+    for _ in 0..2 {
+        assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Intact);
+    }
+}
+
+#[test]
+fn a_new_owner_hides_no_copy() {
+    for restore in
+        ["cp -a copy/. 0.0", "cp -R copy/. 0.0", "cp -p copy/log-* 0.0", "cp copy/log-* 0.0"]
+    {
+        let (_root, dir) = used_folder();
+        shell(dir.parent().unwrap(), "cp -a 0.0 copy");
+        open(&dir).log.append(&write([entry(11, 100)])).unwrap();
+        let command = format!("{restore}; sleep 0.05; {NEW_OWNER}");
+        assert_eq!(disk_after(&dir, &command), Disk::Copied, "{restore}");
+        assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Copied, "{restore}, again");
+    }
+}
+
 #[test]
 fn damage_takes_only_what_depends_on_it_and_is_kept() {
     // The file, and how many events the books and the archive are left with.
