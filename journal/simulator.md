@@ -237,7 +237,7 @@ These seeds outside CI's range also failed, in shorter runs:
 
 | seeds | what went wrong | outcome |
 |---|---|---|
-| 1200002632, the only one of 4,000 from 1200000000 at `8933699f` | With a retention, a leader answered one payment with `Undecided` for 13 s, although it served. Its key was half a second old | Not traced to the end. The key may be below `KeyRules::floor_ms` while no `Forget` commits. No answer was wrong |
+| 1200002632, the only one of 4,000 from 1200000000 at `8933699f` | With a retention, a leader answered one payment with `Undecided` for 13 s, although it served. Its key was half a second old | Fixed, as bug 503. The retention had just been lowered to 177 ms. Graces left their queue in order, so an empty one of 60 s kept the later, shorter ones, and the horizon could not follow the floor. It needs a retention under 69 s. No answer was wrong |
 | 69 with `--cancels --groups --bounds --assets --statements`, at `f21bd8ff` | Shard 3 had a leader, but awaited shard 1 for over 10 s, under lasting cuts between shards. Shard 1 had no leader and a doubted disk, and its answers did arrive | Not traced further. It resembles [the known wait for another shard](../docs/known-issues.md#another-shard-is-away). Nothing was lost, and it ended with the faults |
 | 950012728 of the simulator, just after `a6b88ae` | Under heavy faults leaders refused moves, since in their short terms they never heard from both other shards. The simulated operator tried again every few milliseconds, each time with a new machine, until the oracle blamed the refusal of machine 2,049 | The simulator was wrong. Its operator now reuses such a machine, and no rule of the oracle has changed. A [second reading](review.md#seed-950012728) agrees |
 | 951002049 of the simulator, from `a5f17c6` to `69aaebc` | Three shards each needed a full log-only replica on one server, and their donor's disk was slow | Open: [bug 42](bugs/bug-42-majority-waits-for-a-copy.md), under a plan that lets a replica evict nothing and a server copy one snapshot at a time |

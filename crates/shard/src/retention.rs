@@ -121,7 +121,8 @@ impl Retention {
         // It ends well before a fresh key would expire, so those never hold the horizon back.
         let until = now + GRACE_MAX.min(period * 7 / 8);
         self.graces.push_back((until, std::mem::replace(&mut self.oldest_accepted_ms, u64::MAX)));
-        while self.graces.pop_front_if(|(until, _)| *until <= now).is_some() {}
+        // After a retention has been lowered, a later grace can end before an earlier one.
+        self.graces.retain(|(until, _)| *until > now);
     }
 
     /// Raises the floor, if it is time to.
@@ -528,6 +529,18 @@ mod tests {
             retention.reached_ms
         });
         assert_eq!(reached_ms, [NOW + MINUTE, NOW - DAY]);
+    }
+
+    #[test]
+    fn a_short_grace_does_not_wait_behind_one_from_a_longer_retention() {
+        let (second, start) = (Duration::from_secs(1), Instant::now());
+        let mut retention = Retention::starting(start, None, 0, 0);
+        retention.renew_graces(start, Duration::from_millis(DAY));
+        retention.note_accepted(&dated(NOW - MINUTE));
+        retention.renew_graces(start, second);
+        retention.renew_graces(start + second, second);
+        retention.floor_ms = NOW;
+        assert_eq!(retention.advance([]), Some(Op::Forget(NOW)));
     }
 
     #[test]
