@@ -9,6 +9,7 @@ import subprocess
 import tempfile
 
 import conftest
+import pytest
 from conftest import ROOT, dev_cluster
 
 
@@ -43,3 +44,10 @@ def test_the_installed_program_and_a_project_with_the_client_pay(tmp_path, monke
         (shop / "src/main.rs").write_text(example.replace("http://127.0.0.1:7400", dev.url))
         assert run("; ".join([*adds, "cargo run --quiet"]), shop).splitlines()[-1] == "paid"
         assert dev.client().wallet(2).final == 30
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 485")
+def test_the_client_leaves_the_choice_of_a_provider_to_its_program():
+    command = "cargo tree --locked -p tollgate-client --edges normal,features --invert rustls"
+    features = subprocess.check_output(command.split(), cwd=ROOT, text=True)
+    assert 'rustls feature "ring"' not in features
