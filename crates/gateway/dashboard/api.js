@@ -4,6 +4,7 @@ const PATIENCE_MS = 15_000;
 
 export const hasToken = () => Boolean(sessionStorage.getItem("token"));
 export const signIn = (token) => sessionStorage.setItem("token", token.trim());
+export const signOut = () => sessionStorage.removeItem("token");
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** A UUIDv7, which every cluster takes as a key. */

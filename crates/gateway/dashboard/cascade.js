@@ -90,8 +90,6 @@ function draw() {
 }
 
 function line({ id, amount, asset, shard, reason, at_ms }) {
-  const [day, today] = [new Date(at_ms), new Date()].map((date) => date.toLocaleDateString("en-GB"));
-  const time = `${day === today ? "" : `${day} `}${clock(at_ms).slice(0, 8)}`;
   const why = h("span.pill.reverted", words(reason));
-  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)}${asset ? ` ${asset}` : ""} · shard ${shard} · ${time}`)];
+  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)}${asset ? ` ${asset}` : ""} · shard ${shard} · ${clock(at_ms)}`)];
 }

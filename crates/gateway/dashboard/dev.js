@@ -7,20 +7,34 @@ import { tickets } from "./lookup.js";
 /** How long a leader that is cut off stays in office: time enough to pay through it by hand. */
 const HOLD_MS = 4000;
 const DOUBLE_CLICK_MS = 1000;
+const UNANSWERED = "unanswered payment";
 const STAGE_WALLETS = 1_000_000_000;
 
 export function startDev() {
   const { key } = byId("pay").elements;
   key.value = newKey();
+  recallUnanswered();
   onSubmit(byId("pay"), async (fields) => {
-    const { id, status, tier, downgraded } = await pay(fields);
-    // After an error the key stays, so that pressing the button again cannot pay twice.
+    // Until an answer comes the key stays, even through a reload, so that paying again cannot pay twice.
+    localStorage.setItem(UNANSWERED, JSON.stringify(fields));
+    const { id, status, tier, downgraded } = await pay(fields).catch((error) => {
+      if (error.code === "conflict") localStorage.removeItem(UNANSWERED);
+      throw error;
+    });
+    localStorage.removeItem(UNANSWERED);
     key.value = newKey();
     location.hash = id;
     return `Answered ${status} at the ${tier} tier${downgraded ? `, downgraded by the ${downgraded} cap` : ""}.`;
   });
   onSubmit(byId("fault"), ({ action, shard }) => fault(action, Number(shard)));
   byId("stage").onclick = ({ target }) => run(target, stageCascade);
+}
+
+function recallUnanswered() {
+  const fields = JSON.parse(localStorage.getItem(UNANSWERED));
+  if (!fields) return;
+  for (const [name, value] of Object.entries(fields)) byId("pay").elements[name].value = value;
+  byId("dev-result").textContent = "This payment's outcome is not known. Press Pay to learn it: the same key never pays twice.";
 }
 
 function onSubmit(form, act) {

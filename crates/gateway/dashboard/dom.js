@@ -26,10 +26,13 @@ export const count = (number, noun) => `${whole(number)} ${noun}${Number(number)
 export const pill = (word) => h(`span.pill.${word}`, word);
 export const words = (name) => name.replaceAll("_", " ");
 
-export const clock = (at_ms) =>
-  new Date(at_ms).toLocaleTimeString("en-GB", {
-    hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3,
-  });
+/** A time, with its date unless that is today. */
+export function clock(at_ms, fractionalSecondDigits) {
+  const [at, digits] = [new Date(at_ms), "2-digit"];
+  const isToday = at.toDateString() === new Date().toDateString();
+  const day = isToday ? {} : { year: "numeric", month: "short", day: "numeric" };
+  return at.toLocaleString("en-GB", { ...day, hour: digits, minute: digits, second: digits, fractionalSecondDigits });
+}
 
 /** A link that looks up a wallet or a transfer. */
 export function link(name) {

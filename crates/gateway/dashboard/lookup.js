@@ -89,7 +89,7 @@ async function wallet(id) {
     dependencies(found.depends_on),
     events.length > 0 && [
       h("h3", "Latest events"),
-      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)])),
+      h("div.history", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)]))),
     ],
   ];
 }
@@ -136,12 +136,12 @@ async function transfer(id) {
       h("h3", "Legs"),
       table(null, found.legs.map((leg) => [link(leg.id), link(leg.to), whole(leg.amount), pill(leg.status), words(leg.reason ?? "")])),
     ],
-    latest("refunds", refunds, (each) => [clock(each.at_ms), link(each.id), whole(each.amount), cameBack(each, events) ? "came back" : `${whole(each.refundable)} left`]),
+    latest("refunds", refunds, (each) => [clock(each.at_ms, 3), link(each.id), whole(each.amount), cameBack(each, events) ? "came back" : `${whole(each.refundable)} left`]),
     dependencies(found.depends_on),
     h("h3", "Timeline"),
     gap && h("p.unsure", "Steps and refunds may be missing: ", gap),
     steps.length > 0
-      ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`, found.legs && `leg ${step.leg}`]))
+      ? table(null, steps.map((step) => [clock(step.at_ms, 3), pill(step.type), `shard ${step.shard}`, found.legs && `leg ${step.leg}`]))
       : !gap && h("p.quiet", found.status === "tentative" ? "Acknowledged, and not committed yet." : "Its wallets' histories have none of its steps."),
   ];
 }
@@ -170,7 +170,7 @@ async function hold(id) {
       found.status === "active" && ["Expires", new Date(found.expires_at_ms).toLocaleString()],
     ].filter(Boolean)),
     missing && h("p.unsure", "Captures may be missing: ", missing),
-    latest("captures", captures, (each) => [clock(each.at_ms), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"]),
+    latest("captures", captures, (each) => [clock(each.at_ms, 3), link(each.id), link(each.to), whole(each.amount), cameBack(each, events) && "came back"]),
   ];
 }
 

@@ -1,7 +1,7 @@
 // Asks for the status once a second, while the page is in view, and hands it to each part.
 
 import { showAdvice } from "./advice.js";
-import { get, hasToken, signIn, sleep } from "./api.js";
+import { get, hasToken, signIn, signOut, sleep } from "./api.js";
 import { recallReverts, watchReverts } from "./cascade.js";
 import { startDev } from "./dev.js";
 import { byId, clock, count, total } from "./dom.js";
@@ -62,7 +62,12 @@ async function lookAtMachines() {
 
 /** Without its gateway the page knows nothing, and must not go on showing old advice. */
 function showSilence(error) {
-  const since = last ? ` What is shown is from ${clock(last.at_ms).slice(0, 8)}.` : "";
+  const since = last ? ` What is shown is from ${clock(last.at_ms)}.` : "";
+  if (error.code === "unavailable") {
+    const findings = [{ subject: "The servers", reason: `This gateway is running, but none of them answers it.${since}` }];
+    const remedy = "Check that `tollgate up` is running on each machine, and that this one can reach the others.";
+    return showAdvice([{ severity: "impaired", findings, remedy }], []);
+  }
   const findings = [{ subject: "This gateway", reason: `${error.code ? error.message : "It does not answer"}.${since}` }];
   const others = gatewayUrls.filter((url) => url !== location.origin);
   const example = others.length ? `, such as ${others.slice(0, 3).join(" or ")}` : "";
@@ -100,9 +105,10 @@ async function poll() {
   const needsToken = ["unauthenticated", "forbidden"].includes(status.code);
   clearTimeout(staleTimer);
   byId("sign-in").hidden = !needsToken;
+  byId("sign-out").hidden = !hasToken();
   if (!failed) {
     document.body.classList.remove("stale");
-    staleTimer = setTimeout(showStale, CURRENT_MS_MAX, "unsure", `no news since ${clock(status.at_ms).slice(0, 8)}`);
+    staleTimer = setTimeout(showStale, CURRENT_MS_MAX, "unsure", `no news since ${clock(status.at_ms)}`);
     lookAtMachines();
     return show(status);
   }
@@ -124,6 +130,11 @@ byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   signIn(event.target.elements.token.value);
   event.target.reset();
+};
+// Only a reload clears all that the token has shown.
+byId("sign-out").onclick = () => {
+  signOut();
+  location.reload();
 };
 startLookup();
 startDev();

@@ -111,7 +111,7 @@ function checkpoint({ checkpoint: last, shards }) {
       h("p.quiet", `${asset}: ${whole(sums.final)} + ${whole(sums.escrow)} ${sign(sums)} ${whole(sums.issued)}`)),
     h("p.quiet",
       last.balanced ? (isLed ? h("b.good", "balanced") : h("b.unsure", "balanced before a leader was lost")) : h("b.bad", "NOT BALANCED"),
-      ` · #${last.number} · ${clock(last.at_ms).slice(0, 8)}`),
+      ` · #${last.number} · ${clock(last.at_ms)}`),
   ];
 }
 
