@@ -652,6 +652,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [488](bugs/bug-488-resend-in-flight.md) | An instant resend took two round trips |
 | [482 to 485](bugs/bug-482-485-fit-with-other-systems.md) | Webhooks, alerts, names, volumes and limits that did not fit other systems |
 | [489](bugs/bug-489-offers-paced-by-leaders.md) | With one leader on a loop, onward spends waited |
+| [484 and 486](bugs/bug-484-486-browsers.md) | An `EventSource` gave up, and the dashboard paid again after a reload |
 | [493](bugs/bug-493-backup-during-a-recovery.md) | A backup from the middle of a recovery does not take the remaining events |
 | [494](bugs/bug-494-new-token-after-a-power-cut.md) | A new token sees running replicas as down after a power cut |
 | [495](bugs/bug-495-move-unheard-without-leaders.md) | After a power cut, a shard never heard that its seat had moved |

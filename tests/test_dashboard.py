@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import ssl
 import time
 
 import httpx
@@ -406,3 +407,66 @@ def test_a_wallet_shows_its_bounds_and_its_debt(dev, page):
         expect(page.locator("#found tr", has_text=row).first).to_contain_text(shown)
     page.locator("#found").get_by_role("link", name=fine.id).first.click()
     expect(page.locator("#found")).to_contain_text("Forced")
+
+
+def test_paying_again_after_a_lost_answer_and_a_reload_pays_once(dev, page):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    page.goto(dev.url)
+    page.route("**/v1/transfers", lambda route: (route.fetch(), route.abort()), times=1)
+    pay(page, alice, bob, 10, "safe")
+    expect(page.locator("#dev-result")).to_have_text("the gateway does not answer")
+    page.reload()
+    pay(page, alice, bob, 10, "safe")
+    expect(page.locator("#dev-result")).to_contain_text("Answered completed")
+    assert dev.client().wallet(bob).final == 10
+    page.reload()
+    pay(page, alice, bob, 10, "safe")
+    expect(page.locator("#dev-result")).to_contain_text("Answered completed")
+    assert dev.client().wallet(bob).final == 20
+
+
+def test_without_servers_it_does_not_blame_the_gateway_and_signing_out_hides_all(page):
+    with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
+        page.goto(dev.url)
+        token = (dev.dir / "secrets/root.token").read_text().strip()
+        page.get_by_label("API token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator(".tile")).to_have_count(1)
+        httpx.post(
+            f"{dev.url}/v1/faults",
+            json={"action": "kill-leader", "shard": 0},
+            headers={"Authorization": f"Bearer {token}"},
+            verify=ssl.create_default_context(cafile=dev.dir / "secrets/ca.pem"),
+            timeout=PATIENCE_S,
+        ).raise_for_status()
+        expect(page.locator("#advice")).to_contain_text("none of them answers it")
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.locator("#health")).to_contain_text("sign in")
+        expect(page.locator(".tile")).to_have_count(0)
+
+
+def test_a_history_dates_earlier_days_and_a_long_reference_squeezes_nothing(dev, page):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    dev.client().transfer(key="order-17", payer=alice, payee=bob, amount=7, reference="W" * 128)
+    page.set_viewport_size({"width": 1280, "height": 800})
+    page.clock.set_fixed_time(time.time() + 2 * 86_400)
+    page.goto(f"{dev.url}/#{bob}")
+    row = page.locator("#found tr", has_text="+7")
+    expect(row).to_contain_text(re.compile(r"\d+ \w+ 20\d\d"))
+    assert row.get_by_role("link").bounding_box()["height"] < 20
+
+
+def test_an_event_source_outlasts_an_outage(page):
+    listen = """() => {
+        const source = new EventSource("/v1/events");
+        source.onerror = () => document.title = `error in state ${source.readyState}`;
+        source.addEventListener("cursor", () => document.title = "following");
+    }"""
+    with dev_cluster("--shards=1", "--replicas=3") as dev:
+        page.goto(f"{dev.url}/healthz")
+        dev.fault("lose-majority", 0)
+        page.evaluate(listen)
+        # State 0 is "connecting", and 2 would be "closed".
+        expect(page).to_have_title("error in state 0")
+        dev.fault("heal", 0)
+        expect(page).to_have_title("following")

@@ -13,6 +13,6 @@
 | 485 | The memory budget ignored `memory.high` | It takes the lower of that and `memory.max` | `the_default_budget_fits_the_limit_of_a_control_group` |
 | 485 | Opening a file while the server held a lease on it sent the server SIGIO, which ends a process | The lease signals with SIGURG, which is ignored by default | `opening_a_file_while_it_is_leased_does_not_end_the_process` |
 
-Two parts are open: a standard `EventSource` does not resume after a 503, and `tollgate-client` enables rustls's `ring`.
+One part is open: `tollgate-client` enables rustls's `ring`.
 
 **rustls's provider is open.** In rustls 0.23 a provider is a feature of rustls itself, and its default builder panics if two are enabled. Changing to `aws-lc-rs` would only move the panic to programs that use `ring`, and add a large C build. Installing a provider from the client would decide for the whole process, and come too late for a program that uses rustls first. rustls 0.24 makes providers separate crates, which ends the problem, but has only prereleases.

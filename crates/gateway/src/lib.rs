@@ -48,6 +48,7 @@ mod options;
 mod origin;
 mod portable;
 mod read_quota;
+mod request_id;
 mod route_class;
 mod routes;
 mod selection;

@@ -32,6 +32,7 @@ use crate::{
     limits::SMALL_BODY_BYTES,
     listener::Handler,
     origin,
+    request_id::Traced,
     route_class::RouteClass,
     routes::transfers,
     state::{Gateway, Shared},
@@ -69,8 +70,15 @@ impl Handler for Middleware {
     fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response> {
         let (parts, body) = request.into_parts();
         let (is_read, is_head) = (parts.method.is_safe(), parts.method == Method::HEAD);
+        let traced = Traced::of(&parts);
         // Boxed, because a future keeps room for each of its copies for as long as the answer takes.
-        self.answer(Box::new(parts), body).map(move |answer| self.finish(answer, is_read, is_head))
+        self.answer(Box::new(parts), body).map(move |answer| {
+            let mut response = self.finish(answer, is_read, is_head);
+            if let Some(traced) = traced {
+                traced.finish(&self.gateway.request_log, &mut response);
+            }
+            response
+        })
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {

@@ -6,10 +6,11 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     extract::State,
     http::{HeaderMap, header},
     response::{
-        IntoResponse,
+        IntoResponse, Response,
         sse::{self, Sse},
     },
 };
@@ -19,8 +20,9 @@ use futures::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
+use tollgate_client::Client;
 use tollgate_ledger::{Scope, ShardId, WalletId};
-use tollgate_wire::FeedItem;
+use tollgate_wire::{FeedItem, RETRY_AFTER};
 use utoipa::{IntoParams, ToSchema};
 
 use crate::{
@@ -34,6 +36,7 @@ use crate::{
     tokens,
 };
 
+const EVENT_STREAM: &str = "text/event-stream";
 /// How often the cursor is repeated, which also shows that the stream is alive.
 const HEARTBEAT: Duration = Duration::from_secs(10);
 /// The least time for which shards' progress is gathered into one cursor.
@@ -110,7 +113,8 @@ enum Marker {
 /// that of `bounded` a `Bounded`, and that of `run` a `RunEvent`.
 /// `cursor` comes first and then at least every 10 s, `stalled` says that a
 /// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
-/// resumes from the last `id` misses no committed event. Needs the `read` scope.
+/// resumes from the last `id` misses no committed event. With `Accept: text/event-stream`, an empty stream
+/// takes the place of a 429 or a 503, so that an `EventSource` tries again. Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/events", tag = "events", params(Subscription),
     responses((status = 200, description = "An endless stream. The schema is that of each `data`",
         content_type = "text/event-stream", body = Data)))]
@@ -119,7 +123,28 @@ pub async fn events(
     Caller(client): Caller,
     Query(query): Query<Subscription>,
     headers: HeaderMap,
-) -> Result<impl IntoResponse, Problem> {
+) -> Result<Response, Problem> {
+    let mut accepted = headers.get_all(header::ACCEPT).iter();
+    let is_event_source = accepted.any(|types| types == EVENT_STREAM);
+    match open(&gateway, client, query, &headers).await {
+        Err(problem) if is_event_source && problem.is_transient() => Ok(come_back(&problem)),
+        opened => opened,
+    }
+}
+
+/// A stream that ends at once. An `EventSource` connects again after that, but gives up for good after
+/// any status other than 200. It has no blank line, which could make the reader forget its last `id`.
+fn come_back(problem: &Problem) -> Response {
+    let text = format!("retry: {}\n: {}\n", RETRY_AFTER.as_millis(), problem.code);
+    ([(header::CONTENT_TYPE, EVENT_STREAM)], Extension(problem.code), text).into_response()
+}
+
+async fn open(
+    gateway: &Gateway,
+    client: Client,
+    query: Subscription,
+    headers: &HeaderMap,
+) -> Result<Response, Problem> {
     let wallet = query.wallet.map(WalletId::from);
     let types = Types::parse(query.types.as_deref())?;
     let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
@@ -150,7 +175,7 @@ pub async fn events(
         // HTTP/2 drops this header, and counts its streams instead.
         (header::CONNECTION, "close"),
     ];
-    Ok((headers, Sse::new(messages)))
+    Ok((headers, Sse::new(messages)).into_response())
 }
 
 struct Reader {

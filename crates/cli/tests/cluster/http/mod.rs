@@ -20,6 +20,7 @@ mod quiet_readers;
 mod recovery;
 mod references;
 mod refunds;
+mod request_ids;
 mod retention;
 mod reverts;
 mod runs;
