@@ -1,6 +1,6 @@
 //! Holds every answer against the truth, as it leaves the replica.
 
-use std::time::Instant;
+use std::{borrow::Cow, time::Instant};
 
 use tollgate_ledger::{
     Archive, Asset, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Tier, Transfer,
@@ -30,16 +30,18 @@ impl Question {
     }
 
     /// Each transfer that it could get accepted, with what that named, its tier, and its handling.
-    pub fn submissions(&self) -> Vec<(&Transfer, &[TransferId], (Tier, Handling))> {
+    pub fn submissions(&self) -> Vec<(&Transfer, Cow<'_, [TransferId]>, (Tier, Handling))> {
         match &self.request {
             Request::Submit { transfer, tier, handling, after }
                 if transfer.membership().is_none() =>
             {
-                vec![(transfer, after, (*tier, *handling))]
+                vec![(transfer, after.into(), (*tier, *handling))]
             }
-            Request::Group(members) => Vec::from_iter(
-                members.iter().map(|it| (&it.transfer, &it.after[..], (it.tier, it.handling))),
-            ),
+            // What one member names holds for them all.
+            Request::Group(members) => Vec::from_iter(members.iter().map(|it| {
+                let after = members.iter().flat_map(|it| it.after.clone()).collect();
+                (&it.transfer, after, (it.tier, it.handling))
+            })),
             _ => Vec::new(),
         }
     }

@@ -130,6 +130,13 @@ impl Oracle {
         member: &Transfer,
         reason: Reason,
     ) -> Check {
+        // A cancel ends one member by itself, and may name a group only if that was sent with this member.
+        if reason == Reason::Cancelled {
+            let is_sent =
+                self.groups.sent.is_empty() || self.groups.sent_with(&[member]).next().is_some();
+            ensure!(is_sent, "group", "{member:?} was never sent in that group");
+            return self.truth.check_rejection(shard, &alone(member), reason);
+        }
         let place = |it: &Transfer| it.membership().map(|it| (it.group.clone(), it.index));
         let follows = |(last, _): &(Transfer, _)| {
             place(last).zip(place(member)).is_some_and(|(a, b)| a.0 == b.0 && a.1 < b.1)
