@@ -189,6 +189,33 @@ def test_a_cancel_or_a_void_that_comes_first_ends_the_group(dev):
     assert finals(ledger, payer) == [100]
 
 
+@pytest.mark.parametrize("namer", [0, 1])
+def test_what_one_member_names_in_after_is_awaited_for_them_all(dev, namer):
+    ledger = dev.client()
+    (bonus, cash, shop), [employer] = family(ledger, 5, 0, 0), family(ledger, 50, of=1)
+    after = [[f"{employer}:wage"] * (place == namer) for place in range(2)]
+    members = [pay(bonus, shop, 5, after=after[0]), pay(cash, shop, 50, after=after[1])]
+    assert refusal(dev.client(deadline_s=0), members).code == "funds_pending"
+    ledger.transfer(key="wage", payer=employer, payee=cash, amount=50)
+    assert [it.status for it in ledger.group(members)] == ["completed"] * 2
+
+
+def test_a_member_that_is_cancelled_while_its_group_waits_names_that_group():
+    with dev_cluster("--shards=2", "--replicas=3", "--set=funds_wait_ms=5000") as dev:
+        ledger = dev.client()
+        (payer, payee), [away] = family(ledger, 5, 0), family(ledger, 0, of=1)
+        dev.fault("lose-majority", 1)
+        members = [pay(payer, payee, 5, "a"), pay(payer, payee, 1, "b", after=[f"{away}:x"])]
+        assert refusal(dev.client(deadline_s=0), members).code == "funds_pending"
+        cancelled = ledger.cancel(key="b", payer=payer, payee=payee, amount=1)
+        assert (cancelled.reason, cancelled.group, cancelled.member) == (
+            ("cancelled", f"{payer}:a", 1)
+        )
+        assert [it.reason for it in ledger.group(members)] == ["group_failed", "cancelled"]
+        events = [it for it in ledger.history(payer) if it.type == "rejected"]
+        assert [it.group for it in events] == [f"{payer}:a"] * 2
+
+
 def test_bad_groups_are_refused_whole(dev):
     ledger = dev.client()
     payer, payee = family(ledger, 100, 0)

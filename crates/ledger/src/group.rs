@@ -120,8 +120,13 @@ impl Transfer {
 
     /// Whether a cancel or a void has got to this member's ID ahead of its group, given how that was `decided`.
     pub fn was_cancelled_alone(&self, decided: &Self, status: &Status) -> bool {
-        let is_meant = *decided == self.clone().with_membership(None)
-            || self.is_hold() && decided.is_unseen_hold();
-        is_meant && *status == Status::Rejected(Reason::Cancelled)
+        *status == Status::Rejected(Reason::Cancelled)
+            && (self.is_alike(decided) || self.is_hold() && decided.is_unseen_hold())
+    }
+
+    /// Whether the two differ at most in their places in groups.
+    pub fn is_alike(&self, other: &Self) -> bool {
+        self.id == other.id
+            && self.clone().with_membership(None) == other.clone().with_membership(None)
     }
 }

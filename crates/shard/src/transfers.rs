@@ -452,7 +452,9 @@ impl Transfers {
         transfer: Transfer,
     ) -> Result<(), Refusal> {
         check_transfer(cx.books, &transfer, &[])?;
-        let transfer = transfer.with_membership(None);
+        // Its event names the group that this leader has seen it in, and none on the caller's word.
+        let place = self.admission.membership_of(&transfer);
+        let transfer = transfer.with_membership(place);
         self.use_up(cx, commons, caller, transfer)?;
         cx.answer(caller, Ok(Reply::Done));
         Ok(())

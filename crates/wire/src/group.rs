@@ -13,7 +13,7 @@ pub struct Member {
     /// What to wait for. A group is never instant, so a member that asks for that is downgraded.
     pub tier: Tier,
     pub handling: Handling,
-    /// Transfers outside the group whose money this member may need.
+    /// Transfers outside the group whose money it may need. Every member awaits those that any one names.
     pub after: Vec<TransferId>,
 }
 

@@ -2,13 +2,19 @@
 
 use std::time::Instant;
 
-use tollgate_ledger::Transfer;
+use tollgate_ledger::{Membership, Transfer};
 use tollgate_speculation::{Mode, Speculation};
 
 use super::Admission;
 use crate::budgets::Budgets;
 
 impl Admission {
+    /// The group that this transfer is in, if it has a place in its payer's line as a member of one.
+    pub fn membership_of(&self, transfer: &Transfer) -> Option<Membership> {
+        let places = self.lines.get(&transfer.id.wallet)?.transfers();
+        places.filter(|it| it.is_alike(transfer)).find_map(Transfer::membership).cloned()
+    }
+
     /// What those ahead of a member reserve. No member of its group may be among them.
     pub fn reserved_against(&self, member: &Transfer) -> Mode {
         self.lines.get(&member.id.wallet).map(|line| line.reserved(member)).unwrap_or_default()

@@ -204,6 +204,11 @@ impl Line {
         place.into_waiter()
     }
 
+    /// Every transfer that has a place, whether it waits there or the place is kept for it.
+    pub fn transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.visited.iter().chain(&self.rest).map(|(_, place)| place.transfer())
+    }
+
     pub fn has_hold(&self, hold: &Key) -> bool {
         self.reserved_by_all.has_hold(hold)
     }

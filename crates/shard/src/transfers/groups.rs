@@ -6,7 +6,7 @@
 //!
 //! Its sender gets one reply, when the decision has committed. Until then a resend is told to ask again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
 use tollgate_ledger::{Cap, Families, Reason, Status, Tier, Transfer, TransferId};
@@ -60,13 +60,15 @@ impl Groups {
 impl Group {
     fn new(cx: &Context, caller: Caller, members: Vec<Member>, families: Families) -> Self {
         let transfers = Vec::from_iter(Member::joined(&members));
-        let is_outside = |id: &TransferId| transfers.iter().all(|it| it.id != *id);
+        // Any member may turn out to be the one that lacks the money, so each awaits all that the group names.
+        let mut fundings = BTreeSet::from_iter(members.iter().flat_map(|it| it.after.clone()));
+        transfers.iter().for_each(|it| _ = fundings.remove(&it.id));
         let submit = |(member, transfer): (Member, &Transfer)| {
-            let Member { tier, handling, mut after, .. } = member;
+            let Member { tier, handling, .. } = member;
             let tier = Submission::tier(transfer, tier);
             let mut sender = Watcher::new(cx.now, caller, tier.max(Tier::Fast), Interest::Sender);
             sender.downgraded = (tier == Tier::Instant).then_some(Cap::Group);
-            after.retain(is_outside);
+            let after = fundings.iter().cloned().collect();
             Submission { transfer: transfer.clone(), handling, after, sender }
         };
         let members = Vec::from_iter(members.into_iter().zip(&transfers).map(submit));
@@ -149,12 +151,12 @@ impl Transfers {
             let known = cx.books.knows(&member.id, cx.archive);
             match known.then(|| cx.books.outcome(&member.id, cx.archive)).flatten() {
                 None => self.key_rules().check_new(cx.books, cx.archive, &member.id)?,
+                Some((taken, status, _)) if member.was_cancelled_alone(&taken, &status) => {
+                    cancelled.push(index);
+                }
                 Some((taken, status, _)) if member.repeats(&taken) => {
                     decided += 1;
                     is_paid |= !matches!(status, Status::Rejected(_));
-                }
-                Some((taken, status, _)) if member.was_cancelled_alone(&taken, &status) => {
-                    cancelled.push(index);
                 }
                 Some(_) if planted::bug("group-adopts-lone-member") => decided += 1,
                 Some(_) => return Err(Refusal::Conflict),
@@ -171,10 +173,8 @@ impl Transfers {
 
     fn note_resend(&mut self, resend: &Group) {
         if let Some(first) = self.groups.waiting.get_mut(resend.id()) {
-            let names_more = |(old, new): (&Submission, &Submission)| {
-                new.after.iter().any(|id| !old.after.contains(id))
-            };
-            first.has_more_fundings |= first.members.iter().zip(&resend.members).any(names_more);
+            let (old, new) = (&first.members[0].after, &resend.members[0].after);
+            first.has_more_fundings |= new.iter().any(|id| !old.contains(id));
         }
     }
 
