@@ -34,6 +34,9 @@ const movement = {
   /** The hold that it captures, and whether the rest stays held. */
   hold: text.optional(),
   keep: z.boolean().optional(),
+  /** For a hold that takes the place of another: that one, and whether it may add free money. */
+  replaces: text.optional(),
+  may_grow: z.boolean().optional(),
   /** With `up_to`, `amount` is what it pays, and `requested` the most that was asked for. */
   up_to: z.boolean().optional(),
   requested: exact.optional(),
@@ -169,6 +172,8 @@ export const hold = z.object({
   amount: exact,
   asset: text.optional(),
   reference: text.optional(),
+  /** The hold whose place it has taken, or was to take. */
+  replaces: text.optional(),
   status: holdStatus,
   reason: text.nullable(),
   /** The member of its group that was at fault, if that is why it was rejected. */
@@ -253,9 +258,6 @@ export const transferEvent = z.object({
   expires_at_ms: count.optional(),
   /** For a hold: the lifetime that was asked for. */
   expires_in_ms: count.optional(),
-  /** For a payroll's hold that takes the place of another. */
-  replaces: text.optional(),
-  may_grow: z.boolean().optional(),
   /** For `released`: the part of `amount` that was not captured. */
   released: exact.optional(),
   /** For `counted`: what this refund and the earlier ones have left of their payment. */

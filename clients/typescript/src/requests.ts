@@ -37,6 +37,10 @@ export interface Redemption {
 export interface Authorization extends Omit<Redemption, "asset"> {
   /** How long the hold lasts: 7 days unless given, and at most 365. A retry must repeat it. */
   expires_in_ms?: number | undefined;
+  /** The ID of a hold that is voided as this one is granted, which raises or lowers it. */
+  replaces?: string | undefined;
+  /** With false it takes no more than that hold has left, which even a frozen wallet may do. */
+  may_grow?: boolean | undefined;
 }
 
 export interface Payment extends Omit<Redemption, "asset"> {
@@ -125,7 +129,11 @@ const debit = z.strictObject({
   wait_for_funds: z.boolean().optional(),
 });
 export const redemption = debit.extend({ asset });
-export const authorization = debit.extend({ expires_in_ms: z.int().positive().optional() });
+export const authorization = debit.extend({
+  expires_in_ms: z.int().positive().optional(),
+  replaces: transferId.optional(),
+  may_grow: z.boolean().optional(),
+});
 export const payment = debit
   .extend({
     to: whole.optional(),

@@ -201,6 +201,10 @@ pub fn movement(movement: &api::Movement) -> String {
         Some(hold) => format!("{money}, out of the hold {}", hold.0),
         None => money,
     };
+    let money = match &movement.replaces {
+        Some(hold) => format!("{money}, replacing {}", hold.0),
+        None => money,
+    };
     let money = match (&movement.requested, movement.force) {
         (Some(most), _) => format!("{money}, of up to {}", most.0),
         (None, Some(true)) => format!("{money}, by force"),

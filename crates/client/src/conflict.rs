@@ -57,6 +57,10 @@ impl fmt::Display for Conflict {
             Some(payment) => format!("{what} that refunds {payment}"),
             None => what,
         };
+        let what = match transfer.takeover() {
+            Some(it) => format!("{what} that replaces {}", it.hold),
+            None => what,
+        };
         let what = match transfer.membership() {
             Some(it) => format!("{what} in the group {} of {}", it.group, it.count),
             None => what,

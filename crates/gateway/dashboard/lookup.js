@@ -161,6 +161,7 @@ async function hold(id) {
       ["Amount", h("b", whole(found.amount))],
       found.asset && ["Asset", found.asset],
       found.reference && ["Reference", reference(found)],
+      found.replaces && ["Replaces", link(found.replaces)],
       group(found),
       found.reason && ["Reason", words(found.reason)],
       found.caused_by && ["Caused by", link(found.caused_by)],

@@ -160,6 +160,20 @@ impl Transfer {
         self.with(|fields| fields.capture = Some(Capture { hold, keep: may_grow }))
     }
 
+    /// This authorisation as one that replaces the hold with this ID, if a user has named one.
+    pub fn replacing(self, hold: Option<TransferId>, may_grow: bool) -> Result<Self, &'static str> {
+        let Some(hold) = hold else { return Ok(self) };
+        if !self.is_hold() {
+            Err("only a hold can replace a hold")
+        } else if hold.wallet != self.id.wallet {
+            Err("the hold to replace belongs to another wallet")
+        } else if hold.key == self.id.key {
+            Err("a hold needs a key of its own, and not that of the hold that it replaces")
+        } else {
+            Ok(self.taking_over(hold.key, may_grow))
+        }
+    }
+
     /// What is wrong with it as an authorisation or as a capture.
     #[inline]
     pub(crate) fn hold_flaw(&self) -> Option<&'static str> {

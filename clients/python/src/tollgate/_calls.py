@@ -29,6 +29,7 @@ from ._types import (
     Tier,
     TollgateError,
     Wallet,
+    authorization_json,
     listed,
     payment_json,
     with_funding,
@@ -301,13 +302,21 @@ class Calls:
         payer: int,
         amount: int,
         expires_in_ms: int | None = None,
+        replaces: str | None = None,
+        may_grow: bool = True,
         reference: str | None = None,
         after: Sequence[str] = (),
         wait_for_funds: bool = True,
     ) -> Hold:
-        """Holds money for transfers that name its `id` as their `hold`, by default for 7 days."""
-        body = {"key": key, "from": payer, "amount": amount, "expires_in_ms": expires_in_ms}
-        body = with_reference(with_funding(body, after, wait_for_funds), reference)
+        """Holds money for transfers that name its `id` as their `hold`, by default for 7 days.
+
+        The hold that it `replaces` is voided in the same step, which raises or lowers it to
+        `amount`. If this is rejected, that one stays. With `may_grow=False` it takes no more than
+        that one has left, which even a frozen wallet may do.
+        """
+        body = authorization_json(
+            key, payer, amount, expires_in_ms, replaces, may_grow, reference, after, wait_for_funds
+        )
         request = Request("POST", "holds", matching.is_for_authorization, body, payer)
         return Hold.from_json(await self._sender.call(request))
 

@@ -122,14 +122,31 @@ class Authorization:
     payer: int
     amount: int
     expires_in_ms: int | None = None
+    replaces: str | None = None
+    may_grow: bool = True
     reference: str | None = None
     after: Sequence[str] = ()
     wait_for_funds: bool = True
 
     def to_json(self) -> Json:
-        body = {"key": self.key, "kind": "hold", "from": self.payer, "amount": self.amount}
-        body = with_reference(body | {"expires_in_ms": self.expires_in_ms}, self.reference)
-        return with_funding(body, self.after, self.wait_for_funds)
+        return {"kind": "hold"} | authorization_json(**vars(self))
+
+
+def authorization_json(
+    key: str,
+    payer: int,
+    amount: int,
+    expires_in_ms: int | None,
+    replaces: str | None,
+    may_grow: bool,
+    reference: str | None,
+    after: Sequence[str],
+    wait_for_funds: bool,
+) -> Json:
+    body: Json = {"key": key, "from": payer, "amount": amount, "expires_in_ms": expires_in_ms}
+    if replaces is not None or may_grow is not True:
+        body.update(replaces=replaces, may_grow=may_grow)
+    return with_reference(with_funding(body, after, wait_for_funds), reference)
 
 
 def payment_json(
@@ -247,6 +264,8 @@ class Outcome:
     """If true, `amount` is what it pays, and `requested` the most that was asked for."""
     requested: int | None = None
     force: bool = False
+    replaces: str | None = None
+    """For a hold that takes the place of another: that one."""
 
     @property
     def terminal(self) -> bool:
@@ -272,7 +291,7 @@ class Outcome:
             "kind": json.get("kind", "payment"),
         }
         if "hold_status" in json:
-            fields["hold_status"] = json["hold_status"]
+            fields.update(hold_status=json["hold_status"], replaces=json.get("replaces"))
         if "group" in json:
             fields.update({name: json[name] for name in ("group", "member", "member_count")})
         if "part_of" in json:
@@ -373,13 +392,16 @@ class Hold:
     """If it was sent in a group, the ID of that group's first member."""
     caused_by: str | None = None
     """The member of that group that was at fault, if that is why it was rejected."""
+    replaces: str | None = None
+    """The hold whose place it has taken, or was to take."""
 
     @classmethod
     def from_json(cls, json: Json) -> Hold:
         fields = {name: json[name] for name in ("id", "key", "status", "reason", "expires_at_ms")}
         for name in ("amount", "remaining", "captured", "released"):
             fields[name] = int(json[name])
-        fields |= {name: json.get(name) for name in ("reference", "asset", "group", "caused_by")}
+        for name in ("reference", "asset", "group", "caused_by", "replaces"):
+            fields[name] = json.get(name)
         return cls(**fields, payer=int(json["from"]))
 
 
@@ -411,6 +433,8 @@ class Event:
     kind: Kind | None = None
     group: str | None = None
     """If it was sent in a group, the ID of that group's first member."""
+    replaces: str | None = None
+    """For a hold that takes the place of another: that one."""
 
     @classmethod
     def from_json(cls, json: Json, cursor: str | None = None) -> Event:
@@ -431,6 +455,7 @@ class Event:
             "part_of": get("part_of"),
             "kind": get("kind"),
             "group": get("group"),
+            "replaces": get("replaces"),
             "by": get("by"),
             "by_id": get("by_id"),
             "asset": get("asset"),

@@ -27,6 +27,12 @@ pub enum Command {
         /// How long it lasts, such as 15m, and at most 365d
         #[arg(long, value_name = "TIME", default_value = "7d", value_parser = humantime::parse_duration)]
         expires_in: Duration,
+        /// Void this hold of the same wallet as the new one is granted, which raises or lowers it
+        #[arg(long, value_name = "ID")]
+        replaces: Option<TransferId>,
+        /// Take no more than that hold has left. Even a frozen wallet may do this
+        #[arg(long, requires = "replaces")]
+        no_grow: bool,
         #[command(flatten)]
         funding: Funding,
         #[command(flatten)]
@@ -58,8 +64,9 @@ pub struct Named {
 
 pub async fn run(command: Command) -> Result<Exit> {
     match command {
-        Command::Authorize { from, amount, expires_in, funding, common } => {
+        Command::Authorize { from, amount, expires_in, replaces, no_grow, funding, common } => {
             let hold = common.transfer(from, |id| authorization(id, amount, expires_in));
+            let hold = hold.replacing(replaces, !no_grow).map_err(anyhow::Error::msg)?;
             common.send(hold, Tier::Safe, false, funding, false).await
         }
         Command::Capture { hold, payment } => pay(hold.wallet, Some(hold), payment).await,

@@ -134,13 +134,6 @@ pub struct Event {
     /// For a hold: the lifetime that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_in_ms: Option<u64>,
-    /// For a payroll's hold that takes the place of another: that one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
-    pub replaces: Option<Box<Text<TransferId>>>,
-    /// With `replaces`: whether it may add free money.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub may_grow: Option<bool>,
     /// For `released`: the part of `amount` that was not captured.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub released: Option<Sum>,
@@ -267,8 +260,6 @@ impl Event {
             } else {
                 None
             },
-            replaces: transfer.takeover().map(|it| Text(it.hold).into()),
-            may_grow: transfer.takeover().map(|it| it.may_grow),
             transfer: transfer.into(),
             status: r#type.status(),
             reason: None,

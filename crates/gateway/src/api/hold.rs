@@ -9,7 +9,7 @@ use tollgate_ledger::{
 };
 use utoipa::ToSchema;
 
-use super::{IdempotencyKey, Membership, Positive, Problem, Sum, Text, TransferIdText};
+use super::{Code, IdempotencyKey, Membership, Positive, Problem, Sum, Text, TransferIdText};
 
 /// Money to set aside in a wallet, for payments that name the hold.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -28,6 +28,15 @@ pub struct HoldRequest {
     /// repeat it.
     #[schema(minimum = 1, maximum = 31_536_000_000_u64)]
     pub expires_in_ms: Option<u64>,
+    /// The ID of an active hold in the same wallet, which is voided as this one is granted. So `amount`
+    /// raises or lowers it, and its money is never free in between. If this is rejected, it stays.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$")]
+    pub replaces: Option<Box<Text<TransferId>>>,
+    /// With false, it is rejected if the hold that it `replaces` has less than `amount` left. Even a
+    /// frozen wallet may then make it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_grow: Option<bool>,
     /// Up to 128 bytes of your own text. A resend must repeat it.
     #[schema(value_type = Option<String>, max_length = 128)]
     pub reference: Option<Text<Reference>>,
@@ -44,8 +53,22 @@ impl HoldRequest {
         let id = TransferId { wallet: self.from.into(), key: header.merge(self.key)? };
         let expires_in_ms = self.expires_in_ms.unwrap_or(ledger::Hold::LIFETIME_MS_DEFAULT);
         let authorization = Transfer::new(id, Kind::Hold { expires_in_ms }, self.amount.into());
-        Ok(authorization.with_reference(self.reference.map(|text| text.0)))
+        let authorization = authorization.with_reference(self.reference.map(|text| text.0));
+        replacing(authorization, self.replaces, self.may_grow)
     }
+}
+
+/// Adds a request's `replaces` and `may_grow` to its transfer.
+pub(super) fn replacing(
+    transfer: Transfer,
+    replaces: Option<Box<Text<TransferId>>>,
+    may_grow: Option<bool>,
+) -> Result<Transfer, Problem> {
+    let replacing = match (replaces, may_grow) {
+        (None, Some(false)) => Err("`may_grow` needs `replaces`"),
+        (old, _) => transfer.replacing(old.map(|it| it.0), may_grow.unwrap_or(true)),
+    };
+    replacing.map_err(|flaw| Problem::new(Code::InvalidInput, flaw).without_effect())
 }
 
 /// How a hold stands. All but `active` are terminal.
@@ -97,6 +120,10 @@ pub struct Hold {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub reference: Option<Text<Reference>>,
+    /// The hold whose place it has taken, or was to take.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub replaces: Option<Text<TransferId>>,
     pub status: HoldStatus,
     /// Why it was rejected, such as `insufficient_funds`.
     #[schema(value_type = Option<String>)]
@@ -129,6 +156,7 @@ impl From<tollgate_client::Outcome> for Hold {
             amount: transfer.amount.into(),
             asset: asset.named().map(Text),
             reference: transfer.reference().cloned().map(Text),
+            replaces: transfer.takeover().map(|it| Text(it.hold)),
             status: HoldStatus::of_state(hold),
             reason: status.reason().map(|reason| reason.name().into()),
             caused_by: transfer.culprit().cloned().map(Text),

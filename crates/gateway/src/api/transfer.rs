@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 
 use super::{
     Code, HoldStatus, IdempotencyKey, Object, Positive, Problem, Sum, Text, TierName,
-    TransferIdText, asset_or_default,
+    TransferIdText, asset_or_default, hold::replacing,
 };
 
 /// A payment from one wallet to another, or to several.
@@ -80,6 +80,13 @@ pub struct TransferRequest {
     /// For a hold: how long it lasts, which is 7 days unless given, and at most 365.
     #[schema(minimum = 1, maximum = 31_536_000_000_u64)]
     pub expires_in_ms: Option<u64>,
+    /// For a hold: the ID of the one that it takes the place of, as in `POST /v1/holds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$")]
+    pub replaces: Option<Box<Text<TransferId>>>,
+    /// With `replaces`: false if it may take no more than that hold has left.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_grow: Option<bool>,
 }
 
 /// One payee of a payment that has several.
@@ -205,7 +212,11 @@ impl TransferRequest {
         let transfer = transfer.with_capture(capture).with_refund_of(refund_of);
         let transfer =
             transfer.with_force(self.force == Some(true)).with_up_to(self.up_to == Some(true));
-        Ok(transfer.with_reference(self.reference.map(|text| text.0)))
+        let transfer = transfer.with_reference(self.reference.map(|text| text.0));
+        match (self.replaces, self.may_grow) {
+            (None, None) => Ok(transfer),
+            (replaces, may_grow) => replacing(transfer, replaces, may_grow),
+        }
     }
 }
 
@@ -307,6 +318,13 @@ pub struct Movement {
     /// With `hold`: whether the rest stays held.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep: Option<bool>,
+    /// For a hold that takes the place of another: that one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub replaces: Option<Box<Text<TransferId>>>,
+    /// With `replaces`: whether it may add free money.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_grow: Option<bool>,
     /// True if it pays what its payer had. `amount` is then what it pays, unless it was rejected.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub up_to: Option<bool>,
@@ -369,7 +387,11 @@ impl From<Transfer> for Movement {
 
 impl Movement {
     pub fn new(transfer: Transfer, asset: Asset) -> Self {
+        let (replaces, may_grow) =
+            transfer.takeover().map(|it| (Box::new(Text(it.hold)), it.may_grow)).unzip();
         Self {
+            replaces,
+            may_grow,
             kind: match transfer.kind {
                 Kind::Payment(_) | Kind::Split => TransferKind::Payment,
                 Kind::Issue => TransferKind::Issue,

@@ -97,10 +97,7 @@ pub fn fact(event: Event) -> Result<Fact> {
         event.expires_at_ms.zip(event.at_ms).map(|(end, start)| end.saturating_sub(start));
     let lifetime = event.expires_in_ms.or(granted).unwrap_or(Hold::LIFETIME_UNRECORDED);
     let membership = membership(&event)?;
-    let mut transfer = transfer(event.transfer, lifetime)?.with_membership(membership);
-    if let Some(old) = event.replaces.filter(|_| transfer.is_hold()) {
-        transfer = transfer.taking_over(old.0.key, event.may_grow.context("it has no `may_grow`")?);
-    }
+    let transfer = transfer(event.transfer, lifetime)?.with_membership(membership);
     let is_about_hold = matches!(step, Step::Held(_) | Step::Released(_));
     ensure!(
         transfer.is_hold() == is_about_hold
@@ -164,12 +161,16 @@ fn transfer(movement: Movement, expires_in_ms: u64) -> Result<Transfer> {
     let requested = movement.requested.map(|it| amount(*it)).transpose()?;
     let asked =
         Transfer::new(id, kind, requested.unwrap_or_default()).with_up_to(requested.is_some());
-    let transfer = Transfer { amount: amount(movement.amount)?, ..asked }
+    let mut transfer = Transfer { amount: amount(movement.amount)?, ..asked }
         .with_force(movement.force == Some(true))
         .with_reference(movement.reference.map(|it| it.0))
         .with_capture(capture.transpose().map_err(anyhow::Error::msg)?)
         .with_refund_of(movement.refund_of.map(|it| PartId { transfer: it.0, leg: movement.leg }))
         .with_asset(movement.asset.map_or(Asset::DEFAULT, |it| it.0));
+    if let Some(old) = movement.replaces.filter(|_| transfer.is_hold()) {
+        let may_grow = movement.may_grow.context("it has no `may_grow`")?;
+        transfer = transfer.taking_over(old.0.key, may_grow);
+    }
     if let Some(flaw) = transfer.flaw_as_recorded() {
         bail!(flaw);
     }
