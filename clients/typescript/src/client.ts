@@ -399,7 +399,7 @@ export class Client {
   }
 
   /**
-   * Stops a wallet from paying, or lets it pay again. This needs the `admin` scope. It fails with
+   * Stops a wallet from paying, or lets it pay again. This needs the `freeze` scope. It fails with
    * `conflict` if it would undo a change that was made during the call.
    */
   async setFrozen(id: Whole, frozen: boolean, options?: CallOptions): Promise<Wallet> {

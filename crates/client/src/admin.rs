@@ -77,7 +77,7 @@ impl Client {
         }
         // A shard that does not list the root token allows it everything.
         if is_root_unlisted && let Some(grant) = root.and_then(|root| all.get_mut(&root)) {
-            grant.scopes = Scope::ALL.into();
+            grant.scopes = Scope::ROOT.into();
         }
         Ok(all.into_values().collect())
     }

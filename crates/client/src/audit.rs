@@ -49,7 +49,7 @@ impl Audit {
 }
 
 impl Client {
-    /// Takes a checkpoint and checks it. It needs the admin scope.
+    /// Takes a checkpoint and checks it. It needs the audit scope.
     pub async fn audit(&self) -> Audit {
         let mut audit = Audit::default();
         if let Err(Missing(unreachable)) = self.examine(&mut audit).await {

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BadName, Books, WalletId, books::Front};
+use crate::{BadName, Books, VERSION_19, Version, WalletId, books::Front};
 
 /// How many administrative acts a shard remembers.
 pub const ADMIN_ACTS_KEPT: usize = 10_000;
@@ -30,11 +30,46 @@ pub enum Scope {
     Admin,
     /// Payments that ignore their payer's floor and freeze. No other scope includes it.
     Force,
+    /// Redemptions, which `Issue` includes.
+    Redeem,
+    /// Freezing and unfreezing wallets, which `Admin` includes. It includes `Read`.
+    Freeze,
+    /// Cutting a checkpoint, which `Admin` includes. It includes `Read`.
+    Audit,
 }
 
 impl Scope {
     /// Every scope.
-    pub const ALL: [Self; 5] = [Self::Read, Self::Transfer, Self::Issue, Self::Admin, Self::Force];
+    pub const ALL: [Self; 8] = {
+        use Scope::*;
+        [Read, Transfer, Issue, Admin, Force, Redeem, Freeze, Audit]
+    };
+    /// Those of the root token, which include the others.
+    pub const ROOT: [Self; 5] = [Self::Read, Self::Transfer, Self::Issue, Self::Admin, Self::Force];
+
+    /// The scope that this one is a part of, or else itself.
+    pub fn widest(self) -> Self {
+        match self {
+            Self::Redeem => Self::Issue,
+            Self::Freeze | Self::Audit => Self::Admin,
+            Self::Read | Self::Transfer | Self::Issue | Self::Admin | Self::Force => self,
+        }
+    }
+
+    /// Whether a token with this scope may make a request that needs `need`.
+    #[inline]
+    pub fn includes(self, need: Self) -> bool {
+        // An audit, a freeze or a move has to look at what it works on.
+        self == need || self == need.widest() || need == Self::Read && self.widest() == Self::Admin
+    }
+
+    /// The version that a shard needs in order to grant it, or 0 if any will do.
+    pub fn version(self) -> Version {
+        match self {
+            Self::Read | Self::Transfer | Self::Issue | Self::Admin => 0,
+            Self::Force | Self::Redeem | Self::Freeze | Self::Audit => VERSION_19,
+        }
+    }
 
     /// The word that users see.
     pub fn name(self) -> &'static str {
@@ -44,6 +79,9 @@ impl Scope {
             Self::Issue => "issue",
             Self::Admin => "admin",
             Self::Force => "force",
+            Self::Redeem => "redeem",
+            Self::Freeze => "freeze",
+            Self::Audit => "audit",
         }
     }
 }

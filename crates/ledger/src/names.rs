@@ -40,7 +40,7 @@ pub enum BadName {
     Asset,
     #[error("a tier is instant, fast or safe")]
     Tier,
-    #[error("a scope is read, transfer, issue, admin or force")]
+    #[error("a scope is read, transfer, issue, redeem, force, freeze, audit or admin")]
     Scope,
     #[error("a range is one wallet, or the first and the last, as in 1000-1999")]
     Range,

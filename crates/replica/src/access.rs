@@ -115,15 +115,14 @@ impl Access {
         let scopes = match books.grants().get(token) {
             Some(_) if self.has_expired(books, token, 0) => &[],
             Some(grant) => grant.scopes.as_slice(),
-            None if token == root => &Scope::ALL,
+            None if token == root => &Scope::ROOT,
             None => &[],
         };
         match scopes {
             [] => Err(Refusal::Unauthenticated),
-            _ if scopes.contains(&need) => Ok(TokenId::of(token)),
-            // An audit or a move has to look at what it works on.
-            _ if need == Scope::Read && scopes.contains(&Scope::Admin) => Ok(TokenId::of(token)),
-            _ => Err(Refusal::Forbidden(need)),
+            _ if scopes.iter().any(|it| it.includes(need)) => Ok(TokenId::of(token)),
+            // A client of version 18 could not read the narrower scope.
+            _ => Err(Refusal::Forbidden(need.widest())),
         }
     }
 }

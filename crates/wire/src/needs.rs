@@ -117,7 +117,7 @@ impl Request {
             }
             Self::Freeze(wallet, _) => {
                 let reach = Reach::change(from_ref(wallet));
-                Needs::new(Some(Scope::Admin), reach, ReadIndex(Budget::Wallets))
+                Needs::new(Some(Scope::Freeze), reach, ReadIndex(Budget::Wallets))
             }
             Self::Bound(wallet, ..) => {
                 let (reach, gate) = (Reach::change(from_ref(wallet)), ReadIndex(Budget::Wallets));
@@ -155,7 +155,7 @@ impl Request {
                 read(Reach::ReadAll, ReadIndex(Budget::Audit))
             }
             Self::Checkpoint(_) => {
-                Needs::new(Some(Scope::Admin), Reach::ReadAll, Confirmed(Budget::Audit))
+                Needs::new(Some(Scope::Audit), Reach::ReadAll, Confirmed(Budget::Audit))
             }
             Self::Recover(_) => Needs { version: tollgate_ledger::VERSION_19, ..admin(Log) },
             Self::Reshard(_) => {
@@ -236,15 +236,14 @@ impl<'a> Needs<'a> {
         let (scope, wallets) = match transfer.kind {
             _ if transfer.is_forced() => (Scope::Force, owner),
             Kind::Payment(_) | Kind::Split | Kind::Hold { .. } => (Scope::Transfer, owner),
-            Kind::Issue | Kind::Redemption => (Scope::Issue, owner),
+            Kind::Issue => (Scope::Issue, owner),
+            Kind::Redemption => (Scope::Redeem, owner),
         };
         Self { version: transfer.version(), ..Self::new(Some(scope), Reach::change(wallets), gate) }
     }
 
-    /// Version 18 does not know the scope `force`.
     fn granting(self, grant: &Grant) -> Self {
-        let version =
-            if grant.scopes.contains(&Scope::Force) { tollgate_ledger::VERSION_19 } else { 0 };
+        let version = grant.scopes.iter().map(|it| it.version()).max().unwrap_or(0);
         Self { version, ..self.asked_twice() }
     }
 

@@ -14,6 +14,8 @@ pub fn limits_flaw(limits: &TokenLimits, scopes: &[Scope]) -> Option<&'static st
     [&limits.wallets, &limits.read_wallets].into_iter().flatten().find_map(|ranges| {
         if scopes.contains(&Scope::Admin) {
             Some("a token with the admin scope cannot be tied to wallets, since it can make any other token")
+        } else if scopes.contains(&Scope::Audit) {
+            Some("a token with the audit scope cannot be tied to wallets, since an audit covers them all")
         } else if ranges.len() > RANGES_MAX {
             Some("a token can have at most 16 ranges of wallets")
         } else {

@@ -364,7 +364,7 @@ class Calls:
             return Run.from_json(await self._sender.call(request))
 
     async def set_frozen(self, id: int, frozen: bool) -> Wallet:
-        """Stops a wallet from paying, or lets it pay again. This needs the `admin` scope.
+        """Stops a wallet from paying, or lets it pay again. This needs the `freeze` scope.
 
         It raises `conflict` if it would undo a change that was made during the call.
         """
@@ -407,7 +407,7 @@ class Calls:
     async def audit(self) -> Json:
         """Takes a checkpoint, and gives its sums and whether it is `balanced`.
 
-        This needs the `admin` scope. A sum above 2^53-1 is a string, so read each with `int`.
+        This needs the `audit` scope. A sum above 2^53-1 is a string, so read each with `int`.
         """
         return await self._sender.call(Request("POST", "checkpoints", matching.is_for_audit, {}))
 

@@ -26,7 +26,8 @@ pub enum Command {
     Create {
         /// What to call it, such as the service that will hold it
         name: String,
-        /// What it may do: any of read, transfer, issue and admin, which includes read
+        /// What it may do: any of read, transfer, issue, redeem, force, freeze, audit and admin. issue
+        /// includes redeem, admin includes freeze and audit, and those three include read
         #[arg(long, required = true, value_delimiter = ',', alias = "scope")]
         scopes: Vec<Scope>,
         #[command(flatten)]
@@ -53,7 +54,7 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
         "this cluster is open, and has no tokens; `tollgate init` and `tollgate dev --secure` make \
          ones that have",
     )?;
-    let root = Grant { token: root, name: "root".into(), scopes: Scope::ALL.into() };
+    let root = Grant { token: root, name: "root".into(), scopes: Scope::ROOT.into() };
     match command {
         Command::Create { name, scopes, limits } => {
             let limits = limits.resolve(&scopes)?;

@@ -158,7 +158,7 @@ pub async fn issue(
 
 /// Take money out of the ledger
 ///
-/// Always safe, and from final funds only. Needs the `issue` scope.
+/// Always safe, and from final funds only. Needs the `redeem` scope, which `issue` includes.
 #[utoipa::path(post, path = "/v1/redemptions", tag = "transfers", request_body = RedemptionRequest,
     params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,

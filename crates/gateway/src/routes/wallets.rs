@@ -177,7 +177,8 @@ pub async fn wallets(
 ///
 /// Answers once that is committed. Payments that had been acknowledged go ahead first, so a freeze
 /// or a higher floor reverts none. A request that would change the wallet gets `conflict` unless it names the wallet's
-/// present `freeze_version` or `bounds_version`, so a late one cannot undo a later one. Needs the `admin` scope.
+/// present `freeze_version` or `bounds_version`, so a late one cannot undo a later one. Needs the `admin` scope,
+/// or for a freeze only `freeze`.
 #[utoipa::path(patch, path = "/v1/wallets/{id}", tag = "wallets", request_body = WalletChange,
     params(("id" = Positive, Path, description = "The wallet's number")),
     responses((status = 200, description = "The wallet, as it now is", body = Wallet)))]

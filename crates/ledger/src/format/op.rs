@@ -148,4 +148,7 @@ enum StoredScope {
     Issue,
     Admin,
     Force,
+    Redeem,
+    Freeze,
+    Audit,
 }

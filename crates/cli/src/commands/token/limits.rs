@@ -35,7 +35,7 @@ impl Args {
             "--expires is from 1s to 100years"
         );
         ensure!(
-            self.read_wallets.is_none() || scopes.contains(&Scope::Read),
+            self.read_wallets.is_none() || scopes.iter().any(|it| it.includes(Scope::Read)),
             "--read-wallets needs the read scope"
         );
         ensure!(
