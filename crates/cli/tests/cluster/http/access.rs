@@ -175,7 +175,13 @@ async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     ];
     for (needed, line, body) in cases {
         println!("{line}");
-        let covers = |scope| scope == needed || (scope, needed) == (Scope::Admin, Scope::Read);
+        let covers = |scope| {
+            scope == needed
+                || matches!(
+                    (scope, needed),
+                    (Scope::Admin | Scope::Freeze | Scope::Audit, Scope::Read)
+                )
+        };
         let (allowed, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|each| covers(each.0));
         for (_, token) in allowed {
             assert_eq!(bearing(token).send(&line, &body).await.status, 200);
