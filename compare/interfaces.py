@@ -188,6 +188,7 @@ class Run:
         self.play("capture", "transfer", captures)
         ids = map(id_of, self.repeat("", "authorize", lambda: books.authorize(books.payer(), 99)))
         self.play("void", "void", [({"id": id}, [{"id": id, "released": 99}]) for id in ids])
+        self.replacements()
         some = books.wallets[: self.args.calls * LANES]
         for row, frozen, lanes in [
             ("freeze", True, 1),
@@ -203,11 +204,36 @@ class Run:
             "payroll", "batch", [batch(books.pay(to=id, **salary) for id in books.wallets[1:])]
         )
 
+    def replacements(self) -> None:
+        """A new wallet's few holds are raised and listed, and so are the many of another."""
+        books = self.books
+        for size, wallet, count in [
+            ("few", self.args.accounts + 3, PAGE // 2),
+            ("many", self.args.accounts + 4, self.args.accounts // 10),
+        ]:
+            self.play("", "open", [({"ids": [wallet]}, [{"created_count": 1}])])
+            self.play("", "transfer", [books.pay(to=wallet, amount=2 * count)])
+            made = [books.authorize(wallet, 1) for _ in range(count)]
+            raised = [books.authorize(wallet, 2) for _ in made]
+            for (body, (answer,)), old in zip(raised, made, strict=True):
+                body["replaces"] = answer["replaces"] = id_of(old)
+            self.play("", "authorize", made, LANES)
+            is_few = size == "few"
+            row = "raise a hold" if is_few else f"raise a hold, {LANES} at once"
+            self.play(row, "authorize", raised, 1 if is_few else LANES)
+            listing = ({"id": wallet}, [{"status": "active", "remaining": 2}] * count)
+            self.play(
+                f"list holds, {size}", "holds", [listing] * (self.args.calls if is_few else 1)
+            )
+
     def history(self, size: str, shop: int, count: int, calls: int) -> None:
         """A new wallet is paid 1 so many times, and as often again in a later period."""
 
         def sell() -> None:
-            sales = (self.books.pay(to=shop, amount=1) for _ in range(count))
+            sales = (
+                self.books.pay(to=shop, amount=1, reference=f"order-{next(orders)}")
+                for _ in range(count)
+            )
             self.play("", "batch", [batch(sales)])
 
         def read(
@@ -215,6 +241,7 @@ class Run:
         ) -> None:
             self.play(f"{row}, {size}", op, [({"id": shop, **query}, answer)] * calls)
 
+        orders = itertools.count()
         self.play("", "open", [({"ids": [shop]}, [{"created_count": 1}])])
         sell()
         at_ms = time.time_ns() // 10**6
@@ -223,6 +250,8 @@ class Run:
         lines = [{"amount": 1, "balance_after": total + 1} for total in range(2 * count)]
         read("history", "history", {}, lines[::-1])
         read("statement", "statement", {"from_ms": at_ms + 1}, lines[count:])
+        found = [{"reference": "order-0"}]
+        read("find a reference", "history", {"reference": "order-0"}, found, max(calls, 3))
         read("past balance", "balance_at", {"at_ms": at_ms}, [{"final": count}], self.args.calls)
         read("events", "events", {"count": 2 * count}, [{"type": "credited"}] * 2 * count)
 

@@ -40,6 +40,8 @@ def prepare(ledger: Client | AsyncClient, op: str, call: Result) -> Callable[[],
             return partial(ledger.issue, **call)
         case "lookup":
             return partial(ledger.lookup, **call, wait="safe")
+        case "holds":
+            return partial(ledger.holds, call["id"])
         case "statement":
             return partial(ledger.history, **call, order="oldest")
         case "events":
@@ -170,6 +172,7 @@ COMMANDS = {
     "lookup": "lookup --wait=safe",
     "authorize": "hold authorize",
     "hold": "hold show",
+    "holds": "hold list",
     "void": "hold void",
 }
 

@@ -151,11 +151,15 @@ def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
     page.goto(f"{dev.url}/#{alice}")
     expect(page.locator("#found h3 .pill")).to_have_text("frozen")
     expect(page.locator("#found tr", has_text="Held").first).to_contain_text("35")
-    page.locator("#found").get_by_role("link", name=hold.id).click()
+    listed = page.locator("#found tr", has_text="until")
+    expect(listed).to_contain_text("35")
+    listed.get_by_role("link", name=hold.id).click()
     expect(page.locator("#found h3 .pill")).to_have_text("active")
     expect(page.locator("#found tr", has_text=":parcel")).to_contain_text("25")
-    ledger.void(hold.id)
+    less = ledger.authorize(key="less", payer=alice, amount=5, replaces=hold.id, may_grow=False)
     expect(page.locator("#found h3 .pill")).to_have_text("voided")
+    page.goto(f"{dev.url}/#{less.id}")
+    expect(page.locator("#found tr", has_text="Replaces")).to_contain_text(hold.id)
 
 
 def test_a_refund_and_its_payment_lead_to_each_other(dev, page):

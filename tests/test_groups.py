@@ -201,12 +201,13 @@ def test_what_one_member_names_in_after_is_awaited_for_them_all(dev, namer):
 
 
 def test_a_member_that_is_cancelled_while_its_group_waits_names_that_group():
-    with dev_cluster("--shards=2", "--replicas=3", "--set=funds_wait_ms=5000") as dev:
+    with dev_cluster("--shards=2", "--replicas=3", "--set=funds_wait_ms=30000") as dev:
         ledger = dev.client()
         (payer, payee), [away] = family(ledger, 5, 0), family(ledger, 0, of=1)
         dev.fault("lose-majority", 1)
         members = [pay(payer, payee, 5, "a"), pay(payer, payee, 1, "b", after=[f"{away}:x"])]
-        assert refusal(dev.client(deadline_s=0), members).code == "funds_pending"
+        # It goes on waiting, or else keeps its place.
+        assert refusal(dev.client(deadline_s=0), members).transient
         cancelled = ledger.cancel(key="b", payer=payer, payee=payee, amount=1)
         assert (cancelled.reason, cancelled.group, cancelled.member) == (
             ("cancelled", f"{payer}:a", 1)

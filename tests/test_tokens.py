@@ -258,3 +258,23 @@ def test_the_supervisors_own_port_takes_no_fault_without_the_root_token():
         fault = {"action": "heal", "shard": 0}
         assert not any("ok" in ask(it) for it in (fault, [None, fault], ["wrong", fault]))
         assert "ok" in ask([Secure(dev).root, fault])
+
+
+def test_the_narrow_scopes_do_their_one_job_and_no_more(secure):
+    secure.fund(8000, 8001)
+    jobs = {
+        "redeem": "redeem --key out --from 8000 --amount 5",
+        "freeze": "wallet freeze 8001",
+        "audit": "audit",
+    }
+    others = ["issue --key in --to 8000 --amount 5", "wallet bound 8000 --min=-5", "token list"]
+    for scope, job in jobs.items():
+        token = secure.create(f"only-{scope} --scopes {scope}")["token"]
+        for words in [*jobs.values(), *others]:
+            ran = secure.run(words, token)
+            assert (ran.returncode == 0) == (words == job), (scope, words, ran.stderr)
+            assert words == job or "lacks the" in ran.stderr + ran.stdout
+    desk = secure.create("desk --scopes freeze --wallets 8000")["token"]
+    assert secure.client(desk).set_frozen(8000, True).frozen
+    assert secure.http(desk).patch("/wallets/8001", json={"frozen": False}).status_code == 403
+    assert "cannot be tied" in secure.run("token create tied --scopes audit --wallets 1").stderr

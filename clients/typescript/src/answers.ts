@@ -187,6 +187,8 @@ export const hold = z.object({
 /** A hold, now. Unless it was rejected, `captured`, `released` and `remaining` add up to `amount`. */
 export type Hold = z.infer<typeof hold>;
 
+export const holds = z.object({ holds: z.array(hold), next: text.nullable() });
+
 const requester = {
   /** The name of the token whose request caused the event. */
   by: text.optional(),

@@ -73,6 +73,8 @@ export interface HistoryOptions extends CallOptions {
   toMs?: number | undefined;
   /** Which come first. The default is `newest`. */
   order?: "newest" | "oldest" | undefined;
+  /** Only the events that have exactly this reference. A period shortens the search for them. */
+  reference?: string | undefined;
 }
 
 export interface LookupOptions extends CallOptions {
@@ -199,6 +201,7 @@ export class Client {
       from_ms: options.fromMs,
       to_ms: options.toMs,
       order: options.order,
+      reference: options.reference,
     };
     for (;;) {
       const page = await this.#router.call(
@@ -373,6 +376,26 @@ export class Client {
   /** What has become of a hold. */
   hold(id: string, options?: CallOptions): Promise<Hold> {
     return aboutAnEarlierCall(() => this.#call(aboutHold(id), options));
+  }
+
+  /** A wallet's active holds, the first to expire first. Each page of 1,000 has its own deadline. */
+  async holds(wallet: Whole, options?: CallOptions): Promise<Hold[]> {
+    const limits = snapshot(options, requests.callOptions);
+    const found: Hold[] = [];
+    let cursor: string | undefined;
+    do {
+      const call: Call<{ holds: Hold[]; next: string | null }> = {
+        method: "GET",
+        path: `${aboutWallet(wallet).path}/holds`,
+        query: { limit: 1000, cursor },
+        answer: answers.holds,
+        matches: ({ holds }) => holds.every((it) => it.from === BigInt(wallet)),
+      };
+      const page = await this.#call(call, limits);
+      found.push(...page.holds);
+      cursor = page.next ?? undefined;
+    } while (cursor);
+    return found;
   }
 
   /** Releases what a hold has left. If it has ended already, `status` says how. */

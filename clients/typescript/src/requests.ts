@@ -195,7 +195,7 @@ export const callOptions = z.strictObject({
 });
 export const openOptions = callOptions.extend({ asset });
 export const historyOptions = callOptions
-  .extend({ fromMs: unixMs, toMs: unixMs, order: z.enum(["newest", "oldest"]) })
+  .extend({ fromMs: unixMs, toMs: unixMs, order: z.enum(["newest", "oldest"]), reference })
   .partial();
 export const lookupOptions = callOptions
   .extend({ ticket: z.string().nullable(), wait: z.enum(["instant", "fast", "safe"]) })

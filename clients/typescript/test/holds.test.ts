@@ -39,3 +39,20 @@ test("a frozen wallet cannot hold, and its stream says so", async () => {
   }
   assert.deepEqual(seen, ["frozen", "unfrozen"]);
 });
+
+test("a hold is raised and lowered, listed, and found by its reference", async () => {
+  const [from, reference] = [await wallet(ledger, 0, 100), "room 7 & bar+spa"];
+  const first = await ledger.authorize({ key: "a", from, amount: 60, reference });
+  const raised = await ledger.authorize({ key: "b", from, amount: 90, replaces: first.id });
+  assert.deepEqual([raised.status, raised.replaces], ["active", first.id]);
+  const capped = { key: "c", from, amount: 91, replaces: raised.id, may_grow: false };
+  assert.equal((await ledger.authorize(capped)).reason, "exceeds_hold");
+  assert.deepEqual(await ledger.holds(from), [raised]);
+  const [lowered] = await ledger.group([{ ...capped, kind: "hold", key: "d", amount: 5 }]);
+  assert.deepEqual([lowered?.replaces, (await ledger.wallet(from)).held], [raised.id, 5n]);
+  const found = await take(ledger.history(from, { reference }));
+  assert.deepEqual(
+    found.map((it) => it.type),
+    ["released", "held"],
+  );
+});

@@ -54,11 +54,16 @@ impl Format {
     /// Prints how far a transfer has got, and says whether that is good news.
     pub fn outcome(self, outcome: &Outcome) -> Exit {
         if outcome.transfer.is_hold() {
-            self.report(&api::Hold::from(outcome.clone()), describe_hold(outcome));
+            say(self.hold(outcome));
         } else {
             self.report(&api::Outcome::from(outcome.clone()), describe(outcome));
         }
         Exit::unless(outcome.status.reason().is_none())
+    }
+
+    /// The text for what has become of a hold.
+    pub fn hold(self, outcome: &Outcome) -> String {
+        self.line(&api::Hold::from(outcome.clone()), describe_hold(outcome))
     }
 
     /// The line for a step in a transfer's life.

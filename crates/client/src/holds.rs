@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tollgate_ledger::{Amount, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Amount, Expiry, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Freeze, Refusal, Reply, Request};
 
 use crate::{Client, Error, Outcome};
@@ -18,7 +18,7 @@ pub fn authorization(id: TransferId, amount: Amount, expires_in: Duration) -> Tr
 impl Client {
     /// Submits an [`authorization`]. Unless it is rejected, the outcome has the [`hold`](Outcome::hold).
     ///
-    /// To have it decided without waiting for funds, [`submit`](Self::submit) it with that [`Handling`](tollgate_wire::Handling).
+    /// To raise or lower a hold, submit one that is [`replacing`](Transfer::replacing) it. To have it decided without waiting for funds, [`submit`](Self::submit) it with that [`Handling`](tollgate_wire::Handling).
     pub async fn authorize(&self, authorization: Transfer) -> Result<Outcome, Error> {
         if !authorization.is_hold() {
             return Err(Error::config("that transfer is no authorisation: use submit"));
@@ -32,6 +32,21 @@ impl Client {
         outcome
             .filter(|outcome| outcome.transfer.is_hold())
             .ok_or(Error::refused(Refusal::NotFound))
+    }
+
+    /// Up to `limit` of a wallet's active holds, the first to expire first. Unless that is all, it also gives
+    /// the `after` of the next page. A hold that is active throughout is on exactly one page.
+    pub async fn holds(
+        &self,
+        wallet: WalletId,
+        after: Option<Expiry>,
+        limit: u16,
+    ) -> Result<(Vec<Outcome>, Option<Expiry>), Error> {
+        let reply =
+            self.ask(self.shard_of(wallet), Request::Holds { wallet, after, limit }).await?;
+        let Reply::Holds(answers, end) = reply else { return Err(Error::wrong_reply()) };
+        let holds = answers.into_iter().map(Outcome::of_lookup).collect::<Option<_>>();
+        Ok((holds.ok_or_else(Error::wrong_reply)?, end))
     }
 
     /// Ends a hold, and releases what it has left. If it has ended already, the outcome says how.

@@ -1,15 +1,22 @@
 //! Statements, past balances, and the events of a period.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 use futures::{Stream, stream};
-use tollgate_ledger::{Period, ShardId, Span, Version, WalletId};
-use tollgate_wire::{Order, Refusal, Reply, Request, Statement, StatementQuery};
+use tollgate_ledger::{Fact, Period, Reference, ShardId, Span, Version, WalletId};
+use tollgate_wire::{Order, Refusal, Reply, Request, Statement, StatementLine, StatementQuery};
 
 use crate::{Client, Error};
 
 /// From 2001 to 2096, in Unix milliseconds.
 const OUR_TIME: Range<u64> = 1_000_000_000_000..4_000_000_000_000;
+/// One page of a search goes on for no longer than this, so that a long history meets no deadline.
+const SEARCH_TIME: Duration = Duration::from_secs(1);
+/// A search reads this many events first, since the latest are the likeliest, and then as many as it may.
+const SEARCH_FIRST_PAGE: u16 = 64;
 
 /// Refuses a time in seconds, microseconds or nanoseconds, which would get a true answer about another
 /// age. 0 and other large numbers pass, since they stand for the beginning and the end of time.
@@ -26,6 +33,23 @@ fn check_period(Period { from_ms, to_ms }: Period) -> Result<(), Error> {
     from_ms.into_iter().chain(to_ms).try_for_each(check_time)
 }
 
+/// Keeps only the first `room` lines of a page that have this reference. If it has more, it ends before the next.
+fn sift(page: &mut Statement, order: Order, reference: &Reference, room: usize) {
+    let has_it = |line: &StatementLine| matches!(&line.event.fact, Fact::Transfer { transfer, .. } if transfer.reference() == Some(reference));
+    let surplus = page.lines.iter().enumerate().filter(|(_, line)| has_it(line)).nth(room);
+    if let Some((end, line)) = surplus {
+        page.next = Some(line.number);
+        match order {
+            Order::Newest => page.opening = line.balance_after,
+            Order::Oldest => {
+                page.closing = page.lines[..end].last().map_or(page.opening, |it| it.balance_after)
+            }
+        }
+        page.lines.truncate(end);
+    }
+    page.lines.retain(has_it);
+}
+
 impl Client {
     /// One page of a wallet's events in a period, with the balance after each.
     pub async fn statement(&self, query: StatementQuery) -> Result<Statement, Error> {
@@ -34,7 +58,40 @@ impl Client {
         self.unpack_statement(reply)
     }
 
-    /// That page and all that follow it. It waits out an overloaded shard.
+    /// One page of a statement, with only the events that have this `reference`, if one is given.
+    ///
+    /// It reads the history for about a second, so a page may be empty and still have a `next`. Its `opening`
+    /// and `closing` are the balances at the ends of what it has read.
+    pub async fn search(
+        &self,
+        query: StatementQuery,
+        reference: Option<&Reference>,
+    ) -> Result<Statement, Error> {
+        let Some(reference) = reference else { return self.statement(query).await };
+        if reference.as_str().is_empty() {
+            return Err(Error::refused(Refusal::Invalid("a reference cannot be empty".into())));
+        }
+        let (end, limit) = (Instant::now() + SEARCH_TIME, usize::from(query.limit));
+        let mut found =
+            self.statement(StatementQuery { limit: SEARCH_FIRST_PAGE, ..query }).await?;
+        sift(&mut found, query.order, reference, limit);
+        while found.next.is_some() && found.lines.len() < limit && Instant::now() < end {
+            let further = StatementQuery { from: found.next, limit: u16::MAX, ..query };
+            // What has been found is still true, and the next page will meet the trouble if that lasts.
+            let Ok(mut page) = self.statement(further).await else { break };
+            sift(&mut page, query.order, reference, limit - found.lines.len());
+            match query.order {
+                Order::Newest => found.opening = page.opening,
+                Order::Oldest => found.closing = page.closing,
+            }
+            found.next = page.next;
+            found.lines.append(&mut page.lines);
+            found.names.extend(page.names);
+        }
+        Ok(found)
+    }
+
+    /// The [page](Self::statement) of this query and all that follow it. It waits out an overloaded shard.
     pub fn statement_pages(
         &self,
         first: StatementQuery,

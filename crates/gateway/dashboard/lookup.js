@@ -73,6 +73,8 @@ const reference = (transfer) => transfer.reference && h("bdi.reference", transfe
 
 async function wallet(id) {
   const [found, { events }] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, { limit: HISTORY_SHOWN })]);
+  // A cluster lists holds only once its upgrade is finalized.
+  const listed = found.held && await get(`wallets/${encodeURIComponent(id)}/holds?limit=${HISTORY_SHOWN}`).catch((error) => ({ error }));
   const change = ({ debit, credit, amount }) =>
     debit === found.id ? `−${whole(amount)}` : credit === found.id ? `+${whole(amount)}` : "";
   return [
@@ -87,6 +89,11 @@ async function wallet(id) {
       ["Pending", h(found.pending ? "b.pending" : "span", whole(found.pending))],
     ].filter(Boolean)),
     dependencies(found.depends_on),
+    listed?.error && h("p.unsure", "Its holds cannot be listed: ", listed.error.message),
+    listed?.holds?.length > 0 && [
+      h("h3", "Active holds ", listed.next && h("span.quiet", `the first ${HISTORY_SHOWN} to expire`)),
+      table(null, listed.holds.map((each) => [link(each.id), whole(each.remaining), h("span.quiet", `until ${new Date(each.expires_at_ms).toLocaleString()}`), reference(each)])),
+    ],
     events.length > 0 && [
       h("h3", "Latest events"),
       h("div.history", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)]))),

@@ -22,7 +22,7 @@ pub use bounds::Bounded;
 pub use event::{Committed, Event, EventType, Freeze, History, Lifecycle, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use health::{Advice, Expiry, Finding, GatewayStatus, Machines, Reverts, Severity};
-pub use hold::{Hold, HoldRequest, HoldStatus};
+pub use hold::{Hold, HoldRequest, HoldStatus, Holds};
 pub(crate) use idempotency::IdempotencyKey;
 pub use problem::{Code, Effect, Problem};
 pub use readiness::Readiness;

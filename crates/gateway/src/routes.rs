@@ -58,6 +58,7 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> (Router,
         .routes(routes!(holds::authorize))
         .routes(routes!(holds::hold))
         .routes(routes!(holds::void))
+        .routes(routes!(holds::holds))
         .routes(routes!(runs::pay_run))
         .routes(routes!(runs::read_run))
         .routes(routes!(wallets::open, wallets::wallets))

@@ -202,6 +202,11 @@ impl TokenNames {
         self
     }
 
+    /// Adds the names for some more events.
+    pub fn extend(&mut self, more: Self) {
+        self.0.extend(more.0);
+    }
+
     /// A token's name, or its ID if it is no longer listed.
     pub fn of(&self, token: TokenId) -> Option<String> {
         token.is_some().then(|| self.0.get(&token).cloned().unwrap_or_else(|| token.to_string()))

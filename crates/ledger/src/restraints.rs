@@ -93,6 +93,8 @@ pub(crate) struct Restraints {
     holds: HashMap<usize, Trie<ById, ()>>,
     /// The same holds.
     expiries: OrdMap<Expiry, Arc<Hold>>,
+    /// The keys of `expiries`, each behind its hold's wallet.
+    by_wallet: OrdSet<(WalletId, Expiry)>,
     /// What each wallet's holds have left, if it has any.
     held: Trie<WalletId, Amount>,
     /// The number of each frozen wallet, behind its hash.
@@ -111,6 +113,7 @@ impl Drop for Restraints {
     fn drop(&mut self) {
         if self.hold_count() > FREED_IN_PLACE_MAX {
             let trees = (take(&mut self.holds), take(&mut self.expiries), take(&mut self.held));
+            let trees = (trees, take(&mut self.by_wallet));
             // If there is no thread to be had, this frees them here after all.
             _ = thread::Builder::new().name("free-holds".into()).spawn(|| drop(trees));
         }
@@ -134,6 +137,7 @@ impl Restraints {
             seed: _,
             holds: _,
             expiries: _,
+            by_wallet: _,
             held: _,
             frozen: _,
             counts: _,
@@ -188,6 +192,13 @@ impl Restraints {
         })
     }
 
+    /// One wallet's holds in the order in which they expire, from the first or after a given one.
+    pub fn holds_of(&self, id: WalletId, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
+        let start = after.map_or(Bound::Included((id, (0, 0))), |it| Bound::Excluded((id, it)));
+        let keys = self.by_wallet.range((start, Bound::Unbounded)).take_while(move |it| it.0 == id);
+        keys.map(|(_, expiry)| self.checked(self.expiries.get(expiry).expect(CHANGED_EXPIRY)))
+    }
+
     /// The holds that share a page with this bucket of wallets, in the order of their hashes.
     pub fn holds_beside(&self, bucket: usize) -> Vec<&Hold> {
         let mut holds = Vec::from_iter(
@@ -201,6 +212,7 @@ impl Restraints {
     pub fn insert(&mut self, hold: Hold) {
         let held = self.held.entry(hold.authorization.id.wallet).or_default();
         *held = held.saturating_add(hold.remaining);
+        self.by_wallet.insert((hold.authorization.id.wallet, hold.expiry()));
         self.put(hold);
     }
 
@@ -215,6 +227,7 @@ impl Restraints {
         }
         if amount == hold.remaining {
             self.expiries.remove(&hold.expiry());
+            self.by_wallet.remove(&(id.wallet, hold.expiry()));
         } else {
             self.put(Hold { remaining: hold.remaining - amount, ..hold.clone() });
         }

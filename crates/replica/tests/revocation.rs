@@ -210,6 +210,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::History { .. }
         | Request::Statement(_)
         | Request::Span(_)
+        | Request::Holds { .. }
         | Request::Feed { .. }
         | Request::Checkpoint(_)
         | Request::CutFrom { .. }
@@ -266,6 +267,7 @@ fn requests() -> Vec<Request> {
             StatementQuery::new(wallet(1), Default::default(), Order::Oldest).into(),
         ),
         Request::Span(Default::default()),
+        Request::Holds { wallet: wallet(1), after: None, limit: 10 },
         Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },
         Request::Checkpoint(1),
         Request::Checkpoint(2),

@@ -1,13 +1,19 @@
-//! Requests to void a hold, from their proposal until they commit.
+//! Requests to void a hold, from their proposal until they commit, and lists of holds.
 //!
 //! Authorisations and captures are transfers, and take the way of any other.
 
 use std::collections::BTreeMap;
 
-use tollgate_ledger::{Fact, HoldState, Status, Transfer, TransferId};
+use tollgate_ledger::{Expiry, Fact, Hold, HoldState, Status, Transfer, TransferId, WalletId};
 use tollgate_wire::{Answer, Refusal, Reply};
 
-use crate::{Caller, Context, budgets::Permit, commons::Commons, transfers::Transfers};
+use crate::{
+    Caller, Context,
+    budgets::Permit,
+    commons::Commons,
+    scheduler::{Cost, ITEM_COST},
+    transfers::Transfers,
+};
 
 /// How many of the latest events are searched for the end of a hold that has outlasted the retention.
 const SEARCHED_MAX: u64 = 16_384;
@@ -99,13 +105,32 @@ impl HoldRequests {
     }
 }
 
+/// A page of up to `limit` of a wallet's active holds.
+pub(crate) fn list(
+    cx: &Context,
+    wallet: WalletId,
+    after: Option<Expiry>,
+    limit: usize,
+    cost: &mut Cost,
+) -> Result<Reply, Refusal> {
+    cx.books.wallet(wallet).ok_or(Refusal::NotFound)?;
+    let mut holds = cx.books.holds_of(wallet, after);
+    let page = Vec::from_iter(holds.by_ref().take(limit));
+    *cost += ITEM_COST * page.len();
+    let end = holds.next().and(page.last()).map(|it| it.expiry());
+    let describe = |it: &Hold| {
+        answer(cx, it.authorization.as_sent().into_owned(), Status::Completed, Some(it.into()))
+    };
+    Ok(Reply::Holds(page.into_iter().map(describe).collect(), end))
+}
+
 /// If the event with this number has ended a hold: its ID, and the answer to a void of it.
 fn read_end(cx: &Context, number: u64) -> Option<(TransferId, Reply)> {
     let event = cx.archive.read(number, 1).pop()?;
     let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
     let state = Some(step.release()?.into());
-    let reply = reply(cx, transfer.as_sent().into_owned(), Status::Completed, state);
-    Some((transfer.id, reply))
+    let answer = answer(cx, transfer.as_sent().into_owned(), Status::Completed, state);
+    Some((transfer.id, Reply::Answer(answer)))
 }
 
 /// The answer to a void that has found nothing to end.
@@ -125,11 +150,16 @@ fn answer_idle_void(
     };
     let state = (transfer.is_hold() && !transfer.is_unseen_hold())
         .then(|| cx.books.hold_state(id, cx.archive));
-    state.map(|state| reply(cx, transfer, status, state)).ok_or(Refusal::NotFound)
+    state.map(|state| Reply::Answer(answer(cx, transfer, status, state))).ok_or(Refusal::NotFound)
 }
 
-fn reply(cx: &Context, authorization: Transfer, status: Status, state: Option<HoldState>) -> Reply {
+fn answer(
+    cx: &Context,
+    authorization: Transfer,
+    status: Status,
+    state: Option<HoldState>,
+) -> Answer {
     let asset = cx.books.asset_of(&authorization);
     let (transfer, hold) = (Some(Box::new(authorization)), state.map(Box::new));
-    Reply::Answer(Answer { transfer, hold, asset, ..status.into() })
+    Answer { transfer, hold, asset, ..status.into() }
 }

@@ -351,6 +351,7 @@ impl Leader {
             }
             Request::Balances(_)
             | Request::History { .. }
+            | Request::Holds { .. }
             | Request::Statement(_)
             | Request::Feed { after: None, .. }
             | Request::Lots

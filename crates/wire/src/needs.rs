@@ -55,7 +55,7 @@ pub enum Budget<'a> {
     Small(usize),
     /// A read of so many wallets.
     Balances(usize),
-    /// A page of up to so many of a wallet's events.
+    /// A page of up to so many of a wallet's events or holds.
     History(u16),
     /// A page of the feed.
     Feed,
@@ -140,6 +140,10 @@ impl Request {
             }
             Self::History { wallet, limit, .. } => {
                 read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit))).traffic()
+            }
+            Self::Holds { wallet, limit, .. } => {
+                let needs = read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit)));
+                Needs { version: tollgate_ledger::VERSION_19, ..needs.traffic() }
             }
             Self::Statement(query) => {
                 let gate = ReadIndex(Budget::History(query.limit));

@@ -77,6 +77,8 @@ pub enum Reply {
     /// A group has been decided. Where a member has no answer, or one short of its tier, a `Submit` of the
     /// [joined](crate::Member::joined) member asks for more. That never pays.
     Group(Vec<Option<Answer>>),
+    /// What a lookup would say of each, the first to expire first, and where this page ends unless it is the last.
+    Holds(Vec<Answer>, Option<tollgate_ledger::Expiry>),
 }
 
 /// How far a transfer has got.

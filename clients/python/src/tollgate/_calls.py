@@ -326,6 +326,17 @@ class Calls:
         with _about_an_earlier_call():
             return Hold.from_json(await self._sender.call(request))
 
+    async def holds(self, wallet: int) -> list[Hold]:
+        """A wallet's active holds, the first to expire first. It reads 1,000 at a time."""
+        holds: list[Hold] = []
+        cursor = None
+        while True:
+            path = with_query(f"{wallet_path(wallet)}/holds", limit=1_000, cursor=cursor)
+            page = await self._sender.call(Request("GET", path, matching.is_for_holds, wallet))
+            holds += map(Hold.from_json, page["holds"])
+            if not (cursor := page["next"]):
+                return holds
+
     async def void(self, id: str) -> Hold:
         """Releases what a hold has left. If it has ended already, `status` says how."""
         request = Request("POST", f"{_hold_path(id)}/void", partial(matching.is_for_void, id), {})

@@ -124,6 +124,7 @@ class Client(_Base[httpx.BaseTransport]):
     settle = _blocking(Calls.settle)
     authorize = _blocking(Calls.authorize)
     hold = _blocking(Calls.hold)
+    holds = _blocking(Calls.holds, is_bulk=True)
     void = _blocking(Calls.void)
     pay_run = _blocking(Calls.pay_run, is_bulk=True)
     run = _blocking(Calls.run, is_bulk=True)

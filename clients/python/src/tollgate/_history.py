@@ -20,12 +20,15 @@ def history(
     from_ms: int | None = None,
     to_ms: int | None = None,
     order: Order | None = None,
+    reference: str | None = None,
 ) -> History:
     """A wallet's committed events, newest first unless `order` is "oldest".
 
-    It gives those from the Unix time `from_ms` on, and before `to_ms`.
+    It gives those from the Unix time `from_ms` on, and before `to_ms`. With `reference` it gives
+    only those that have exactly that text, and a period shortens the search for them.
     """
-    return History(sender, id, {"from_ms": from_ms, "to_ms": to_ms, "order": order})
+    query = {"from_ms": from_ms, "to_ms": to_ms, "order": order, "reference": reference}
+    return History(sender, id, query)
 
 
 class History:

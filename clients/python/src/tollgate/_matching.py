@@ -57,6 +57,10 @@ def is_for_authorization(request: Json, answer: Json) -> bool:
     return is_for_transfer(request, answer) and ("remaining" in answer or "code" in answer)
 
 
+def is_for_holds(wallet: int, answer: Json) -> bool:
+    return all(int(it["from"]) == int(wallet) for it in answer["holds"])
+
+
 def is_for_void(id: str, _: Json, answer: Json) -> bool:
     return is_for_lookup(id, answer) and answer["status"] != "active"
 

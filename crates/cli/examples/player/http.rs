@@ -60,6 +60,10 @@ impl Gateway {
             "wallets" => Vec::from_iter(list("ids")?.chunks(1_000).map(|ids| {
                 get(format!("wallets?ids={}", json!(ids).to_string().trim_matches(['[', ']'])))
             })),
+            "holds" => return self.pages(format!("wallets/{id}/holds?limit=1000")).await,
+            "history" if let Some(text) = call["reference"].as_str() => {
+                return self.pages(format!("wallets/{id}/history?reference={text}")).await;
+            }
             "history" => return self.pages(format!("wallets/{id}/history?limit=1000")).await,
             "statement" => {
                 let period = format!("order=oldest&from_ms={}", call["from_ms"]);
@@ -109,7 +113,7 @@ impl Gateway {
 /// Each body is an object, or has a list of them.
 fn objects(bodies: Vec<impl AsRef<[u8]> + 'static>) -> Answer {
     let unpack = |mut body: Value| {
-        let list = ["results", "wallets", "events"]
+        let list = ["results", "wallets", "events", "holds"]
             .into_iter()
             .find_map(|name| body.get_mut(name)?.as_array_mut().map(std::mem::take));
         list.unwrap_or(vec![body])

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -34,6 +34,7 @@ pub struct Call {
     reference: Option<Text<Reference>>,
     hold: Option<Text<TransferId>>,
     keep: bool,
+    replaces: Option<Text<TransferId>>,
     refund_of: Option<Text<PartId>>,
     tier: Option<Text<Tier>>,
     transfers: Vec<Call>,
@@ -108,9 +109,19 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
         "lookup" => each([client.lookup(id()?, None, Tier::Safe).await?], api::Outcome::from),
         "authorize" => {
             let hold = authorization(call.new_id(), call.amount, Duration::from_secs(3_600));
+            let hold = hold.replacing(call.replaces.map(|it| it.0), true).map_err(Error::msg)?;
             each([client.authorize(hold).await?], api::Hold::from)
         }
         "hold" => each([client.hold(id()?).await?], api::Hold::from),
+        "holds" => {
+            let (mut holds, mut end) = client.holds(wallet()?, None, u16::MAX).await?;
+            while end.is_some() {
+                let page = client.holds(wallet()?, end, u16::MAX).await?;
+                holds.extend(page.0);
+                end = page.1;
+            }
+            each(holds, api::Hold::from)
+        }
         "void" => each([client.void(id()?).await?], api::Hold::from),
         "freeze" => {
             each([(wallet()?, Some(client.set_frozen(wallet()?, call.frozen).await?))], balance)
@@ -126,9 +137,13 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
         "history" | "statement" => {
             let (wallet, period) = (wallet()?, Period { from_ms: call.from_ms, to_ms: None });
             let order = if op == "history" { Order::Newest } else { Order::Oldest };
-            let pages = client.statement_pages(StatementQuery::new(wallet, period, order));
-            let (pages, forks): (Vec<_>, _) =
-                (pages.try_collect().await?, client.forks_of(wallet).await?);
+            let (mut query, mut pages) = (StatementQuery::new(wallet, period, order), Vec::new());
+            while pages.is_empty() || query.from.is_some() {
+                let page = client.search(query, call.reference.as_ref().map(|it| &it.0)).await?;
+                query.from = page.next;
+                pages.push(page);
+            }
+            let forks = client.forks_of(wallet).await?;
             each(
                 pages
                     .into_iter()

@@ -1,4 +1,4 @@
-//! `tollgate hold`: authorize, capture, show, void.
+//! `tollgate hold`: authorize, capture, show, list, void.
 
 use std::time::Duration;
 
@@ -11,7 +11,10 @@ use super::{
     lookup::without_verdict,
     transfer::{Common, Funding, Payment, amount, pay},
 };
-use crate::{exit::Exit, output::Format};
+use crate::{
+    exit::Exit,
+    output::{Format, print_lines},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -48,6 +51,15 @@ pub enum Command {
     },
     /// Show what has become of a hold
     Show(Named),
+    /// List a wallet's active holds, the first to expire first
+    List {
+        /// Which wallet
+        wallet: WalletId,
+        #[command(flatten)]
+        format: Format,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// End a hold, and release what it has left. Exits with 3 if a capture has ended it first
     Void(Named),
 }
@@ -73,6 +85,16 @@ pub async fn run(command: Command) -> Result<Exit> {
         Command::Show(Named { id, format, remote }) => {
             let hold = remote.connect().await?.hold(id.clone()).await;
             Ok(format.outcome(&hold.map_err(|error| without_verdict(id, error))?))
+        }
+        Command::List { wallet, format, remote } => {
+            let (client, mut after) = (remote.connect().await?, None);
+            loop {
+                let page = client.holds(wallet, after, u16::MAX).await;
+                let (holds, end) = page.with_context(|| format!("wallet {wallet}"))?;
+                print_lines(holds.iter().map(|it| format.hold(it)))?;
+                let Some(end) = end else { return Ok(Exit::Done) };
+                after = Some(end);
+            }
         }
         Command::Void(Named { id, format, remote }) => {
             let outcome = remote.connect().await?.void(id.clone()).await;

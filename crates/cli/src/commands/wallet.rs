@@ -6,12 +6,13 @@ use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use tollgate_client::{Client, Effect, Error};
 use tollgate_gateway::api;
-use tollgate_ledger::{Amount, Asset, Period, WalletId};
+use tollgate_ledger::{Amount, Asset, Period, Reference, WalletId};
 use tollgate_wire::{Balance, BoundsChange, Order, Refusal, StatementQuery};
 
 use crate::{
     exit::Exit,
     output::{BOLD, Format, counted, print_lines, warn},
+    period::PeriodArgs,
 };
 
 /// How many wallets of a range are in memory at once.
@@ -59,6 +60,11 @@ pub enum Command {
         /// How many events at most
         #[arg(long, default_value_t = 20)]
         limit: usize,
+        /// Only the events whose reference is exactly this
+        #[arg(long, value_name = "TEXT")]
+        reference: Option<Reference>,
+        #[command(flatten)]
+        period: PeriodArgs,
     },
 }
 
@@ -119,7 +125,9 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
             let bounds = BoundsChange { min, max: max.map(|it| it.0) };
             change(wallets, format, |id| client.set_bounds(id, bounds)).await
         }
-        Command::History { wallet, limit } => history(&client, wallet, limit, format).await,
+        Command::History { wallet, limit, reference, period } => {
+            history(&client, wallet, (period.period()?, reference), limit, format).await
+        }
     }
 }
 
@@ -250,13 +258,18 @@ async fn change<F: Future<Output = Result<Balance, Error>>>(
     Ok(exit)
 }
 
-async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format) -> Result<Exit> {
+async fn history(
+    client: &Client,
+    wallet: WalletId,
+    (period, reference): (Period, Option<Reference>),
+    limit: usize,
+    format: Format,
+) -> Result<Exit> {
     let (mut from, mut left) = (None, limit);
     while left > 0 {
-        let (period, limit) = (Period::default(), left.min(HISTORY_PAGE) as u16);
-        let page = client
-            .statement(StatementQuery { wallet, period, order: Order::Newest, from, limit })
-            .await;
+        let limit = left.min(HISTORY_PAGE) as u16;
+        let query = StatementQuery { wallet, period, order: Order::Newest, from, limit };
+        let page = client.search(query, reference.as_ref()).await;
         let page = page.with_context(|| format!("wallet {wallet}"))?;
         left = if page.next.is_some() { left.saturating_sub(page.lines.len()) } else { 0 };
         from = page.next;

@@ -385,7 +385,7 @@ pub struct History {
     pub events: Vec<Event>,
     /// The `cursor` for the next page. Null on the last.
     pub next: Option<String>,
-    /// The final balance before this page's oldest event.
+    /// The final balance before this page's oldest event, or with `reference` the oldest that it has searched.
     pub opening_balance: Sum,
     /// The final balance after its newest.
     pub closing_balance: Sum,

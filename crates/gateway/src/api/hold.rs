@@ -169,3 +169,12 @@ impl From<tollgate_client::Outcome> for Hold {
         }
     }
 }
+
+/// One page of a wallet's active holds.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Holds {
+    /// The first to expire comes first.
+    pub holds: Vec<Hold>,
+    /// The `cursor` for the next page. Null on the last.
+    pub next: Option<String>,
+}

@@ -80,6 +80,8 @@ impl<'a> Unread<'a> {
             legs: None,
             kind: None,
             expires_in_ms: None,
+            replaces: None,
+            may_grow: None,
             hold: None,
             keep: None,
             up_to: None,

@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::Deserialize;
-use tollgate_ledger::{Period, WalletId};
+use tollgate_ledger::{Period, Reference, WalletId};
 use tollgate_wire::{Cluster, Order, StatementQuery};
 use utoipa::IntoParams;
 use xxhash_rust::xxh3::xxh3_64;
@@ -81,7 +81,7 @@ impl fmt::Display for HistoryCursor {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Paging {
-    /// The previous page's `next`. Repeat the period and the order with it.
+    /// The previous page's `next`. Repeat the period, the order and the reference with it.
     #[param(value_type = Option<String>)]
     cursor: Option<Text<HistoryCursor>>,
     /// The most events in the page: 100 unless given.
@@ -94,6 +94,17 @@ pub struct Paging {
     /// Which events come first: `newest` unless given, or `oldest`.
     #[param(value_type = Option<String>, pattern = "^(newest|oldest)$")]
     order: Option<Order>,
+    /// Only the events whose `reference` is exactly this. A page searches for about a second, so it may be
+    /// empty and still have a `next`. A period shortens the search.
+    #[param(value_type = Option<String>, min_length = 1, max_length = 128)]
+    reference: Option<Text<Reference>>,
+}
+
+/// The length of a page for which this `limit` was given.
+pub(super) fn page_limit(limit: Option<u16>) -> Result<u16, Problem> {
+    Some(limit.unwrap_or(PAGE_DEFAULT)).filter(|it| (1..=PAGE_MAX).contains(it)).ok_or_else(|| {
+        Problem::new(Code::InvalidInput, format_args!("limit is from 1 to {PAGE_MAX}"))
+    })
 }
 
 /// Read a wallet's history
@@ -107,18 +118,13 @@ pub async fn history(
     Path(id): Path<Positive>,
     Query(paging): Query<Paging>,
 ) -> Result<Json<History>, Problem> {
-    let (wallet, limit) = (WalletId::from(id), paging.limit.unwrap_or(PAGE_DEFAULT));
-    if !(1..=PAGE_MAX).contains(&limit) {
-        return Err(Problem::new(
-            Code::InvalidInput,
-            format_args!("limit is from 1 to {PAGE_MAX}"),
-        ));
-    }
+    let (wallet, limit) = (WalletId::from(id), page_limit(paging.limit)?);
     let (period, order) =
         (Period { from_ms: paging.from_ms, to_ms: paging.to_ms }, paging.order.unwrap_or_default());
     let origin = origin(&client.cluster());
     let from = paging.cursor.map(|cursor| cursor.0.event_of(wallet, order, origin)).transpose()?;
-    let page = client.statement(StatementQuery { wallet, period, order, from, limit }).await?;
+    let query = StatementQuery { wallet, period, order, from, limit };
+    let page = client.search(query, paging.reference.as_ref().map(|it| &it.0)).await?;
     let forks = client.forks_of(wallet).await?;
     Ok(Json(History {
         next: page

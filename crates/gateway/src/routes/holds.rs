@@ -1,17 +1,18 @@
-//! Authorising, reading and voiding holds. A capture is a payment.
+//! Authorising, reading, listing and voiding holds. A capture is a payment.
 
 use std::sync::Arc;
 
 use axum::{extract::State, response::Response};
 use serde::Deserialize;
 use tollgate_client::Error;
-use tollgate_ledger::{Tier, TransferId};
+use tollgate_ledger::{Expiry, Tier, TransferId, WalletId};
 use tollgate_wire::Refusal;
 use utoipa::IntoParams;
 
+use super::history::page_limit;
 use crate::{
-    api::{Code, Hold, HoldRequest, IdempotencyKey, Problem, Text},
-    extract::{Body, Caller, Path},
+    api::{Code, Hold, HoldRequest, Holds, IdempotencyKey, Positive, Problem, Text},
+    extract::{Body, Caller, Path, Query},
     json::Json,
     state::Gateway,
     submission::{Submission, handling},
@@ -23,6 +24,17 @@ pub struct HoldPath {
     /// `<from>:<key>`
     #[param(value_type = String, example = "1:cart-17", pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$")]
     id: Text<TransferId>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The previous page's `next`.
+    cursor: Option<String>,
+    /// The most holds in the page: 100 unless given.
+    #[param(minimum = 1, maximum = 1_000)]
+    limit: Option<u16>,
 }
 
 /// Hold money in a wallet
@@ -65,6 +77,32 @@ pub async fn hold(
     let asking = gateway.hints.begin(&client, id.wallet);
     let outcome = client.hold(id.clone()).await.map_err(|error| problem(&id, error))?;
     Ok(asking.respond(&client, Json(Hold::from(outcome))))
+}
+
+/// List a wallet's active holds
+///
+/// The first to expire comes first. A hold that is active throughout is on exactly one page. Needs the
+/// `read` scope.
+#[utoipa::path(get, path = "/v1/wallets/{id}/holds", tag = "holds",
+    params(("id" = Positive, Path, description = "The wallet's number"), Paging),
+    responses((status = 200, description = "One page", body = Holds)))]
+pub async fn holds(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+    Query(Paging { cursor, limit }): Query<Paging>,
+) -> Result<Json<Holds>, Problem> {
+    let wallet = WalletId::from(id);
+    let strange =
+        || Problem::new(Code::InvalidCursor, "that cursor is not from this wallet's holds");
+    let after = cursor.map(|it| read_cursor(wallet, &it).ok_or_else(strange)).transpose()?;
+    let (holds, end) = client.holds(wallet, after, page_limit(limit)?).await?;
+    let next = end.map(|(expires_at_ms, event)| format!("{wallet}.{expires_at_ms}.{event}"));
+    Ok(Json(Holds { holds: holds.into_iter().map(Hold::from).collect(), next }))
+}
+
+fn read_cursor(wallet: WalletId, cursor: &str) -> Option<Expiry> {
+    let (expires_at_ms, event) = cursor.strip_prefix(&format!("{wallet}."))?.split_once('.')?;
+    Some((expires_at_ms.parse().ok()?, event.parse().ok()?))
 }
 
 /// Void a hold

@@ -30,8 +30,8 @@ impl Books {
 
     /// How many wallets would take about as much memory as these wallets, holds and bounds do.
     pub fn size_in_wallets(&self) -> u64 {
-        // With the longest key and reference, a hold takes about 680 bytes.
-        const WALLETS_PER_HOLD: u64 = 11;
+        // With the longest key and reference, a hold takes about 730 bytes.
+        const WALLETS_PER_HOLD: u64 = 12;
         const WALLETS_PER_BOUNDS: u64 = 2;
         self.wallet_count()
             + WALLETS_PER_HOLD * self.hold_count()
@@ -41,6 +41,11 @@ impl Books {
     /// The active holds in the order in which they expire, from the first or after a given one.
     pub fn holds_by_expiry(&self, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
         self.restraints.holds_by_expiry(after)
+    }
+
+    /// One wallet's active holds in the order in which they expire, from the first or after a given one.
+    pub fn holds_of(&self, id: WalletId, after: Option<Expiry>) -> impl Iterator<Item = &Hold> {
+        self.restraints.holds_of(id, after)
     }
 
     /// What has become of the hold with this ID, unless there was none, or it has ended and is forgotten.

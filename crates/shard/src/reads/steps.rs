@@ -3,11 +3,13 @@
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Refusal, Reply, Request};
 
-use super::{BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task};
+use super::{
+    BalancesRead, HistoryRead, Reads, SpanRead, StatementRead, Step, Task, history::PAGE_EVENTS_MAX,
+};
 use crate::{
     Context,
     budgets::Permit,
-    cuts,
+    cuts, holds,
     scheduler::{BULK_COST, Cost},
 };
 
@@ -33,6 +35,10 @@ impl Reads {
                 *cost += BULK_COST;
                 let (wallets, next) = books.page_of_wallets(from);
                 return Ok(Some(Reply::Wallets { wallets, last_event: books.last_event(), next }));
+            }
+            Request::Holds { wallet, after, limit } => {
+                let limit = usize::from(limit.clamp(1, PAGE_EVENTS_MAX));
+                return holds::list(cx, wallet, after, limit, cost).map(Some);
             }
             Request::TokenLimits => {
                 *cost += BULK_COST;

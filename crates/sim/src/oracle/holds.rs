@@ -250,6 +250,9 @@ impl Oracle {
                 ensure!(!(is_void && is_active), "hold", "{request:?} gave {answer:?}");
                 answer.transfer.as_ref().map_or(Ok(()), |it| self.check_hold(asked, it, answer))
             }
+            (&Request::Holds { wallet, after: None, .. }, Ok(Reply::Holds(listed, end))) => {
+                self.check_list(asked, wallet, listed, end.is_none())
+            }
             (Request::Void(id), Err(Refusal::NotFound)) => {
                 let is_free = self.truth.fate(id).is_none();
                 ensure!(!is_free, "hold", "{id} can be granted after its void");
@@ -284,6 +287,23 @@ impl Oracle {
         let is_granted = transfer.is_hold() && answer.status == Status::Completed;
         ensure!(is_granted == answer.hold.is_some(), "hold", "{transfer:?} gave {answer:?}");
         answer.hold.as_ref().map_or(Ok(()), |it| self.check_state(asked, &transfer.id, Some(**it)))
+    }
+
+    /// A whole list adds up to what its wallet has held at one time, so it has one side of each takeover.
+    fn check_list(&mut self, asked: Tick, id: WalletId, list: &[Answer], is_whole: bool) -> Check {
+        let (mut held, mut last_ms) = (Amount::ZERO, 0);
+        for answer in list {
+            let (transfer, state) = (answer.transfer.as_ref(), answer.hold.as_ref());
+            let (transfer, state) = transfer.zip(state).expect("a list has only granted holds");
+            let fits = transfer.id.wallet == id && state.end.is_none();
+            ensure!(fits && last_ms <= state.expires_at_ms, "hold", "wallet {id} listed {list:?}");
+            (held, last_ms) = (held + state.remaining, state.expires_at_ms);
+            self.check_hold(asked, transfer, answer)?;
+        }
+        let timeline = self.truth.holds.wallets.entry(id).or_default();
+        let was_so = !is_whole || timeline.since(asked).any(|it| it.held == held);
+        ensure!(was_so, "linearizable", "wallet {id} did not have just the holds {list:?}");
+        Ok(())
     }
 
     fn check_state(&mut self, asked: Tick, id: &TransferId, said: Option<HoldState>) -> Check {

@@ -1,7 +1,7 @@
 //! Holds and freezes. Several captures, voids and takeovers of one hold come close together, and many
 //! holds are so brief that their expiry joins the race.
 
-use tollgate_ledger::{Capture, Key, Kind, Tier, Transfer, WalletId};
+use tollgate_ledger::{Capture, Key, Kind, Tier, Transfer, VERSION_19, WalletId};
 use tollgate_wire::Request;
 
 use super::{Chore, Workload, calls::Purpose};
@@ -39,7 +39,13 @@ impl Workload {
         let shard = world.shard_of(id.wallet);
         if self.takeovers && self.dice.chance(0.35) {
             let amount = self.dice.within(1..2 * hold.amount.0 + 1);
-            return self.authorize(world, id.wallet, amount, Some(id.key));
+            let (wallet, limit) = (id.wallet, self.dice.pick(&[1, 100]));
+            self.authorize(world, wallet, amount, Some(id.key));
+            if world.oracle.oldest_version() >= VERSION_19 {
+                let list = Request::Holds { wallet, after: None, limit };
+                self.ask(world, shard, list, Purpose::Errand);
+            }
+            return;
         }
         match self.dice.within(0..6) {
             0 => self.ask(world, shard, Request::Void(id), Purpose::Errand),
