@@ -1,15 +1,17 @@
 import java.math.BigInteger;
 import java.util.List;
-import org.openapitools.client.ApiException;
+import org.openapitools.client.*;
 import org.openapitools.client.api.*;
 import org.openapitools.client.model.*;
 
-/** Moves amounts of every size through a client that is generated for Java. */
+/** Calls every route, with numbers of every size, through a client that is generated for Java. */
 public class Main {
-  static final WalletsApi wallets = new WalletsApi();
-  static final TransfersApi transfers = new TransfersApi();
-  static final HoldsApi holds = new HoldsApi();
-  static final ClusterApi cluster = new ClusterApi();
+  final WalletsApi wallets = new WalletsApi();
+  final TransfersApi transfers = new TransfersApi();
+  final HoldsApi holds = new HoldsApi();
+  final RunsApi runs = new RunsApi();
+  final EventsApi events = new EventsApi();
+  final ClusterApi cluster = new ClusterApi();
 
   static Positive positive(String digits) {
     BigInteger number = new BigInteger(digits);
@@ -22,17 +24,22 @@ public class Main {
   }
 
   static TransferRequest payment(String key, String from, String to, String amount) {
-    return new TransferRequest().key(key).from(positive(from)).to(positive(to)).amount(positive(amount));
+    return new TransferRequest().key(key).reference("order & " + key)
+        .from(positive(from)).to(positive(to)).amount(positive(amount));
   }
 
-  static void move(BigInteger wallet, String amount, String asset) throws ApiException {
+  void move(BigInteger wallet, String amount, String asset) throws ApiException {
     String from = wallet.toString(), to = wallet.add(BigInteger.ONE).toString();
     expect(wallets.open(new OpenRequest().ids(List.of(positive(from), positive(to))).asset(asset)).getCount(), "2");
     IssueRequest issue = new IssueRequest().to(positive(from)).amount(positive(amount)).asset(asset);
     expect(transfers.issue(issue, "i").getAmount(), amount);
 
-    expect(holds.authorize(new HoldRequest().from(positive(from)).amount(positive(amount)), "h").getRemaining(), amount);
-    expect(holds.callVoid(from + ":h").getReleased(), amount);
+    HoldRequest hold = new HoldRequest().from(positive(from)).amount(positive(amount));
+    expect(holds.authorize(hold, "h").getRemaining(), amount);
+    expect(holds.authorize(hold.replaces(from + ":h"), "h2").getReplaces(), from + ":h");
+    expect(holds.holds(from, null, null).getHolds().get(0).getRemaining(), amount);
+    expect(holds.hold(from + ":h").getStatus(), "voided");
+    expect(holds.callVoid(from + ":h2").getReleased(), amount);
     expect(transfers.lookup(from + ":h", null, null, null).getHoldStatus(), "voided");
 
     Outcome paid = transfers.transfer(payment("p", from, to, amount), null);
@@ -48,29 +55,53 @@ public class Main {
     List<Wallet> many = wallets.wallets(to + ",999").getWallets();
     expect(many.get(0).getFinal(), amount);
     expect(many.get(1), "null");
-    expect(wallets.history(to, null, null, null, null, null).getEvents().get(0).getBalanceAfter(), amount);
-    expect(wallets.change(to, new WalletChange().frozen(true)).getFrozen(), "true");
+    expect(wallets.history(to, null, null, null, null, null, "order & p").getEvents().get(0).getBalanceAfter(), amount);
     expect(cluster.checkpoint().getAssets().get(asset).getIssued(), amount);
     RunRowRequest row = new RunRowRequest().from(positive(from)).to(positive(to)).amount(positive(amount));
-    expect(new RunsApi().payRun(new RunRequest().name(asset).rows(List.of(row))).getRows().get(0).getAmount(), amount);
+    expect(runs.payRun(new RunRequest().name(asset).rows(List.of(row))).getRows().get(0).getAmount(), amount);
+    expect(runs.readRun(asset, null).getRows().get(0).getFrom(), from);
+    expect(transfers.cancel(payment("c", to, from, amount), null).getReason(), "cancelled");
+
+    Batch group = new Batch().atomic(true).transfers(List.of(payment("g", to, from, amount), payment("g2", to, from, amount)));
+    expect(((Outcome) transfers.batch(group).getResults().get(0).getActualInstance()).getCausedBy(), to + ":g2");
+    RedemptionRequest redemption = new RedemptionRequest().from(positive(to)).amount(positive(amount)).asset(asset);
+    expect(transfers.redeem(redemption, "r").getStatus(), "completed");
+
+    Wallet bounded = wallets.change(to, new WalletChange().min(new Sum("-" + amount)).max(new SumOrNull(amount)));
+    expect(bounded.getMin(), "-" + amount);
+    expect(bounded.getMax(), amount);
+    expect(wallets.change(to, new WalletChange().frozen(true)).getFrozen(), "true");
     expect(wallets.close(from, null).getClosed(), "true");
   }
 
-  public static void main(String[] args) throws ApiException {
-    // The two libraries share a cluster, so each has its own wallets and assets.
-    BigInteger offset = BigInteger.valueOf(args[0].equals("gson") ? 10 : 20);
-    String asset = args[0].toUpperCase();
-    move(BigInteger.valueOf(100).subtract(offset), "25", asset + 1);
-    move(BigInteger.TWO.pow(32).subtract(offset), "3000000000", asset + 2);
-    move(BigInteger.TWO.pow(54).subtract(offset), "9007199254740993", asset + 3);
-    move(BigInteger.TWO.pow(64).subtract(offset), "9223372036854775807", asset + 4);
+  void play() throws ApiException {
+    move(new BigInteger("11"), "25", "J1");
+    move(new BigInteger("3000000001"), "3000000000", "J2");
+    move(new BigInteger("9007199254740991"), "9007199254740993", "J3");
+    move(new BigInteger("18446744073709551614"), "9223372036854775807", "J4");
     expect(cluster.status().getShards().size(), "2");
     cluster.machines();
     cluster.reverts();
     cluster.readyz();
     cluster.healthz();
     cluster.describe();
-    System.out.println(args[0] + " passed");
+    expect(cluster.metrics().contains("tollgate_"), "true");
+    expect(cluster.readDocument().toString().contains("3.1.0"), "true");
+    cluster.fault(new FaultRequest().action("heal").shard(0L));
+    // A stream never ends, so a generated client can read only its refusal.
+    try {
+      events.events(null, null, "none", null);
+      throw new AssertionError("a stream of no known type was not refused");
+    } catch (ApiException refused) {
+      expect(refused.getCode(), "422");
+    }
+  }
+
+  /** Takes the name of the method with which its library is given a URL, and that URL. */
+  public static void main(String[] args) throws Exception {
+    ApiClient.class.getMethod(args[0], String.class).invoke(Configuration.getDefaultApiClient(), args[1]);
+    new Main().play();
+    System.out.println("passed");
     System.exit(0);
   }
 }

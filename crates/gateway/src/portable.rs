@@ -37,21 +37,24 @@ fn name_values(name: &str, schema: &mut Value) {
 }
 
 /// A generated class for "a number or a string" throws on a null, unless its own schema allows one.
-/// So an answer's field that may be null gets such a schema. A request's can be left out instead.
+/// So an answer's field that may be null gets such a schema. A request's can be left out instead,
+/// except `max`, whose null takes a ceiling away.
 fn name_nullable_unions(schemas: &mut Map<String, Value>) {
     let (known, null) = (Value::Object(schemas.clone()), json!({"type": "null"}));
     let mut added = Map::new();
     for schema in schemas.values_mut() {
         let is_request = schema["additionalProperties"] == false;
         let properties = schema.get_mut("properties").and_then(Value::as_object_mut);
-        for field in properties.into_iter().flat_map(Map::values_mut) {
+        for (key, field) in properties.into_iter().flatten() {
             let others = Vec::from_iter(items(&field["oneOf"]).filter(|it| **it != null));
             let &[other] = others.as_slice() else { continue };
             let (mut other, mut union) = (other.clone(), resolve(other, &known).clone());
             let Some(forms) = union.get_mut("oneOf").and_then(Value::as_array_mut) else {
                 continue;
             };
-            if !is_request && let Some(name) = name_of(&other).map(|it| format!("{it}OrNull")) {
+            if (!is_request || key == "max")
+                && let Some(name) = name_of(&other).map(|it| format!("{it}OrNull"))
+            {
                 forms.push(null.clone());
                 other["$ref"] = format!("#/components/schemas/{name}").into();
                 added.insert(name, union);
