@@ -30,6 +30,8 @@ in the repository.
 | [refunds](refunds.md) | The refund's shard asks the payment's, and counts refunds in its archive. One that comes back needs no rule |
 | [payroll](payroll.md) | A row is keyed by the payroll's name and its payee, and all state is in the ledger |
 | [runs](runs.md) | The ledger records a payroll's rows as write-once events, which replaced guessing from histories and holds |
+| [generated-clients](generated-clients.md) | Go and Java are generated in CI as their guides say, and call every route |
+| [wallet-tools](wallet-tools.md) | `replaces` is the payroll's takeover, holds have an index by wallet, a search filters pages of history, and narrow scopes |
 | [groups](groups.md) | A group is one op that is tried on a draft, and waits in the line of each payer |
 | [holds](holds.md) | An authorisation is a transfer, holds stand in persistent trees beside the wallets, and the log settles every race |
 | [assets](assets.md) | A wallet's asset is in its padding, and the payer's shard labels offers, receipts and events with it |
@@ -662,3 +664,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | Open: a restore cuts past a shard that lags in the store |
+| [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
+| [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |

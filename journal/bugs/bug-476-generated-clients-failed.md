@@ -18,4 +18,4 @@
 
 **Limits.** Generated clients cannot follow a stream. Java was tried with `openApiNullable=false`, and the default library on OkHttp 3, because Debian has neither that module nor OkHttp 4.
 
-**Tests.** `tests/test_openapi.py` checks each rule on the whole document. `tests/generated/run` pays through Go and both Java libraries, with wallets up to 2^64-1 and amounts up to 2^63-1. It needs a JDK and Go, so CI runs only the former.
+**Tests.** `tests/test_openapi.py` checks each rule on the whole document. `tests/generated/run` pays through Go and both Java libraries, with wallets up to 2^64-1 and amounts up to 2^63-1. [CI now runs both](../generated-clients.md).
