@@ -180,6 +180,19 @@ class Run:
             self.repeat(f"group of {count}, {tier}", "group", partial(group, count, tier))
         self.repeat(f"group of 2, {LANES} at once", "group", partial(group, 2, "safe"), LANES)
 
+    def bounds(self) -> None:
+        """New wallets get an overdraft and a cap, use the first, pay by force, and are swept."""
+        books, first = self.books, 5 * self.args.accounts
+        ids = range(first, first + self.args.calls)
+        self.play("", "open", [({"ids": [*ids]}, [{"created_count": len(ids)}])])
+        changes = [{"id": id, "min": -99, "max": 500} for id in ids]
+        self.play("set bounds", "bound", [(it, [it]) for it in changes])
+        for row, more in [("pay on credit", {}), ("pay by force", {"force": True})]:
+            self.play(row, "transfer", [books.pay(**{"from": id}, **more) for id in ids])
+        self.play("pay under a cap", "transfer", [books.pay(to=id, amount=300) for id in ids])
+        sweeps = [books.pay(**{"from": id}, amount=books.final[id], up_to=True) for id in ids]
+        self.play("sweep", "transfer", [(body | {"amount": FUNDS}, it) for body, it in sweeps])
+
     def holds(self) -> None:
         books = self.books
         holds = self.repeat("hold", "authorize", lambda: books.authorize(books.payer(), 99))
@@ -291,7 +304,7 @@ def measure(args: argparse.Namespace, command: list[object]) -> dict[str, float]
         subprocess.Popen(words(command), env=cluster.env, **pipes) as player,
     ):
         run = Run(args, player)
-        for part in (run.wallets, run.payments, run.groups, run.holds, run.reads):
+        for part in (run.wallets, run.payments, run.groups, run.bounds, run.holds, run.reads):
             part()
         return run.figures
 

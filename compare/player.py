@@ -46,6 +46,8 @@ def prepare(ledger: Client | AsyncClient, op: str, call: Result) -> Callable[[],
             return partial(ledger.history, **call, order="oldest")
         case "events":
             return partial(ledger.events, wallet=call["id"], cursor="start")
+        case "bound":
+            return partial(ledger.set_bounds, **call)
     names = {"open": "open_wallets", "close": "close_wallet", "freeze": "set_frozen"}
     return partial(getattr(ledger, names.get(op, op)), **keywords(call))
 
@@ -116,6 +118,8 @@ def flags(call: Result) -> Iterator[str]:
             yield from (f"--leg={leg['to']}:{leg['amount']}" for leg in value)
         elif name == "ids":
             yield from [f"{value[0]}-{value[-1]}"] if len(value) > 10 else map(str, value)
+        elif value is True:
+            yield f"--{name.replace('_', '-')}"
         else:
             yield str(value) if name == "id" else f"--{name.replace('_', '-')}={value}"
 
@@ -166,6 +170,7 @@ def command(binary: str, op: str, call: Result) -> list[Result]:
 COMMANDS = {
     "open": "wallet open",
     "close": "wallet close",
+    "bound": "wallet bound",
     "wallet": "wallet show",
     "wallets": "wallet show",
     "history": "wallet history --limit=1000000000",

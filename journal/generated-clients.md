@@ -15,7 +15,9 @@ Wallet companies write Go and Java, and each client that we write by hand costs 
 
 ## What it found
 
-A generated client could not take a ceiling away. `portable.rs` drops the null of a request's field, since leaving it out means the same, but for `max` it does not.
+A generated client could not take a ceiling away. `portable.rs` drops the null of a request's field, since leaving it out means the same, but for `max` it does not. Go and Jackson can now send that null. Gson drops every null, so its users set the highest ceiling.
+
+The three clients take 70 s of CPU together, and 45 s on three busy cores once Go's cache is warm.
 
 ## Java's libraries
 

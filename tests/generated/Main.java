@@ -13,6 +13,13 @@ public class Main {
   final EventsApi events = new EventsApi();
   final ClusterApi cluster = new ClusterApi();
 
+  final SumOrNull noCeiling;
+
+  /** Gson sends no null, so there the highest ceiling stands for none. */
+  Main(boolean isGson) {
+    noCeiling = isGson ? new SumOrNull(Long.MAX_VALUE) : new SumOrNull();
+  }
+
   static Positive positive(String digits) {
     BigInteger number = new BigInteger(digits);
     return number.bitLength() < 64 ? new Positive(number.longValue()) : new Positive(digits);
@@ -57,9 +64,10 @@ public class Main {
     expect(many.get(1), "null");
     expect(wallets.history(to, null, null, null, null, null, "order & p").getEvents().get(0).getBalanceAfter(), amount);
     expect(cluster.checkpoint().getAssets().get(asset).getIssued(), amount);
-    RunRowRequest row = new RunRowRequest().from(positive(from)).to(positive(to)).amount(positive(amount));
+    RunRowRequest row = new RunRowRequest().from(positive(to)).to(positive(from)).amount(positive(amount));
     expect(runs.payRun(new RunRequest().name(asset).rows(List.of(row))).getRows().get(0).getAmount(), amount);
-    expect(runs.readRun(asset, null).getRows().get(0).getFrom(), from);
+    expect(runs.readRun(asset, null).getRows().get(0).getTo(), from);
+    expect(transfers.transfer(payment("p2", from, to, amount), null).getStatus(), "completed");
     expect(transfers.cancel(payment("c", to, from, amount), null).getReason(), "cancelled");
 
     Batch group = new Batch().atomic(true).transfers(List.of(payment("g", to, from, amount), payment("g2", to, from, amount)));
@@ -70,6 +78,8 @@ public class Main {
     Wallet bounded = wallets.change(to, new WalletChange().min(new Sum("-" + amount)).max(new SumOrNull(amount)));
     expect(bounded.getMin(), "-" + amount);
     expect(bounded.getMax(), amount);
+    WalletChange unbounded = new WalletChange().max(noCeiling).boundsVersion(bounded.getBoundsVersion());
+    expect(wallets.change(to, unbounded).getMax(), String.valueOf(noCeiling.getActualInstance()));
     expect(wallets.change(to, new WalletChange().frozen(true)).getFrozen(), "true");
     expect(wallets.close(from, null).getClosed(), "true");
   }
@@ -97,10 +107,12 @@ public class Main {
     }
   }
 
-  /** Takes the name of the method with which its library is given a URL, and that URL. */
+  /** Takes its library, which is `native` or `gson`, and a gateway's URL. */
   public static void main(String[] args) throws Exception {
-    ApiClient.class.getMethod(args[0], String.class).invoke(Configuration.getDefaultApiClient(), args[1]);
-    new Main().play();
+    boolean isGson = args[0].equals("gson");
+    ApiClient.class.getMethod(isGson ? "setBasePath" : "updateBaseUri", String.class)
+        .invoke(Configuration.getDefaultApiClient(), args[1]);
+    new Main(isGson).play();
     System.out.println("passed");
     System.exit(0);
   }

@@ -90,7 +90,7 @@ def test_java(dev: Dev) -> None:
         (dev.dir / "Shop.java").write_text(from_guide("java", "java", url))
         java = compile_java(dev, dev.dir / "Shop.java", HERE / "Main.java")
         assert dev.run(*java, "Shop") == "completed\n"
-    assert dev.run(*java, "Main", "updateBaseUri", dev.url) == "passed\n"
+    assert dev.run(*java, "Main", "native", dev.url) == "passed\n"
     assert uncalled(dev, "Main.java") == []
 
 
@@ -111,4 +111,4 @@ def test_java_with_the_generators_default_library(dev: Dev) -> None:
         for old, new in FOR_DEBIAN.items():
             source.write_text(re.sub(old, new, source.read_text()))
     java = compile_java(dev, HERE / "Main.java")
-    assert dev.run(*java, "Main", "setBasePath", dev.url) == "passed\n"
+    assert dev.run(*java, "Main", "gson", dev.url) == "passed\n"

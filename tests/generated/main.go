@@ -87,10 +87,11 @@ func move(from, to, amount, asset string) {
 	expect(must(wallets.History(ctx, to).Reference("order & p").Execute()).Events[0].GetBalanceAfter(), amount)
 	expect(must(cluster.Checkpoint(ctx).Execute()).Assets[asset].Issued, amount)
 
-	row := api.RunRowRequest{From: positive(from), To: positive(to), Amount: positive(amount)}
+	row := api.RunRowRequest{From: positive(to), To: positive(from), Amount: positive(amount)}
 	run := api.RunRequest{Name: asset, Rows: []api.RunRowRequest{row}}
 	expect(must(runs.PayRun(ctx).RunRequest(run).Execute()).Rows[0].Amount, amount)
-	expect(must(runs.ReadRun(ctx, asset).Execute()).Rows[0].From, from)
+	expect(must(runs.ReadRun(ctx, asset).Execute()).Rows[0].To, from)
+	expect(must(transfers.Transfer(ctx).TransferRequest(payment("p2", from, to, amount)).Execute()).Status, "completed")
 	expect(must(transfers.Cancel(ctx).TransferRequest(payment("c", to, from, amount)).Execute()).GetReason(), "cancelled")
 	expect(refusal(wallets.Close(ctx, to).Execute()), "wallet_not_empty")
 

@@ -11,6 +11,8 @@ type Call = Payment &
     ids: number[];
     transfers: Payment[];
     frozen: boolean;
+    min: number;
+    max: number;
     from_ms: number;
     at_ms: number;
     count: number;
@@ -38,6 +40,7 @@ const operations: Record<string, (call: Call) => Promise<unknown>> = {
   holds: ({ id }) => ledger.holds(id),
   void: ({ id }) => ledger.void(String(id)),
   freeze: ({ id, frozen }) => ledger.setFrozen(id, frozen),
+  bound: ({ id, min, max }) => ledger.setBounds(id, { min, max }),
   wallet: ({ id }) => ledger.wallet(id),
   wallets: ({ ids }) => ledger.wallets(ids),
   balance_at: ({ id, at_ms }) => ledger.balanceAt(id, at_ms),

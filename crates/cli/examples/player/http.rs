@@ -42,11 +42,16 @@ impl Gateway {
             "audit" => vec![post("checkpoints")],
             "void" => vec![(Method::POST, format!("holds/{id}/void"), String::new())],
             "close" => vec![(Method::DELETE, format!("wallets/{id}"), String::new())],
-            "freeze" => {
+            "freeze" | "bound" => {
                 let path = format!("wallets/{id}");
                 let read = self.send(Method::GET, &path, String::new()).await?.bytes().await?;
-                let version = &serde_json::from_slice::<Value>(&read)?["freeze_version"];
-                let change = json!({"frozen": call["frozen"], "freeze_version": version});
+                let read = serde_json::from_slice::<Value>(&read)?;
+                let change = if op == "freeze" {
+                    json!({"frozen": call["frozen"], "freeze_version": read["freeze_version"]})
+                } else {
+                    let version = &read["bounds_version"];
+                    json!({"min": call["min"], "max": call["max"], "bounds_version": version})
+                };
                 vec![(Method::PATCH, path, change.to_string())]
             }
             "lookup" => vec![get(format!("transfers/{id}?wait=safe"))],

@@ -13,7 +13,7 @@ use tollgate_ledger::{
     Amount, Asset, Capture, Fact, Key, Kind, Leg, PartId, Period, Reference, Tier, Transfer,
     TransferId, WalletId,
 };
-use tollgate_wire::{Cursor, FeedItem, Member, Order, StatementQuery};
+use tollgate_wire::{BoundsChange, Cursor, FeedItem, Member, Order, StatementQuery};
 
 use crate::Answer;
 
@@ -39,6 +39,10 @@ pub struct Call {
     tier: Option<Text<Tier>>,
     transfers: Vec<Call>,
     frozen: bool,
+    min: Option<i64>,
+    max: Option<Amount>,
+    force: bool,
+    up_to: bool,
     from_ms: Option<u64>,
     at_ms: u64,
     count: usize,
@@ -68,6 +72,8 @@ impl Call {
         };
         let transfer = transfer
             .with_asset(asset)
+            .with_force(self.force)
+            .with_up_to(self.up_to)
             .with_reference(self.reference.map(|it| it.0))
             .with_capture(self.hold.map(|it| Capture { hold: it.0.key, keep: self.keep }))
             .with_refund_of(self.refund_of.map(|it| it.0));
@@ -125,6 +131,10 @@ pub async fn make(client: &Client, op: &str, call: Call) -> Result<Answer> {
         "void" => each([client.void(id()?).await?], api::Hold::from),
         "freeze" => {
             each([(wallet()?, Some(client.set_frozen(wallet()?, call.frozen).await?))], balance)
+        }
+        "bound" => {
+            let change = BoundsChange { min: call.min, max: Some(call.max) };
+            each([(wallet()?, Some(client.set_bounds(wallet()?, change).await?))], balance)
         }
         "wallet" => each([(wallet()?, client.balance(wallet()?).await?)], balance),
         "wallets" => {
