@@ -1,6 +1,6 @@
 //! Holds every answer against the truth, as it leaves the replica.
 
-use std::{borrow::Cow, time::Instant};
+use std::time::Instant;
 
 use tollgate_ledger::{
     Archive, Asset, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Tier, Transfer,
@@ -30,12 +30,12 @@ impl Question {
     }
 
     /// Each transfer that it could get accepted, with what that named, its tier, and its handling.
-    pub fn submissions(&self) -> Vec<(&Transfer, Cow<'_, [TransferId]>, (Tier, Handling))> {
+    pub fn submissions(&self) -> Vec<(&Transfer, Vec<TransferId>, (Tier, Handling))> {
         match &self.request {
             Request::Submit { transfer, tier, handling, after }
                 if transfer.membership().is_none() =>
             {
-                vec![(transfer, after.into(), (*tier, *handling))]
+                vec![(transfer, after.clone(), (*tier, *handling))]
             }
             // What one member names holds for them all.
             Request::Group(members) => Vec::from_iter(members.iter().map(|it| {
