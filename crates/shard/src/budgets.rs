@@ -114,6 +114,11 @@ impl Account {
     fn and_parents(&self) -> impl Iterator<Item = &AtomicUsize> {
         std::iter::successors(Some(self), |account| account.parent.as_deref()).map(|it| &it.bytes)
     }
+
+    /// A leader and its permits are on one thread at a time. A locked addition would wait for every earlier store.
+    fn change(&self, change: impl Fn(usize) -> usize) {
+        self.and_parents().for_each(|held| held.store(change(held.load(Relaxed)), Relaxed));
+    }
 }
 
 /// A request that has been admitted, and has not had its last answer.
@@ -126,7 +131,7 @@ pub(crate) struct Permit {
 
 impl Drop for Permit {
     fn drop(&mut self) {
-        self.account.and_parents().for_each(|held| _ = held.fetch_sub(self.bytes, Relaxed));
+        self.account.change(|held| held - self.bytes);
     }
 }
 
@@ -212,7 +217,7 @@ impl Budgets {
         if self.counted_bytes(&account) + bytes > self.budget_bytes(class) {
             return Err(Refusal::Overloaded);
         }
-        account.and_parents().for_each(|held| _ = held.fetch_add(bytes, Relaxed));
+        account.change(|held| held + bytes);
         Ok(Permit { caller, class, bytes, account })
     }
 
