@@ -2,19 +2,15 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        mpsc::{self, Receiver, Sender},
-    },
+    sync::mpsc::{self, Receiver, Sender},
 };
 
-use mio::Waker;
 use tollgate_consensus::{Entry, Position};
 use tollgate_host::Note;
 use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Introduction, Node};
 
-use crate::{Answer, Order, lifecycle::Loaded};
+use crate::{Answer, Order, lifecycle::Loaded, net::Doorbell};
 
 pub enum Event {
     /// The log has synced a batch, or has failed to.
@@ -49,12 +45,12 @@ pub enum Event {
 #[derive(Clone)]
 pub struct Notifier {
     events: Sender<Event>,
-    waker: Arc<Waker>,
+    doorbell: Doorbell,
 }
 
-pub fn channel(waker: Waker) -> (Notifier, Receiver<Event>) {
+pub fn channel(doorbell: Doorbell) -> (Notifier, Receiver<Event>) {
     let (events, receiver) = mpsc::channel();
-    (Notifier { events, waker: Arc::new(waker) }, receiver)
+    (Notifier { events, doorbell }, receiver)
 }
 
 impl Notifier {
@@ -65,7 +61,7 @@ impl Notifier {
 
     /// Gives the loop a turn, and says the same.
     pub fn wake(&self) -> bool {
-        self.waker.wake().is_ok()
+        self.doorbell.ring().is_ok()
     }
 }
 

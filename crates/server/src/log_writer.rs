@@ -155,7 +155,7 @@ mod tests {
     use mio::{Poll, Token, Waker};
 
     use super::*;
-    use crate::events;
+    use crate::{events, net::Doorbell};
 
     /// A log that fails its third batch.
     struct Failing(u32);
@@ -187,7 +187,8 @@ mod tests {
     fn writer_with(slow_sync: Duration, waiting: u32) -> (LogWriter, Receiver<Event>, Poll) {
         let queue = Arc::new(Waiting(Mutex::new(0..waiting)));
         let poll = Poll::new().unwrap();
-        let (notifier, events) = events::channel(Waker::new(poll.registry(), Token(0)).unwrap());
+        let (notifier, events) =
+            events::channel(Doorbell::new(Waker::new(poll.registry(), Token(0)).unwrap()));
         let writers = LogWriter::for_loops(Failing(0), slow_sync, queue, &[notifier]);
         (writers.unwrap().remove(0), events, poll)
     }

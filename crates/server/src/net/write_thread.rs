@@ -196,7 +196,10 @@ mod tests {
     use tollgate_wire::{Buffer, clock};
 
     use super::*;
-    use crate::{events, net::socket::Socket};
+    use crate::{
+        events,
+        net::{Doorbell, socket::Socket},
+    };
 
     const ROOM: usize = 64 << 10;
 
@@ -214,7 +217,8 @@ mod tests {
             let mut tcp = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             socket2::SockRef::from(&tcp).set_send_buffer_size(ROOM).unwrap();
             registry.register(&mut tcp, Token(0), Interest::READABLE | Interest::WRITABLE).unwrap();
-            let (notifier, _) = events::channel(Waker::new(registry, Token(1)).unwrap());
+            let (notifier, _) =
+                events::channel(Doorbell::new(Waker::new(registry, Token(1)).unwrap()));
             let pool = Pool::new("writes", 1, || {}, &notifier).unwrap();
             let thread = Some((pool, registry.try_clone().unwrap().into()));
             let thread = WriteThread { thread, ..WriteThread::default() };

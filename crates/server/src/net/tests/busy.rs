@@ -11,7 +11,7 @@ use crate::{events, pool::Pool, socket_thread::Sockets};
 #[test]
 fn messages_keep_their_order_under_tls_while_writes_pass_between_the_loop_and_its_thread() {
     let mut all = Shardlet::secure([0, 1, 2]);
-    let (notifier, _events) = events::channel(all.networks[0].waker().unwrap());
+    let (notifier, _events) = events::channel(all.networks[0].doorbell());
     all.networks[0].set_write_thread(Pool::new("writes", 1, || {}, &notifier).unwrap()).unwrap();
     all.send(0, 1, "hello");
     all.run_until_heard(1, 0, "hello");
@@ -48,7 +48,7 @@ fn calls_and_responses_keep_their_order_whether_or_not_the_socket_thread_gets_to
     });
 
     let mut sockets = Sockets::new(all.networks.remove(0));
-    let (notifier, _events) = events::channel(sockets.get().waker().unwrap());
+    let (notifier, _events) = events::channel(sockets.get().doorbell());
     let pool = Pool::new("sockets", 1, || {}, &notifier).unwrap();
     let (release, released) = mpsc::channel::<()>();
     pool.run_quietly(move || released.recv().ok().and(None));
