@@ -35,6 +35,7 @@
 - A filter was noticed only by a gap, and the events of a run can be the last of their shard. A filtered stream, webhook or `watch` now says so, as a wallet's history does by its balances, and needs `--past-gaps`. Recognising a run's payments by their keys would not do, because those of a dated name are hashes.
 - An earlier release's export was read by the likeliest meaning. What it [cannot tell](no-fix.md#backups) is now refused by name, before anything is applied. A mark on the recovered transfer, so that any resend fits, would have cost a stored field and still shown a guess in lookups. Only a hold's lifetime has a free value for that, which is 0.
 - Numbers were taken to tell old events from new ([bug 493](bugs/bug-493-backup-during-a-recovery.md)).
+- `history.csv` without its `groups.csv` looked like an earlier release's, so a group was recovered member by member, and could be applied in part. The file has no room for a version, so an accepted member's row now has its group as its `cause`, and `recover` then demands the other file.
 
 **One run.** Four shards of one replica, on four cores of a very busy machine, took 201,028 openings and 10 s of the `market` mix after an empty backup. That was 699,767 events, of which 6,288 were openings, in 262 MB beside a `history.csv` of 138 MB. `recover` applied 599,134 outcomes in 40 s and refused none, and the balances and holds were those of the export. It has not been tuned.
 

@@ -281,7 +281,6 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
     rows = list(csv.DictReader((tmp_path / "lost/groups.csv").open()))
     members = [(it.id, it.group) for group in told for it in group]
     assert [(it["id"], it["group"]) for it in rows] == members
-    shutil.copy(tmp_path / "lost/groups.csv", tmp_path)
     whole = tmp_path / "lost" / source
     lines = [it for it in whole.open() if ":gone" not in it and ":late" not in it]
     (tmp_path / source).write_text("".join(lines))
@@ -296,6 +295,10 @@ def test_a_recovery_brings_back_whole_groups_and_never_a_part(tmp_path, source):
         new.up()
         new.wait_until_healthy()
         ledger = new.client()
+        if source == "history.csv":
+            assert "member of a group" in new.refusal(1, "recover", source, "--guess")
+            assert finals(ledger, one, two, three, shop) == [100, 0, 0, 0]
+            shutil.copy(tmp_path / "lost/groups.csv", tmp_path)
         # A CSV file does not say when the hold expires.
         new.refusal(3, "recover", source, "--guess")
         assert finals(ledger, one, two, three, shop) == [70, 10, 0, 20]

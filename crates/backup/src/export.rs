@@ -284,7 +284,10 @@ fn write_event(
             return Ok(());
         }
     };
-    let (name, cause) = (name(step), step.failure().1.or(transfer.culprit()));
+    // Without this, `history.csv` alone would pass a member off as a transfer of its own.
+    let is_accepted = matches!(step, Step::Completed | Step::Debited(_) | Step::Held(_));
+    let group = transfer.membership().filter(|_| is_accepted).map(|it| &it.group);
+    let (name, cause) = (name(step), step.failure().1.or(transfer.culprit()).or(group));
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));

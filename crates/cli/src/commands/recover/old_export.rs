@@ -6,7 +6,7 @@
 
 use std::{collections::HashMap, path::Path};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use tollgate_gateway::api::{Event, Text};
@@ -165,9 +165,14 @@ pub fn read(path: &Path, events: &mut Events) -> Result<()> {
         let refund_of = row.refund_of.as_deref().map(str::parse::<PartId>).transpose()?;
         // A lost attempt was sent alone, whatever has taken its ID since.
         let member = members.get(&part.transfer.to_string()).filter(|_| step != "reverted");
+        let group = row.cause.as_ref().filter(|_| !has_failed);
+        ensure!(
+            member.is_some() || group.is_none() && row.reason.as_deref() != Some("group_failed"),
+            "{id} is a member of a group, which `groups.csv` must list; give the whole export"
+        );
         let event = json!({
             "type": step, "id": id, "key": Text(&part.transfer.key), "kind": row.kind, "from": row.from,
-            "to": row.to, "amount": row.amount, "asset": row.asset, "reason": row.reason, "caused_by": row.cause,
+            "to": row.to, "amount": row.amount, "asset": row.asset, "reason": row.reason, "caused_by": row.cause.as_ref().filter(|_| has_failed),
             "reference": reference, "hold": row.hold, "keep": keep.map(Option::unwrap_or_default),
             "expires_at_ms": expires_at_ms, "expires_in_ms": expires_in_ms,
             "refund_of": refund_of.as_ref().map(|it| Text::<&TransferId>(&it.transfer)),
