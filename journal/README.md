@@ -663,6 +663,6 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [498](bugs/bug-498-pause-without-shard-zero.md) | A doubling's pause lasts while shard 0 has no majority (open) |
 | [499](bugs/bug-499-doubling-refused-by-a-follower.md) | A doubling was refused straight after a recovery |
 | [500](bugs/bug-500-capture-on-trial.md) | A capture in a batch was rejected before its hold came |
-| [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | Open: a restore cuts past a shard that lags in the store |
+| [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |

@@ -12,7 +12,7 @@
 
 **Two histories.** A restore follows the highest term. It refuses if another of the last eight writers came later with a lower term, has the same term with another nonce, or has shipped an index that the chosen leader had reached itself. None of these can happen unless commits were lost or a copy has run, and none reads a clock. A deposed leader would look like the first case, so one that finds a higher term waits 5 s, and writes only if it still leads.
 
-**Idle shards** were to ship a heartbeat every second. For 64 shards that is 5.5 million puts a day. So at first a shard said only once that it was idle. A tester then broke an idle shard's shipping, paid there, and got a restore that claimed a time 20 s into the outage. Now an idle shard writes every 4 s, which is 1.4 million puts a day for 64, and a restore believes that for 7 s.
+**Idle shards** were to ship a heartbeat every second. For 64 shards that is 5.5 million puts a day. So at first a shard said only once that it was idle. A tester then broke an idle shard's shipping, paid there, and got a restore that claimed a time 20 s into the outage. Now an idle shard writes every 4 s, which is 1.4 million puts a day for 64, and a restore believed that for 7 s. That was [still a guess](bugs/bug-501-502-a-shard-that-lags-in-the-store.md). Now it writes every 2 s, and is believed no further than it says.
 
 ## The cut
 
@@ -24,7 +24,7 @@ An experiment beforehand cut the real logs of 16 shards, with 100 sets of delays
 | one time, by clocks up to 20 ms apart | 0 | 30 |
 | that, pulled back by the logged `Witness` ops | 100 | 5 |
 
-So a restore takes the third. Its time is 250 ms before the end of the slowest busy shard, so that the store has the end of what was in escrow then. A shard that is over 2 s behind sets no time, or one dead shard would cost all the others their last hour. Each header lists the commits of other shards that the books recorded at its start, so the cut is found from the last few objects, with no books. `init --restore` writes the time and a hash of the cut into the cluster file, and each machine then fetches only its own shards.
+So a restore takes the third. Its time is 250 ms before the end of the slowest busy shard, so that the store has the end of what was in escrow then. No shard's log may end before that time. `recover` goes on past one that is over 2 s behind, or one dead shard would cost all the others their last hour. Each header lists the commits of other shards that the books recorded at its start, so the cut is found from the last few objects, with no books. `init --restore` writes the time and a hash of the cut into the cluster file, and each machine then fetches only its own shards.
 
 `recover` at first fed in all that was shipped after the cut, but for payments with no known end. That saved half a second, and was wrong. The shards' logs end at different times, and a tester got a payroll's rows back without their run, so it could be paid again. No `Witness` ties the two. Now only the ends of earlier transfers are taken from after the slowest shard's time. For the same reason a shard that was idle ships its first entry at once, since no cut waits for it. That takes up to 100 ms and one put, so it relies on a put taking under 150 ms.
 
@@ -32,7 +32,7 @@ So a restore takes the third. Its time is 250 ms before the end of the slowest b
 
 **Wrong guesses.**
 
-- `store attach` returned once every shard had a base. A test then broke the store at once, and nothing could be restored: one shard's base rested on commits that another had yet to ship. A first base now counts only after 1.5 s.
+- `store attach` returned once every shard had a base. A test then broke the store at once, and nothing could be restored: one shard's base rested on commits that another had yet to ship. A first base now counts only after 2.5 s, when every idle shard has written again.
 - Every replica objected to a doubling while it knew of a store. A follower that had yet to apply the detachment then refused wrongly. Only leaders object.
 - The index that tells two histories apart was the one at which a leader began to ship, up to 100 ms into its term. A clone that paid sooner hid a short rival, and the test for that failed in one run of nine. It is now the first index of the term.
 - Servers checked that a folder exists only when they opened it. A tester unmounted its volume, and they created the path again on the root disk, and called the store current. Each write now checks for a marker file, before and after.

@@ -1,13 +1,29 @@
-# Bugs 501 and 502: a shard that lags in the store (open)
+# Bugs 501 and 502: a shard that lags in the store
 
 **Found by** an independent tester (a model).
 
-Both need one shard that cannot write to the store while others can. A restore takes such a shard for idle, or cuts past it, so that one shard cannot hold all the others back.
+One shard could not write to the store while others could, or had lost its majority. A restore took it for idle, or cut past it, so that it would not hold all the others back. Both were guesses at a log that the store did not have.
 
-**501.** A payroll's run is on its owner's shard, and no receipt ties its rows to it. If that shard has not shipped the run, a restore has the paid rows without it. The same file with another `--from` or another name then pays again. A fix needs the rows' shard to record the run's commit, as it records that of a receipt.
+- **501.** A payroll's run is on its owner's shard, and no receipt ties its rows to it. The restore had the paid rows without the run, so another `--from` or another name paid them again.
+- **502.** A sign of life was believed for 7 s. So `--at` a moment in those 7 s lacked that shard's payments, and said nothing.
+- **A completed payment was refunded.** The store had its debit, but not its payee's opening or its end.
 
-**502.** An idle shard writes a sign of life every 4 s, and a restore believes it for 7 s. So `--at` a moment in those 7 s succeeds without that shard's unshipped payments, and says nothing. A fix would believe the sign only as far as a later object confirms it.
+**The fix has three parts.**
 
-**The same lag can change an outcome.** A shard that loses its majority can lack its last 20 to 50 ms in the store, however long ago that was. In one of five such trials, a completed payment was restored as refunded. That has no test yet.
+1. A restore takes the last time that *every* shard has shipped, and a later `--at` is refused. A sign of life states the shard's own time, and only a leader with the lease advances it. It comes every 2 s, since the oldest one now ends the restore.
+2. `recover` still goes on past a lagging shard, or one dead shard would cost the others their last hour. A payroll's hold now names its run, and `recover` adds each paid row that the run lacks. That also covers saved streams whose shards end at different times.
+3. `recover` refuses a payment with no known end if its payee is unknown and that shard's log ends before the payment. The operator opens the wallet and runs it again, or passes `--past-gaps`. Until then the ID is unused.
 
-**Tests.** `a_payroll_is_paid_once_although_its_runs_shard_could_not_ship` and `a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused` are expected to fail.
+| Option not taken | Why |
+|---|---|
+| The rows' shard records the run's commit | Every capture would carry a position. The cut would then drop the rows, and `recover` would bring them back without the run all the same |
+| `recover` stops where the lagging shard does | It loses acknowledged payments of every healthy shard, so operators would always override it |
+| Leave out the rows whose run is missing | Their payees may have spent the money since |
+| Complete the payment, and open its payee | A mistyped payee would keep the money |
+| A survivor ships its uncommitted entries | The last commits may be only on the disks that are lost |
+
+**The price.** 64 idle shards write 2.8 million objects a day, where they wrote 1.4 million. After a long outage of one shard, the restore is as old as that outage, and `recover` has all the rest to do, in memory and with new times.
+
+**What is left.** One time for all shards relies on their clocks. If the owner's is ahead, an `--at` within that lead can still have a row without its run. A payment in doubt to a *known* wallet is completed, even if the lost commits had closed that wallet and nobody had heard of the return.
+
+**Tests**, in `crates/cli/tests/cluster/store.rs`: `a_payroll_is_paid_once_although_its_runs_shard_could_not_ship`, `a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused`, `a_restore_has_nothing_that_is_later_than_the_end_of_any_shards_log` and `a_completed_payment_is_not_refunded_because_its_payees_shard_lags`.

@@ -32,4 +32,3 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | [A machine dies during a move](../../docs/known-issues.md#a-machine-dies-during-a-move) | open, [bug 447](bug-447-death-during-a-move.md) | `a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands` |
 | [A restarted replica reaches too few peers](../../docs/known-issues.md#a-restarted-replica-reaches-too-few-peers) | open, [bug 456](bug-456-hub-never-stands.md) | `even_if_one_of_the_others_has_restarted` |
 | [A doubling's pause lasts while shard 0 is away](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 498](bug-498-pause-without-shard-zero.md) | `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` |
-| [A shard lagged in the store](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bugs 501 and 502](bug-501-502-a-shard-that-lags-in-the-store.md) | `a_payroll_is_paid_once_although_its_runs_shard_could_not_ship`, `a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused` |

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Cut, PAGES, ShardId};
 use tollgate_storage::in_parallel;
-use tollgate_store::{Moment, Replayed, Source, Wanted, block_on};
+use tollgate_store::{Moment, Replayed, Source, block_on};
 use tollgate_wire::{Cluster, StoreStatus, durable};
 
 use crate::{
@@ -84,9 +84,11 @@ pub struct Fetched {
 impl Backup {
     /// Writes the store's latest whole moment, or the one `at_ms`, to `dir`, which must be new or empty.
     pub fn fetch(source: &Source, at_ms: Option<u64>, dir: &Path) -> Result<Fetched> {
-        let moment = source.moment(at_ms.map_or(Wanted::Latest, Wanted::At))?;
+        let moment = source.moment(at_ms)?;
         ensure!(
-            at_ms.is_none() || moment.at_ms - moment.whole_ms <= StoreStatus::LAG_MS_MAX,
+            at_ms.is_none_or(
+                |it| it == moment.at_ms && it - moment.whole_ms <= StoreStatus::LAG_MS_MAX
+            ),
             "the store lacks some shard's log of that time; the last whole moment before is --at {}",
             moment.whole_ms
         );
@@ -102,7 +104,7 @@ impl Backup {
         shards: BTreeSet<ShardId>,
         dir: &Path,
     ) -> Result<Self> {
-        let moment = source.moment(Wanted::Again(earlier.at_ms))?;
+        let moment = source.moment(Some(earlier.at_ms))?;
         ensure!(
             id(&moment) == earlier.id && shards.last() < Some(&source.shard_count()),
             "the store has changed since `tollgate init --restore`; stop the old cluster, and begin again"

@@ -27,6 +27,8 @@ pub struct Later {
     pub events: Numbered,
     /// After this time, one shard may have shipped a step of a transfer, and another shard not yet.
     pub whole_ms: u64,
+    /// By shard: the store may lack the opening of a wallet that was paid after this time.
+    pub openings_ms: Vec<u64>,
 }
 
 /// Which of a store's later events a recovery needs.
@@ -98,7 +100,7 @@ fn read(
     };
     let has_ended = count(|it| matches!(it, Step::Debited(_)))
         == count(|it| matches!(it, Step::Settled | Step::Refunded(_)));
-    Ok((Later { events, whole_ms: ends.whole_ms }, has_ended))
+    Ok((Later { events, whole_ms: ends.whole_ms, openings_ms: ends.openings_ms() }, has_ended))
 }
 
 /// One transfer's events so far.

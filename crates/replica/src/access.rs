@@ -27,6 +27,12 @@ impl Access {
         self.clock = Some((now, wall_ms));
     }
 
+    /// The shard's time, once the clock has been set.
+    pub fn time_ms(&self, now: Instant) -> Option<u64> {
+        let passed_ms = |at| now.saturating_duration_since(at).as_millis() as u64;
+        self.clock.map(|(at, wall_ms)| wall_ms.saturating_add(passed_ms(at)))
+    }
+
     /// Moves the clock on to a call that comes between two polls.
     pub fn advance_clock(&mut self, now: Instant) {
         if let Some((at, wall_ms)) = self.clock

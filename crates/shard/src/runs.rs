@@ -48,7 +48,7 @@ impl Runs {
                     limits_of(cx.books, permit.caller).map(|(&token, it)| (token, it.clone()));
                 return Ok(Some(Reply::TokenLimits(own.into_iter().collect())));
             }
-            RunAction::Read(slot) => {
+            RunAction::Read(slot) | RunAction::Review(slot) => {
                 let record = read(cx, &run, slot)?;
                 let rows = record.as_ref().map_or(&[][..], RunRecord::rows);
                 *cost += ITEM_COST * rows.len();
@@ -111,7 +111,7 @@ impl Runs {
 }
 
 fn check(books: &Books, request: &RunRequest) -> Result<(), Refusal> {
-    let is_recovery = matches!(request.action, RunAction::Recover(_));
+    let is_recovery = matches!(request.action, RunAction::Recover(_) | RunAction::Review(_));
     let flaw = if request.run.shard(books.shard_map()) != books.shard() {
         Some("that run is on another shard; check the cluster file")
     } else if books.is_recovering() && !is_recovery {

@@ -141,7 +141,7 @@ pub struct LogHeader {
     pub witnessed: Vec<Commit>,
     /// Whether nothing has committed for a while since `last`.
     pub is_idle: bool,
-    /// For at least how long, by its writer's monotonic clock.
+    /// For at least how long, by the shard's clock while its writer had the lease.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub idle_ms: Option<u64>,
     /// The first index of its writer's term, or a later one. No earlier leader can have committed that one.

@@ -25,7 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 pub use self::{
     bucket::Url,
     key::Key,
-    read::{Choice, Moment, Replayed, Source, Wanted},
+    read::{Choice, Moment, Replayed, Source},
     ship::Shipments,
 };
 

@@ -21,10 +21,12 @@ pub enum RunAction {
     FindRepeats(Vec<RunRow>),
     /// Gives `Done` once the record's slot has this very record, or `Conflict` if it has another.
     Write(RunRecord),
-    /// Writes a record that a backup lacked. Nothing else is done to runs while a cluster is recovering.
+    /// Writes a record that a backup lacked. A cluster that is recovering takes only this and `Review`.
     Recover(RunRecord),
     /// Gives `TokenLimits` with only the caller's own, which say what wallets may have paid its payrolls.
     ReadOwnLimits,
+    /// Does what `Read` does, for a recovery.
+    Review(RunSlot),
 }
 
 impl RunRequest {
@@ -39,7 +41,7 @@ impl RunRequest {
             RunAction::Write(_) => {
                 (Scope::Transfer, wallets.map_or(Reach::Everything, Reach::Change))
             }
-            RunAction::Recover(_) => (Scope::Admin, Reach::Everything),
+            RunAction::Recover(_) | RunAction::Review(_) => (Scope::Admin, Reach::Everything),
         }
     }
 
@@ -47,7 +49,9 @@ impl RunRequest {
     pub(crate) fn bytes(&self) -> usize {
         const ROW_BYTES: usize = 512;
         ROW_BYTES
-            * if let RunAction::Read(RunSlot::Page { .. }) = self.action {
+            * if let RunAction::Read(RunSlot::Page { .. })
+            | RunAction::Review(RunSlot::Page { .. }) = self.action
+            {
                 RUN_PAGE_ROWS
             } else {
                 self.rows().len()
@@ -56,7 +60,7 @@ impl RunRequest {
 
     pub fn rows(&self) -> &[RunRow] {
         match &self.action {
-            RunAction::Read(_) | RunAction::ReadOwnLimits => &[],
+            RunAction::Read(_) | RunAction::Review(_) | RunAction::ReadOwnLimits => &[],
             RunAction::FindRepeats(rows) => rows,
             RunAction::Write(record) | RunAction::Recover(record) => record.rows(),
         }

@@ -73,14 +73,25 @@ impl Store {
         until(agree, |it| *it == Ok(true)).await.unwrap();
     }
 
-    /// Starts a cluster on it, and takes that through its recovery.
-    async fn restore(&self, shards: u16, flags: &str) -> Dev {
+    /// Starts a cluster on it, which has yet to recover.
+    async fn start(&self, shards: u16, flags: &str) -> Dev {
         let line = format!("restore {} --dev --replicas 1 --dir restored {flags}", self.words());
         self.run(&line).await.says(0, "tollgate recover file://");
-        let dev = Dev::start_with(shards, 1, |config| config.dir = self.path("restored")).await;
+        Dev::start_with(shards, 1, |config| config.dir = self.path("restored")).await
+    }
+
+    /// Starts a cluster on it, and takes that through its recovery.
+    async fn restore(&self, shards: u16, flags: &str) -> Dev {
+        let dev = self.start(shards, flags).await;
         dev.run(&format!("recover {}", self.words())).await.says(0, "0 refused");
         dev.run("set --reset recovering").await.says(0, "");
         dev
+    }
+
+    /// The folder of one shard of two.
+    fn folder_of(&self, shard: u16) -> PathBuf {
+        let first = self.objects("log").remove(0);
+        first.ancestors().nth(5).unwrap().join(format!("shard-{shard}-of-2"))
     }
 
     /// The objects of shard 0 of this kind, in order.
@@ -510,9 +521,8 @@ async fn block_once_idle(store: &Store) -> impl FnOnce() + use<> {
     block(store.objects("log")[0].ancestors().nth(4).unwrap())
 }
 
-/// A known issue (bug 501).
+/// Bug 501.
 #[tokio::test]
-#[should_panic(expected = "it was paid twice")]
 async fn a_payroll_is_paid_once_although_its_runs_shard_could_not_ship() {
     let (store, dev) = (Store::new(), Dev::start(2, 1).await);
     let (first, second) = (dev.wallet(1, 100).await, dev.wallet(1, 100).await);
@@ -528,12 +538,13 @@ async fn a_payroll_is_paid_once_although_its_runs_shard_could_not_ship() {
 
     let restored = store.restore(2, "").await;
     restored.run(&format!("{pay} --from {second}")).await;
-    assert_eq!(restored.finals([payee]).await, [10], "it was paid twice");
+    restored.run(&format!("{pay}uary --from {first}")).await.says(3, "repeat");
+    restored.run(&format!("{pay} --from {first}")).await.says(0, "paid earlier: 1 row");
+    assert_eq!(restored.finals([first, payee]).await, [90, 10], "it was paid twice");
 }
 
-/// A known issue (bug 502).
+/// Bug 502.
 #[tokio::test]
-#[should_panic(expected = "it claims a moment that it lacks")]
 async fn a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused() {
     let (store, dev) = (Store::new(), Dev::start(2, 1).await);
     let (from, to) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
@@ -549,4 +560,49 @@ async fn a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused() {
 
     let fetched = store.fetch(&format!("--at {at_ms}")).await;
     assert_ne!(fetched.code, Some(0), "it claims a moment that it lacks");
+}
+
+#[tokio::test]
+async fn a_restore_has_nothing_that_is_later_than_the_end_of_any_shards_log() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let (from, to) = (dev.wallet(1, 100).await, dev.wallet(1, 0).await);
+    store.attach(&dev).await;
+    let mend = block(&store.folder_of(0));
+    dev.wallet(0, 0).await;
+    dev.pay(from, to, 7, Tier::Safe).await;
+    dev.stop().await;
+    mend();
+
+    let dev = store.start(2, "").await;
+    assert_eq!(dev.finals([from, to]).await, [100, 0]);
+    dev.run(&format!("recover {}", store.words())).await.says(0, "0 refused");
+    assert_eq!(dev.finals([from, to]).await, [93, 7]);
+}
+
+/// The store has the debit, and neither the payee's opening nor any word of the credit.
+#[tokio::test]
+async fn a_completed_payment_is_not_refunded_because_its_payees_shard_lags() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let payer = dev.wallet(1, 100).await;
+    store.attach(&dev).await;
+    let mend_payees = block(&store.folder_of(0));
+    let payee = dev.wallet(0, 0).await;
+    let slow = FaultRequest { hold_ms: Some(2_500), ..FaultRequest::new(Action::SlowDisk, 0) };
+    dev.fault_with(slow).await.unwrap();
+    let (_, payment) = dev.pay(payer, payee, 7, Tier::Fast).await;
+    sleep(Duration::from_millis(1_800)).await;
+    let mend_payers = block(&store.folder_of(1));
+    let told = payment.settled().await.unwrap();
+    assert_eq!(told.status, Status::Completed);
+    drop(dev);
+    mend_payees();
+    mend_payers();
+
+    let (dev, recover) = (store.start(2, "").await, format!("recover {}", store.words()));
+    dev.run(&recover).await.says(3, "may lack its payee's opening");
+    assert_eq!(status_of(&dev, &told.transfer).await, None);
+    dev.client.open([payee]).await.unwrap();
+    dev.run(&recover).await.says(0, "0 refused");
+    dev.run("set --reset recovering").await.says(0, "");
+    assert_eq!(status_of(&dev, &told.transfer).await, Some(Status::Completed));
 }

@@ -54,7 +54,7 @@ impl<'a> Driver<'a> {
             run,
             recorded: Recorded::new(requests, &run.id),
             amends: None,
-            label: new_label(),
+            label: new_label(&run.id),
             holds: BTreeMap::new(),
             plan: Plan::default(),
             paid: Paid::new(),

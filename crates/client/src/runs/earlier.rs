@@ -7,7 +7,7 @@ use tollgate_wire::Refusal;
 
 use super::{
     Payment, Run, Stop,
-    holds::is_of_a_run,
+    holds::run_of,
     keys,
     plan::{Plan, gist},
     records::Recorded,
@@ -146,7 +146,7 @@ impl Plan {
         };
         let holds = requests.each(("checking", ROWS_AT_ONCE), suspects, hold_of).await?;
         for id in HashSet::<_>::from_iter(holds.into_iter().flatten()) {
-            if look_up(requests, &id).await?.is_some_and(|it| !is_of_a_run(&it.transfer)) {
+            if look_up(requests, &id).await?.is_some_and(|it| run_of(&it.transfer).is_none()) {
                 return Ok(Some(Stop::DiffersFromUnrecorded(id.wallet)));
             }
         }

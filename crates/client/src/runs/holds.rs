@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use tollgate_ledger::{Amount, Key, Kind, Reason, Reference, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Amount, Key, Kind, Reason, Reference, RunId, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::Refusal;
 
 use super::{
@@ -52,15 +54,17 @@ pub enum Secured {
     Overtaken(TransferId),
 }
 
-/// The reference of one call's holds.
-pub fn new_label() -> Reference {
-    format!("{LABEL}{:016x}", rand::random::<u64>()).parse().expect("it is short")
+/// The reference of one call's holds. It names the run, for a recovery that has its rows and not its records.
+pub fn new_label(RunId { owner, name }: &RunId) -> Reference {
+    let (call, owner) = (rand::random::<u64>(), owner.map_or(0, WalletId::get));
+    format!("{LABEL}{name} of {owner} #{call:016x}").parse().expect("it has 118 bytes at most")
 }
 
-/// Whether a hold has such a reference. Those of earlier releases are longer or shorter.
-pub fn is_of_a_run(hold: &Transfer) -> bool {
-    let number = hold.reference().and_then(|it| it.as_str().strip_prefix(LABEL));
-    number.is_some_and(|it| it.len() == 16)
+/// The run that has made this hold. Those of earlier releases have other references.
+pub fn run_of(hold: &Transfer) -> Option<RunId> {
+    let (run, _) = hold.reference()?.as_str().strip_prefix(LABEL)?.rsplit_once(" #")?;
+    let (name, owner) = run.rsplit_once(" of ")?;
+    Some(RunId { owner: WalletId::new(owner.parse().ok()?), name: name.parse().ok()? })
 }
 
 fn remaining(hold: &Outcome) -> Amount {

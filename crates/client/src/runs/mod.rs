@@ -27,8 +27,11 @@ use tollgate_ledger::{
 };
 use tollgate_wire::Refusal;
 
-pub use self::report::{Report, RowReport, RowState, Stop};
 use self::{driver::Driver, requests::Requests};
+pub use self::{
+    holds::run_of,
+    report::{Report, RowReport, RowState, Stop},
+};
 use crate::{Client, Error};
 
 /// One row of a run.

@@ -1,9 +1,11 @@
 //! Reads and writes the ledger's record of a run.
 
+use std::collections::{HashMap, HashSet};
+
 use indexmap::IndexMap;
 use tollgate_ledger::{
-    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, TransferId, VERSION_19, WalletId,
-    with_encoding,
+    RUN_PAGE_ROWS, Repeat, RunId, RunRecord, RunRow, RunSlot, Transfer, TransferId, VERSION_19,
+    WalletId, with_encoding,
 };
 use tollgate_wire::{Refusal, Reply, Request, RunAction, RunRequest};
 
@@ -15,11 +17,15 @@ use crate::{Client, Error};
 
 /// So many take 4 MiB of a leader's budget.
 const PAGES_AT_ONCE: usize = 128;
+/// A paid attempt that is further beyond the recorded one is recovered as a row of its own.
+const ATTEMPTS_UNRECORDED_MAX: u32 = 8;
 
 /// A run, as far as it has been read.
 pub struct Recorded<'a> {
     requests: Requests<'a>,
     id: &'a RunId,
+    /// Whether it is read and written for a recovery, during which nothing else may be.
+    is_for_recovery: bool,
     /// It is 0 until the run is first recorded.
     pub revision: u32,
     /// By their [first IDs](first_id), the withdrawn ones too.
@@ -39,7 +45,7 @@ pub fn first_id(row: &RunRow) -> TransferId {
 
 impl<'a> Recorded<'a> {
     pub fn new(requests: Requests<'a>, id: &'a RunId) -> Self {
-        Self { requests, id, revision: 0, rows: IndexMap::new() }
+        Self { requests, id, is_for_recovery: false, revision: 0, rows: IndexMap::new() }
     }
 
     /// A server of an earlier release would hang up on a request about a run.
@@ -79,6 +85,28 @@ impl<'a> Recorded<'a> {
     fn advance(&mut self, changes: impl Iterator<Item = RunRow>) {
         self.rows.extend(changes.map(|row| (first_id(&row), row)));
         self.revision += 1;
+    }
+
+    /// The rows for those `paid` captures that it lacks. A later attempt at one of its rows takes that one's place.
+    fn rows_lacked(&self, mut paid: Vec<Transfer>) -> Vec<RunRow> {
+        let known = HashSet::<_>::from_iter(self.rows.values().map(|it| &it.payment.id));
+        paid.retain(|it| !known.contains(&it.id));
+        let mut attempts = HashMap::new();
+        for row in self.rows.values().filter(|_| !paid.is_empty()) {
+            for attempt in row.attempt + 1..=row.attempt + ATTEMPTS_UNRECORDED_MAX {
+                let key = keys::of_attempt(&row.first_key, attempt);
+                let id = TransferId { wallet: row.payment.id.wallet, key };
+                attempts.insert(id, (row.first_key.clone(), attempt));
+            }
+        }
+        let row = |capture: Transfer| {
+            let (first_key, attempt) =
+                attempts.remove(&capture.id).unwrap_or_else(|| (capture.id.key.clone(), 1));
+            let payment = Transfer::new(capture.id.clone(), capture.kind, capture.amount)
+                .with_reference(capture.reference().cloned());
+            RunRow { payment, first_key, attempt, is_withdrawn: false }
+        };
+        paid.into_iter().map(row).filter(|it| it.flaw().is_none()).collect()
     }
 
     /// For each of these rows, another of the owner's runs that has had its like.
@@ -136,6 +164,11 @@ impl<'a> Recorded<'a> {
     async fn ask(&self, action: RunAction) -> Result<Reply, Error> {
         let client = self.requests.client;
         let shard = self.id.shard(client.shard_map());
+        let action = match action {
+            RunAction::Read(slot) if self.is_for_recovery => RunAction::Review(slot),
+            RunAction::Write(record) if self.is_for_recovery => RunAction::Recover(record),
+            action => action,
+        };
         let request = Request::Run(RunRequest { run: self.id.clone(), action }.into());
         self.requests.patiently(|| client.insist(shard, request.clone())).await
     }
@@ -156,5 +189,18 @@ impl Client {
         let write = |record| run.ask(RunAction::Recover(record));
         run.requests.each(("recovering", PAGES_AT_ONCE), pages, write).await?;
         run.requests.each(("recovering", 1), revisions, write).await.map(drop)
+    }
+
+    /// During a recovery, gives a run a revision with those of these paid rows that it lacks, and counts them.
+    pub async fn recover_paid_rows(&self, id: &RunId, paid: Vec<Transfer>) -> Result<usize, Error> {
+        let requests = Requests { client: self, observer: &() };
+        let mut run = Recorded { is_for_recovery: true, ..Recorded::new(requests, id) };
+        run.catch_up().await?;
+        let rows = run.rows_lacked(paid);
+        let count = rows.len();
+        if count > 0 && !run.commit(run.store(rows).await?).await? {
+            return Err(refused(Refusal::Conflict));
+        }
+        Ok(count)
     }
 }

@@ -17,7 +17,7 @@ use self::{
 };
 use crate::{Key, Url, block_on, bucket::Bucket, layout};
 
-/// A shard whose log ends this much before the newest holds the others back only as far as they rest on it.
+/// A recovery goes on past the end of a shard's log if that is this much before the newest.
 const STALE_MS: u64 = 2_000;
 /// What was under way at a restore's moment has ended this much later, so the store has its end too.
 const UNDER_WAY_MS: u64 = 250;
@@ -33,16 +33,6 @@ pub struct Choice {
     pub shards: Option<u16>,
     /// The folders of the logs to follow, for shards that have two histories.
     pub branches: Vec<String>,
-}
-
-/// The moment to restore, in Unix time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wanted {
-    Latest,
-    /// This one, unless the store ends before.
-    At(u64),
-    /// The [one](Moment::at_ms) that an earlier search has found.
-    Again(u64),
 }
 
 /// One cluster's backup in a store. Its methods wait, so they must not be called from an async task.
@@ -74,6 +64,11 @@ impl Moment {
     /// The last entry that it has of each shard.
     pub fn positions(&self) -> Vec<tollgate_consensus::Position> {
         self.places.iter().map(Place::position).collect()
+    }
+
+    /// By shard, the time of the last payment to it whose payee's opening the store surely has, if there was one.
+    pub fn openings_ms(&self) -> Vec<u64> {
+        self.places.iter().map(|it| it.stored_ms.saturating_sub(UNDER_WAY_MS)).collect()
     }
 }
 
@@ -127,30 +122,25 @@ impl Source {
         self.shards.len() as u16
     }
 
-    /// Finds the latest moment that is no later than the wanted one, and at which no shard rests on a commit
-    /// that another lacks.
-    pub fn moment(&self, wanted: Wanted) -> Result<Moment> {
+    /// Finds the latest moment that is no later than the wanted one, up to which the store has every shard's log,
+    /// and at which no shard rests on a commit that another lacks.
+    ///
+    /// One time for all keeps the order of things that no receipt connects, such as a wallet's opening and the
+    /// first payment to it, or a payroll's run and its rows.
+    pub fn moment(&self, at_ms: Option<u64>) -> Result<Moment> {
         block_on(async {
-            let until_ms = match wanted {
-                Wanted::Latest => u64::MAX,
-                Wanted::At(ms) | Wanted::Again(ms) => ms,
-            };
+            let until_ms = at_ms.unwrap_or(u64::MAX);
             let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
-            let (newest_ms, settled_ms) = times(&ends);
-            if let Wanted::Again(at_ms) = wanted {
-                return self.cut(&ends, at_ms).await;
-            }
-            let settled = self.cut(&ends, until_ms.min(settled_ms)).await;
-            if until_ms <= settled_ms
-                || settled.as_ref().is_ok_and(|it| it.at_ms - it.whole_ms < STALE_MS)
-            {
-                return settled;
-            }
-            // Some shard's first books may be younger than that.
-            match (settled, self.cut(&ends, until_ms.min(newest_ms)).await) {
-                (Ok(settled), Ok(newest)) if newest.whole_ms > settled.whole_ms => Ok(newest),
-                (Err(_), Ok(newest)) => Ok(newest),
-                (settled, _) => settled,
+            let mut at_ms = at_ms.or(ends.iter().map(settled_ms).min()).unwrap_or(0);
+            loop {
+                let places = self.cut(&ends, at_ms).await?;
+                match places.iter().map(|it| it.stored_ms).min() {
+                    Some(stored_ms) if stored_ms < at_ms => at_ms = stored_ms,
+                    _ => {
+                        let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
+                        return Ok(Moment { at_ms, whole_ms, newest_ms: newest_ms(&ends), places });
+                    }
+                }
             }
         })
     }
@@ -160,7 +150,10 @@ impl Source {
     pub fn ends(&self, until_ms: u64) -> Result<Moment> {
         block_on(async {
             let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
-            let (newest_ms, whole_ms) = times(&ends);
+            let newest_ms = newest_ms(&ends);
+            let is_busy =
+                |it: &&End| !it.header.is_idle && newest_ms - it.header.last_ms <= STALE_MS;
+            let whole_ms = ends.iter().filter(is_busy).map(settled_ms).fold(newest_ms, u64::min);
             let places = self.each(|it, shard| Place::at(shard, &ends[it], until_ms)).await?;
             Ok(Moment { at_ms: newest_ms, whole_ms, newest_ms, places })
         })
@@ -179,7 +172,7 @@ impl Source {
         block_on(replay::run(&self.shards[usize::from(shard)], place, needed_after, scratch))
     }
 
-    async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Moment> {
+    async fn cut(&self, ends: &[End], at_ms: u64) -> Result<Vec<Place>> {
         let mut places = self.each(|it, shard| Place::at(shard, &ends[it], at_ms)).await?;
         loop {
             let limits = Vec::from_iter(places.iter().map(Place::commit));
@@ -187,11 +180,9 @@ impl Source {
                 places.iter_mut().zip(&self.shards).map(|(it, shard)| it.pull_back(shard, &limits));
             stream::iter(pulls).buffered(SHARDS_AT_ONCE).try_collect::<()>().await?;
             if places.iter().map(Place::commit).eq(limits) {
-                break;
+                return Ok(places);
             }
         }
-        let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
-        Ok(Moment { at_ms, whole_ms, newest_ms: times(ends).0, places })
     }
 
     async fn each<'a, T, F: Future<Output = Result<T>>>(
@@ -203,13 +194,12 @@ impl Source {
     }
 }
 
-/// The latest time that any shard has told of, and the latest that every busy shard has shipped well beyond.
-///
-/// Cutting all shards at one time keeps the order of things that no receipt connects, such as a wallet's opening
-/// and the first payment to it.
-fn times(ends: &[End]) -> (u64, u64) {
-    let newest_ms = ends.iter().map(|it| it.header.seen_ms()).max().unwrap_or(0);
-    let busy = ends.iter().filter(|it| !it.header.is_idle).map(|it| it.header.last_ms);
-    let slowest_ms = busy.filter(|it| newest_ms - it <= STALE_MS).min();
-    (newest_ms, slowest_ms.map_or(newest_ms, |it| it.saturating_sub(UNDER_WAY_MS)))
+/// The latest time that any shard has told of.
+fn newest_ms(ends: &[End]) -> u64 {
+    ends.iter().map(|it| it.header.seen_ms()).max().unwrap_or(0)
+}
+
+/// The latest time such that a shard has shipped the end of all that it then had under way.
+fn settled_ms(End { header, .. }: &End) -> u64 {
+    if header.is_idle { header.seen_ms() } else { header.last_ms.saturating_sub(UNDER_WAY_MS) }
 }

@@ -19,8 +19,10 @@ pub struct Place {
     entries: Vec<Entry>,
     /// Those that this object or a later one names.
     bases: Vec<Base>,
-    /// No entry that is this old has been left out.
+    /// No entry that is this old has been left out for the sake of another shard.
     pub whole_ms: u64,
+    /// The store has the shard's log up to this time, or to the one that was asked for if that is earlier.
+    pub stored_ms: u64,
 }
 
 struct Entry {
@@ -51,11 +53,10 @@ impl Place {
     pub async fn at(shard: &Shard, end: &End, at_ms: u64) -> Result<Self> {
         let (name, object, is_whole) = shard.find(end.name, at_ms).await?;
         let (header, bases) = (end.header.clone(), end.header.footing.bases.clone());
-        let mut place = Self { name, header, entries: Vec::new(), bases, whole_ms: at_ms };
+        let stored_ms = if is_whole { at_ms } else { at_ms.min(object.header.seen_ms()) };
+        let mut place =
+            Self { name, header, entries: Vec::new(), bases, whole_ms: at_ms, stored_ms };
         place.enter(shard, name, object)?;
-        if !is_whole {
-            place.whole_ms = at_ms.min(place.header.seen_ms());
-        }
         while place.entries.pop_if(|it| it.at_ms > at_ms).is_some() {}
         place.find_footing(shard).await.map(|()| place)
     }
@@ -98,7 +99,7 @@ impl Place {
             let earlier = self.header.footing.before_gap.with_context(|| shard.too_early())?;
             self.bases.clear();
             self.enter(shard, earlier, shard.read(earlier).await?)?;
-            self.whole_ms = self.whole_ms.min(self.header.seen_ms());
+            self.stored_ms = self.stored_ms.min(self.header.seen_ms());
         }
         Ok(())
     }

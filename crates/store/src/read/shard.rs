@@ -11,8 +11,6 @@ use crate::{
 
 /// So many of the latest writers are compared, in case the shard has had two histories.
 const WRITERS_COMPARED: usize = 8;
-/// An idle shard that has written nothing for this long may have become unable to.
-const IDLE_MS_MAX: u64 = 7_000;
 /// A search steps over this many unsound objects in a row, in case it does not need them.
 const UNSOUND_MAX: u64 = 8;
 
@@ -96,7 +94,7 @@ impl Shard {
     }
 
     /// The last object, up to `last`, that does not begin after this time. Also says whether that has all of the
-    /// shard's entries until then. It may not if a gap follows, or if the log ends too long before.
+    /// shard's entries until then. It may not if a gap follows, or the end of the log.
     pub async fn find(
         &self,
         mut last: LogName,
@@ -129,7 +127,7 @@ impl Shard {
             {
                 _ if object.header.last_ms > at_ms => true,
                 Some(next) => self.read(next).await?.header.after.index <= object.header.last.index,
-                None => object.header.is_idle && at_ms <= object.header.seen_ms() + IDLE_MS_MAX,
+                None => false,
             };
             return Ok((found, object, is_whole));
         }

@@ -25,8 +25,8 @@ use crate::layout;
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 /// How often a busy shard writes an object.
 const SHIP_INTERVAL: Duration = Duration::from_secs(1);
-/// How often an idle one does.
-const IDLE_INTERVAL: Duration = Duration::from_secs(4);
+/// How often an idle one does. A restore ends at the oldest of these signs of life.
+const IDLE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a follower waits for another leader before it ships what the last one may not have.
 const SALVAGE_AFTER: Duration = Duration::from_secs(1);
 /// The queues of a loop may have this share of its server's memory, but each gets enough for a few seconds.
@@ -52,8 +52,9 @@ struct Shipment {
     /// The last entry that has been queued, which is of that leader's term.
     queued: Position,
     queued_at: Instant,
-    /// When the last entry was queued, and when the shard has since last said that it is idle.
-    busy_at: Instant,
+    /// The shard's time when this leader last knew that it had no successor.
+    led_ms: u64,
+    /// When the shard has last said that it is idle, unless an entry has been queued since.
     idle_at: Option<Instant>,
     shared: Arc<Shared>,
     task: JoinHandle<()>,
@@ -118,6 +119,7 @@ impl Shipments {
             {
                 // A later leader's entries are that one's to ship.
                 if goes_on {
+                    over.idle_at = None;
                     over.queue(now, replica, room, true);
                     self.seen_to.insert(replica.node(), replica.applied());
                 }
@@ -193,12 +195,12 @@ impl Shipment {
         );
         shared.push_mark();
         let task = crate::runtime().spawn(log::run(job, shared.clone(), is_salvage));
-        Self { target, queued: led, queued_at: now, busy_at: now, idle_at: None, shared, task }
+        Self { target, queued: led, queued_at: now, led_ms: 0, idle_at: None, shared, task }
     }
 
     fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>, room: usize) {
         let wants_books = self.shared.note_books(replica.books());
-        // A restore does not wait for an idle shard, so it must be in the store before all that may follow from it.
+        // A recovery does not stop at an idle shard, so its log must be in the store before all that may follow from it.
         let has_woken = self.idle_at.is_some() && self.queued != replica.applied();
         if wants_books.is_some() || has_woken || now >= self.queued_at + SHIP_INTERVAL {
             let is_idle = wants_books.is_none() && self.queued == replica.applied();
@@ -219,20 +221,16 @@ impl Shipment {
         is_idle: bool,
     ) {
         let since = mem::replace(&mut self.queued_at, now);
-        let has_entries = self.queued != replica.applied();
-        if has_entries {
-            self.busy_at = now;
-        } else if !is_idle || self.idle_at.is_some_and(|at| now < at + IDLE_INTERVAL) {
+        self.led_ms = replica.leased_time_ms(now).unwrap_or(self.led_ms);
+        let has_said_so = self.idle_at.is_some_and(|at| now < at + IDLE_INTERVAL);
+        if self.queued == replica.applied() && (!is_idle || has_said_so) {
             return;
         }
+        let idle = Duration::from_millis(self.led_ms.saturating_sub(replica.books().clock_ms()));
         let slices = Vec::<Arc<Slice>>::from_iter(replica.log_tail().after(self.queued.index));
         let is_reached = slices.last().is_some_and(|it| it.last == replica.applied());
         let items = slices.into_iter().map(|slice| Item::of(since, slice)).collect();
-        self.shared.push(
-            items,
-            Item::empty(now, replica, is_idle.then(|| now - self.busy_at)),
-            room,
-        );
+        self.shared.push(items, Item::empty(now, replica, is_idle.then_some(idle)), room);
         if is_idle || !is_reached {
             self.shared.push_mark();
         }

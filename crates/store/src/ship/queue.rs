@@ -14,8 +14,8 @@ use tollgate_wire::{StoreStatus, StoreTarget};
 
 use crate::layout::{EventId, LogName};
 
-/// A first base is of use only once the other shards have shipped the commits that it rests on.
-const SETTLING: Duration = Duration::from_millis(1_500);
+/// A first base is of use only once every other shard has shipped its log up to that time.
+const SETTLING: Duration = super::IDLE_INTERVAL.saturating_add(Duration::from_millis(500));
 /// What a slice takes beside its entries, for each shard of its cluster and in all.
 const WITNESS_BYTES: usize = 16;
 const SLICE_BYTES: usize = 256;

@@ -54,6 +54,10 @@ pub struct Driver<'a> {
     pub whole: HashSet<ShardId>,
     /// Those whose gaps a later run may fill, so that nothing [final](Item::is_final) is applied there.
     pub awaiting_events: HashSet<ShardId>,
+    /// By shard: the events may lack the opening of a wallet that was paid after this time.
+    pub openings_ms: Vec<u64>,
+    /// The wallets that may have been opened so.
+    unheard_of: HashSet<WalletId>,
     report: Report,
 }
 
@@ -72,6 +76,8 @@ impl<'a> Driver<'a> {
             closing: HashSet::new(),
             whole: HashSet::new(),
             awaiting_events: HashSet::new(),
+            openings_ms: Vec::new(),
+            unheard_of: HashSet::new(),
             report: Report::default(),
         })
     }
@@ -92,6 +98,11 @@ impl<'a> Driver<'a> {
             self.count(&item, fit);
         }
         self.send(bounds).await?.into_iter().for_each(|(item, fit)| self.count(&item, fit));
+        let payees = HashSet::<_>::from_iter(transfers.iter().flat_map(|it| self.late_payees(it)));
+        let payees = Vec::from_iter(payees);
+        let balances = self.client.balances(payees.clone()).await?;
+        let unopened = payees.into_iter().zip(balances).filter(|(_, it)| it.is_none());
+        self.unheard_of.extend(unopened.map(|(wallet, _)| wallet));
         let transfers = Vec::from_iter(transfers.into_iter().map(|it| self.note_ends(it)));
         // The backup's escrow goes first, so that what comes back is ahead of any new doubt.
         self.await_escrow().await?;
@@ -116,7 +127,7 @@ impl<'a> Driver<'a> {
 
     /// Notes how an outcome's parts have ended. If a payee would send its money back, it is only checked.
     fn note_ends(&mut self, mut item: Item) -> Item {
-        item.is_new &= !self.pays_unpayable(&item);
+        item.is_new &= !self.pays_unpayable(&item) && self.unheard_payee(&item).is_none();
         let is_payable = |(part, end): &(&Transfer, Option<Reason>)| {
             end.is_some() || part.payee().is_some_and(|it| !self.unpayable.contains(&it))
         };
@@ -125,6 +136,21 @@ impl<'a> Driver<'a> {
         let ends = Vec::from_iter(ends);
         self.ends.extend(ends);
         item
+    }
+
+    /// The payees of an outcome's parts that have no known end, and are later than the events of the payee's shard.
+    fn late_payees(&self, item: &Item) -> impl Iterator<Item = WalletId> {
+        let is_late = |&payee: &WalletId| {
+            let known_ms = self.openings_ms.get(usize::from(self.client.shard_of(payee)));
+            known_ms.is_some_and(|&it| item.at_ms > it)
+        };
+        let endless = item.parts().filter(|(_, step)| matches!(step, Step::Debited(_)));
+        endless.filter_map(|(part, _)| part.payee()).filter(is_late)
+    }
+
+    /// A payee for whose sake the end of the recovery would refund what the lost cluster may have completed.
+    fn unheard_payee(&self, item: &Item) -> Option<WalletId> {
+        self.late_payees(item).find(|it| self.unheard_of.contains(it))
     }
 
     fn is_past_gap(&self, item: &Item) -> bool {
@@ -213,7 +239,12 @@ impl<'a> Driver<'a> {
             Fit::Refused(_) if item.is_new && self.is_past_gap(item) => {
                 "the files lack events of its shard; give those too, or pass --past-gaps".into()
             }
-            Fit::Refused(why) => why,
+            Fit::Refused(why) => self.unheard_payee(item).map_or(why, |payee| {
+                format!(
+                    "the store lacks its end, and may lack its payee's opening; if wallet {payee} existed, \
+                     open it and run this again, or else pass --past-gaps"
+                )
+            }),
         };
         let parties = item.parts().flat_map(|(it, _)| it.payees().chain([it.id.wallet]));
         self.unsettled.extend(parties.chain([item.wallet]));

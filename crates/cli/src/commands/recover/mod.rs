@@ -104,6 +104,9 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     driver.whole = events.whole_shards(&shared);
     driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
     edge.remove_from(&mut events);
+    if !past_gaps {
+        driver.openings_ms = edge.openings_ms;
+    }
     let mut plan = Plan::new(&events, &shared)?;
     // A payment that came back shows that its payee was closed by then, which may be after a chosen moment.
     let origin = tollgate_backup::StoreMoment::of(&client.cluster());
@@ -113,7 +116,10 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     let runs = runs::gather(&events, &shared);
     drop(events);
     plan.look_up_refunded(&client).await?;
-    let refused_runs = runs::send(&client, runs).await?;
+    let mut refused_runs = runs::send(&client, runs).await?;
+    let paid = runs::paid_rows(&client, &plan).await?;
+    refused_runs
+        .extend(runs::complete(&client, paid, &refused_runs, &driver.awaiting_events).await?);
     let Report { recovered, present, mut refused, in_doubt, in_doubt_count } =
         driver.run(plan).await?;
     refused.extend(refused_runs);

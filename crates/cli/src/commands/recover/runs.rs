@@ -1,13 +1,17 @@
 //! Brings back the records of runs. They rest on no transfer, so they need no place in the plan.
+//!
+//! A run is on its owner's shard, whose events may end before those of its payers. So each hold names its run,
+//! and a row that was paid from one is recorded again if the run lacks it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use tollgate_client::Client;
-use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord};
+use tollgate_client::{Client, Error, runs::run_of};
+use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord, ShardId, Step, Tier, Transfer};
 use tollgate_wire::Refusal;
 
-use super::events::Events;
+use super::{events::Events, plan::Plan};
+use crate::output::{counted, warn};
 
 /// The whole records that are later than the backup, in the order of their events.
 pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<RunRecord>> {
@@ -27,22 +31,84 @@ pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<
     runs
 }
 
-/// Gives the name of each run that was refused, and why.
-pub async fn send(
-    client: &Client,
-    runs: BTreeMap<RunId, Vec<RunRecord>>,
-) -> Result<Vec<(String, String)>> {
+/// The name of each run that was refused, and why.
+type Refused = Vec<(String, String)>;
+
+pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Result<Refused> {
     let mut refused = Vec::new();
     for (id, records) in runs {
-        let Err(error) = client.recover_run(&id, records).await else { continue };
-        let why = match error.refusal() {
-            // Nothing can be paid under that name any more.
-            Some(Refusal::Expired | Refusal::UndatedKey) => continue,
-            Some(Refusal::Conflict) => "this cluster has recorded other rows for it".into(),
-            Some(Refusal::Invalid(why)) => why.clone(),
-            _ => return Err(error).with_context(|| format!("cannot recover run {id}")),
-        };
-        refused.push((format!("run {id}"), why));
+        if let Err(error) = client.recover_run(&id, records).await {
+            refused.extend(refusal(&id, error)?);
+        }
     }
     Ok(refused)
+}
+
+/// By run, the payments that the plan takes from its holds.
+pub async fn paid_rows(client: &Client, plan: &Plan) -> Result<BTreeMap<RunId, Vec<Transfer>>> {
+    let (mut runs, mut paid) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
+    let parts = || plan.transfers.iter().flat_map(|it| it.parts().map(|part| (it.is_new, part)));
+    for (_, (hold, _)) in parts().filter(|(_, (it, _))| it.is_hold()) {
+        runs.insert(hold.id.clone(), run_of(hold));
+    }
+    for (is_new, (part, step)) in parts() {
+        let is_paid = is_new && !matches!(step, Step::Rejected(_) | Step::Reverted(..));
+        let Some(hold) = part.captured_hold().filter(|_| is_paid) else { continue };
+        if !runs.contains_key(&hold) {
+            let run = match client.lookup(hold.clone(), None, Tier::Instant).await {
+                Ok(found) => run_of(&found.transfer),
+                Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
+                    None
+                }
+                Err(error) => return Err(error.into()),
+            };
+            runs.insert(hold.clone(), run);
+        }
+        if let Some(run) = &runs[&hold] {
+            paid.entry(run.clone()).or_default().push(part.clone());
+        }
+    }
+    Ok(paid)
+}
+
+/// Adds the `paid` rows to the runs that lack them, unless the operator has been asked for more of their events.
+pub async fn complete(
+    client: &Client,
+    paid: BTreeMap<RunId, Vec<Transfer>>,
+    already_refused: &Refused,
+    awaiting_events: &HashSet<ShardId>,
+) -> Result<Refused> {
+    let mut refused = Vec::new();
+    for (id, payments) in paid {
+        if awaiting_events.contains(&id.shard(client.shard_map()))
+            || already_refused.iter().any(|(it, _)| *it == name(&id))
+        {
+            continue;
+        }
+        match client.recover_paid_rows(&id, payments).await {
+            Ok(0) => {}
+            Ok(count) => warn(format_args!(
+                "the events lack the record of {} of run {id}, which now has them; to pay any others, run \
+                 its file with --amend",
+                counted(count as u64, "paid row")
+            )),
+            Err(error) => refused.extend(refusal(&id, error)?),
+        }
+    }
+    Ok(refused)
+}
+
+fn name(id: &RunId) -> String {
+    format!("run {id}")
+}
+
+fn refusal(id: &RunId, error: Error) -> Result<Option<(String, String)>> {
+    let why = match error.refusal() {
+        // Nothing can be paid under that name any more.
+        Some(Refusal::Expired | Refusal::UndatedKey) => return Ok(None),
+        Some(Refusal::Conflict) => "this cluster has recorded other rows for it".into(),
+        Some(Refusal::Invalid(why)) => why.clone(),
+        _ => return Err(error).with_context(|| format!("cannot recover run {id}")),
+    };
+    Ok(Some((name(id), why)))
 }

@@ -1,7 +1,7 @@
 //! Reads the events that an object store has beyond the restored moment.
 //!
 //! Each shard's log in the store ends at another time. So in its last second, the *edge*, a payment can lack its
-//! end, its payee's opening, its funding or its payroll's run. Only the ends of earlier transfers are taken from there.
+//! end, its payee's opening or its funding. Only runs, and the ends of earlier transfers, are taken from there.
 
 use std::{collections::HashSet, path::PathBuf};
 
@@ -19,9 +19,13 @@ use crate::{
     store_flags::{SourceFlags, as_url},
 };
 
-/// The shard and number of each event of the edge that is to be left out.
 #[derive(Default)]
-pub struct Edge(Vec<(ShardId, u64)>);
+pub struct Edge {
+    /// The shard and number of each of its events that is to be left out.
+    late: Vec<(ShardId, u64)>,
+    /// By shard: the store may lack the opening of a wallet that was paid after this time.
+    pub openings_ms: Vec<u64>,
+}
 
 /// Tells the store among the command's arguments, if there is one, from the files.
 pub fn split_off(arguments: Vec<PathBuf>) -> Result<(Option<Url>, Vec<PathBuf>)> {
@@ -73,7 +77,7 @@ pub async fn read(
 }
 
 fn add(
-    Later { events: later, whole_ms }: Later,
+    Later { events: later, whole_ms, openings_ms }: Later,
     restored_through: &[u64],
     events: &mut Events,
 ) -> Result<Edge> {
@@ -82,13 +86,15 @@ fn add(
     };
     let earlier = later.iter().filter(|it| !is_late(it.0, it.1, it.2.at_ms)).map(|it| &it.2.fact);
     let begun = earlier.chain(events.all.values().map(|it| &it.1)).filter_map(moved);
-    let (begun, mut edge) = (HashSet::<_>::from_iter(begun.cloned()), Edge::default());
+    let (begun, mut edge) =
+        (HashSet::<_>::from_iter(begun.cloned()), Edge { late: Vec::new(), openings_ms });
     for (shard, number, event) in later {
         if is_late(shard, number, event.at_ms)
             && !events.all.contains_key(&(shard, number))
+            && !matches!(event.fact, Fact::Run(_))
             && moved(&event.fact).is_none_or(|id| !begun.contains(id))
         {
-            edge.0.push((shard, number));
+            edge.late.push((shard, number));
         }
         // As a stream would tell it, so that files can tell of it too.
         let place = Place::new(shard, number, &event, &TokenNames::default());
@@ -108,8 +114,8 @@ fn moved(fact: &Fact) -> Option<&TransferId> {
 
 impl Edge {
     /// Takes its events out again. They are there until then, so that they leave no gap.
-    pub fn remove_from(self, events: &mut Events) {
-        self.0.iter().for_each(|place| _ = events.all.remove(place));
+    pub fn remove_from(&self, events: &mut Events) {
+        self.late.iter().for_each(|place| _ = events.all.remove(place));
     }
 }
 
@@ -139,7 +145,7 @@ mod tests {
             };
             (0, number, Event { at_ms, fact, by: Default::default() })
         });
-        let later = Later { events: numbered.collect(), whole_ms: 15 };
+        let later = Later { events: numbered.collect(), whole_ms: 15, openings_ms: Vec::new() };
         let mut events = Events::read(&[], ShardMap::first(2), vec![0, 0]).unwrap();
         let edge = add(later, &[0, 0], &mut events).unwrap();
         assert_eq!(events.gaps(&[0, 0]), []);
