@@ -261,13 +261,27 @@ def test_an_owners_wallets_are_of_one_family_and_nobody_elses():
             wallet_number(*wrong)
 
 
-def test_an_earlier_backup_restores_and_refuses_events_from_after_a_doubling(story, tmp_path):
+def test_an_earlier_backup_takes_the_events_from_after_a_doubling(story, tmp_path):
     story.dev.run(BINARY, "restore", "before", "--dev", "--replicas=1", f"--dir={tmp_path}")
     with dev_cluster(kept=tmp_path) as restored, restored.client() as ledger:
-        events = story.dev.dir / "watched"
-        with running(restored, "recover", events, stderr=subprocess.PIPE) as refused:
-            assert b"another number of shards" in refused.communicate()[1]
         assert (len(ledger.status()["shards"]), ledger.wallet(16).final) == (2, FUNDS)
+        watched = story.dev.dir / "watched"
+
+        def recover(events):
+            with running(restored, "recover", events, "--json", stdout=subprocess.PIPE) as command:
+                return json.loads(command.communicate()[0])
+
+        # An upper half's numbers do not begin at 1, and still its first event is missed.
+        lines = watched.read_text().splitlines(keepends=True)
+        first = next(it for it in lines if json.loads(it).get("shard") == 3 and '"term"' in it)
+        (tmp_path / "cut").write_text("".join(it for it in lines if it != first))
+        number = json.loads(first)["number"]
+        assert recover(tmp_path / "cut")["gaps"] == [{"shard": 3, "first": number, "last": number}]
+        report = recover(watched)
+        assert (report["gaps"], report["refused"], report["in_doubt"]) == ([], [], [])
+        restored.run(BINARY, "set", "--reset", "recovering")
+        for wallet in WALLETS:
+            assert ledger.wallet(wallet).final == story.ledger.wallet(wallet).final
 
 
 def test_halves_that_have_forgotten_old_events_still_stream_and_export():

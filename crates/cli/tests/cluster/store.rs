@@ -8,9 +8,10 @@ use std::{
 };
 
 use futures::future::join_all;
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::time::sleep;
-use tollgate_ledger::{Status, Tier, Transfer};
+use tollgate_ledger::{Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, Config, FaultRequest};
 use tollgate_wire::{Refusal, StoreStatus};
 
@@ -407,12 +408,82 @@ async fn of_two_histories_the_operator_chooses() {
 }
 
 #[tokio::test]
-async fn a_cluster_is_resharded_only_without_its_store_which_then_has_both_sizes() {
+async fn a_store_is_restored_from_before_within_and_after_each_doubling() {
+    let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
+    let (from, to) = (dev.wallet(0, 1_000_000).await, dev.wallet(1, 0).await);
+    store.attach(&dev).await;
+    let (load, mut moments) = (Load::start(&dev.client).await, Vec::new());
+    for shards in [4, 8] {
+        let reshard = async { dev.run(&format!("reshard --shards {shards}")).await };
+        let pay = async {
+            loop {
+                dev.pay(from, to, 1, Tier::Safe).await;
+                moments.push(moment().await);
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let ran = tokio::select! { ran = reshard => ran, () = pay => unreachable!() };
+        ran.says(0, &format!("{shards} shards"));
+        dev.pay(from, to, 1, Tier::Safe).await;
+        moments.push(moment().await);
+    }
+    let told = load.finish().await;
+    store.catches_up_with(&dev).await;
+    let finals = dev.finals([from, to]).await;
+    drop(dev);
+
+    // The halves have copied none of the history.
+    let is_first = |it: &&PathBuf| it.to_string_lossy().contains("events/000000000000-");
+    assert_eq!(files_in(&store.path("store")).iter().filter(is_first).count(), 2);
+    let (mut counts, mut paid) = (Vec::new(), 0);
+    let (first, last) = (moments[0], moments[moments.len() - 1]);
+    for at_ms in (0..=24).map(|it| first + (last - first) * it / 24) {
+        store.fetch(&format!("--at {at_ms}")).await.says(0, "\"balanced\":true");
+        let backup = tollgate_backup::Backup::open(&store.path("fetched")).unwrap();
+        store.run(&format!("export at-{at_ms} --from fetched")).await.says(0, "");
+        let rows = crate::backup::rows(&store.path(&format!("at-{at_ms}/balances.csv")));
+        let row = rows.iter().find(|it| it["wallet"] == to.to_string()).unwrap();
+        let balance: usize = row["final"].parse().unwrap();
+        let earlier = moments.iter().filter(|&&it| it <= at_ms).count();
+        // Each doubling's end may have interrupted a payment, which has no moment.
+        assert!((earlier.max(paid)..=earlier + 3).contains(&balance), "{balance} at {at_ms}");
+        paid = balance;
+        counts.push(backup.shard_count());
+    }
+    counts.dedup();
+    assert_eq!(counts, [2, 4, 8]);
+    let dev = store.restore(8, "").await;
+    assert_eq!(dev.finals([from, to]).await, finals);
+    told.check(&dev.client).await;
+}
+
+/// Shard 3 has shipped nothing, so the store is whole only up to the doubling.
+#[tokio::test]
+async fn a_restore_from_before_a_doubling_recovers_what_the_other_halves_have_shipped() {
+    let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
+    let [one, other] = [4, 6].map(|it| WalletId::new(1_000 + it).unwrap());
+    store.attach(&dev).await;
+    let blocked = store.folder_of(0).with_file_name("shard-3-of-4");
+    fs::write(&blocked, "").unwrap();
+    dev.run("reshard").await.says(0, "4 shards");
+    dev.run(&format!("wallet open {one} {other}")).await.says(0, "");
+    dev.run(&format!("issue --to {one} --amount 9 --key a")).await.says(0, "");
+    dev.run(&format!("transfer --from {one} --to {other} --amount 7 --key b")).await.says(0, "");
+    dev.run("store status").await.says(3, "shard 3");
+    sleep(Duration::from_secs(3)).await;
+    drop(dev);
+    fs::remove_file(blocked).unwrap();
+
+    assert_eq!(store.restore(2, "").await.finals([one, other]).await, [2, 7]);
+}
+
+#[tokio::test]
+async fn a_store_that_was_detached_for_a_doubling_has_both_sizes() {
     let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
     store.attach(&dev).await;
     Load::start(&dev.client).await.finish().await;
+    let before_ms = moment().await;
     store.catches_up_with(&dev).await;
-    dev.run("reshard").await.says(3, "tollgate store detach");
     dev.run("store detach").await.says(0, "");
     dev.run("reshard").await.says(0, "4 shards");
     store.attach(&dev).await;
@@ -421,7 +492,7 @@ async fn a_cluster_is_resharded_only_without_its_store_which_then_has_both_sizes
     store.catches_up_with(&dev).await;
     drop(dev);
 
-    store.fetch("--of-shards 2").await.says(0, "");
+    store.fetch(&format!("--at {before_ms}")).await.says(0, "");
     assert_eq!(store.restore(4, "").await.finals([from, to]).await, [93, 7]);
 }
 
@@ -449,26 +520,27 @@ async fn a_follower_ships_what_its_leader_had_not_if_no_other_is_elected() {
 }
 
 #[tokio::test]
-async fn a_backup_from_before_a_doubling_is_not_taken_for_up_to_date() {
+async fn a_store_brings_a_backup_from_before_two_doublings_up_to_date() {
     let (store, dev) = (Store::new(), Dev::start_with(2, 3, |it| it.machines = Some(3)).await);
     let (from, to, backup) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await, store.path("old"));
     store.attach(&dev).await;
     dev.run(&format!("backup {}", backup.display())).await.says(0, "");
     dev.pay(from, to, 7, Tier::Safe).await;
-    store.catches_up_with(&dev).await;
-    dev.run("store detach").await.says(0, "");
-    dev.run("reshard").await.says(0, "4 shards");
-    store.attach(&dev).await;
+    let load = Load::start(&dev.client).await;
+    dev.run("reshard --shards 8").await.says(0, "8 shards");
     dev.pay(from, to, 20, Tier::Safe).await;
+    load.advance(300).await;
+    let told = load.finish().await;
     store.catches_up_with(&dev).await;
     drop(dev);
 
     store.run("restore old --dev --replicas 1 --dir restored").await.says(0, "");
     let dev = Dev::start_with(2, 1, |config| config.dir = store.path("restored")).await;
-    dev.run(&format!("recover {}", store.words())).await.says(3, "Restore the store itself");
-    assert_eq!(dev.finals([from, to]).await, [100, 0]);
-    dev.run(&format!("recover {} --past-gaps", store.words())).await.says(0, "resharded");
-    assert_eq!(dev.finals([from, to]).await, [93, 7]);
+    let report = dev.run(&format!("recover {} --json", store.words())).await.says(0, "").json();
+    assert_eq!((&report["gaps"], &report["in_doubt_count"]), (&json!([]), &json!(0)));
+    dev.run("set --reset recovering").await.says(0, "");
+    assert_eq!(dev.finals([from, to]).await, [73, 27]);
+    told.check(&dev.client).await;
 }
 
 #[tokio::test]
