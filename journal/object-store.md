@@ -80,8 +80,22 @@ Since `recover` has given up the last second, one run of each of the first two r
 
 **The salvage.** Only leaders shipped at first, so a shard without a majority lacked its last second for as long as it had none. Two completed payments came back `refunded`, because their payees' openings were in that second. Now a follower that has had no leader for a second ships what it has applied, as one object, if that continues the store's log. Its folder is named by its last index, so two followers never write different histories under one name. What is left are the commits that no survivor knew to be committed, here the last 20 to 50 ms. If another shard has witnessed one of those, the cut goes back to it on all shards, `restore` warns, and `recover` brings back the rest.
 
-## How the next steps fit
+## How the next step fits
 
 **History from the store.** A shard's folder gets a fourth kind of object, `history/`: Parquet, sorted by wallet within each day, and named by its first and last event's number and hash, as segments are. So it can be made from `events/` or from the archive, and a replica can check its name against its own events before it forgets them. Headers are JSON, and a reader ignores fields that it does not know, so a log header can name the catalogue with no new format. Servers must read that history, so it cannot be encrypted for this key. Two things must change: a retention must wait for the store, where today the store skips what was forgotten first; and a restore can then fetch only the local window, since it already reads only the segments that its base remembers.
 
-**A doubling.** A shard's folder names the number of shards, so the halves begin folders of their own, and a cut lies wholly on one side. Today they copy the inherited history again, and the store lags until they have. That is why a doubling is refused while a store is attached; detaching, doubling and attaching works, and `--of-shards` reads the earlier size. Both halves keep their parent's event numbers and hashes, so a reader can go on in `shard-(s % n)-of-n/events/` where a chain of segments ends. With that, a half's first base needs only its books, and the refusal can go.
+## A doubling
+
+A shard's folder names the number of shards, so the halves begin folders of their own. At first they copied the inherited history again, and the store lagged until they had, so a doubling was refused while a store was attached.
+
+| Option | Why not, or why |
+|---|---|
+| A half inherits only `events/`, and ships new books | Until those are up, a disaster loses all since the doubling, and `--at` has a hole there |
+| Each name in a header says which folder it is in | It changes the format, and every reader must carry it along |
+| **A half's folder also shows its ancestors' objects** | Chosen. A parent has committed only what both halves have, and names have terms and hashes. So a half's first leader is just the next leader: it continues the log, on the parent's base. The price is one more listing for each doubling |
+
+A restore cuts the latest shards' logs at one time, as ever. If no half had been halved by then, it keeps the lower ones, which are the parents. If some had, it halves the others too, since they were paused and drained. So `--of-shards` is gone.
+
+A server that doubles does not wait for the store. What its leaders had not shipped, the halves ship from the log that they replay. If that begins too late, the log has a gap, as after any restart.
+
+`recover` gives each half's outcomes to the restored shard that it descends from. It merges the halves by their times, and keeps the order within each. An upper half's numbers begin wherever its parent's were, which no event says. But both halves begin with the start of a term under one number, so a missing beginning still shows as a gap. Two things are lost in the merging: a return is no longer inferred from a channel's order, and a payment between the halves with no known end is refused, since one shard has no escrow.

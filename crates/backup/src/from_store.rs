@@ -92,7 +92,7 @@ impl Backup {
             "the store lacks some shard's log of that time; the last whole moment before is --at {}",
             moment.whole_ms
         );
-        let all = (0..source.shard_count()).collect();
+        let all = (0..moment.shard_count()).collect();
         let backup = write(source, &moment, at_ms.is_some(), all, dir)?;
         Ok(Fetched { backup, left_out_ms: moment.newest_ms.saturating_sub(moment.whole_ms) })
     }
@@ -106,7 +106,7 @@ impl Backup {
     ) -> Result<Self> {
         let moment = source.moment(Some(earlier.at_ms))?;
         ensure!(
-            id(&moment) == earlier.id && shards.last() < Some(&source.shard_count()),
+            id(&moment) == earlier.id && shards.last() < Some(&moment.shard_count()),
             "the store has changed since `tollgate init --restore`; stop the old cluster, and begin again"
         );
         write(source, &moment, earlier.is_chosen, shards, dir)
@@ -131,7 +131,8 @@ fn write(
     let shards = Mutex::new(Vec::from_iter(moment.positions().iter().map(|it| (absent(it), None))));
     in_parallel(&Vec::from_iter(wanted), |&shard| {
         let scratch = Scratch::new(Part::Replay.path(dir, shard))?;
-        let replayed = source.replay(moment, shard, u64::MAX, scratch.path())?;
+        let mut replayed = source.replay(moment, shard, u64::MAX, scratch.path())?;
+        replayed.finish_doubling(shard, moment.shard_count())?;
         let (listed, cut) = block_on(write_shard(&replayed, dir))?;
         shards.lock().expect("nothing panics with it")[usize::from(shard)] = (listed, Some(cut));
         anyhow::Ok(())

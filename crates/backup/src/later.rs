@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use tollgate_client::Forks;
 use tollgate_ledger::{Event, Fact, ShardId, Step, TransferId};
 use tollgate_storage::in_parallel;
 use tollgate_store::{Replayed, Source};
@@ -19,7 +20,7 @@ const CREDITS_SOUGHT: u64 = 100_000;
 /// How far beyond a chosen moment the log is read, until the escrow of that moment has ended.
 const ESCROW_WAITS_MS: [u64; 4] = [250, 3_000, 30_000, 600_000];
 
-/// Events, each with its shard and its number.
+/// Events, each with the shard that it happened on and its number.
 type Numbered = Vec<(ShardId, u64, Event)>;
 
 /// What a store can add to a restored cluster.
@@ -56,10 +57,6 @@ pub fn later_events(
     sought: Sought,
     scratch: &Path,
 ) -> Result<Later> {
-    ensure!(
-        through.len() == usize::from(source.shard_count()),
-        "the store has another number of shards"
-    );
     // Much later objects may be damaged, or rest on books that have forgotten the escrow.
     if let Sought::EndsOfEscrow { at_ms } = sought {
         for wait_ms in ESCROW_WAITS_MS {
@@ -82,16 +79,23 @@ fn read(
     scratch: &Path,
 ) -> Result<(Later, bool)> {
     let (ends, found) = (source.ends(until_ms)?, Mutex::new((Vec::new(), HashSet::new())));
-    in_parallel(&Vec::from_iter(0..source.shard_count()), |&shard| {
+    let restored_count = through.len() as u16;
+    ensure!(ends.shard_count() % restored_count == 0, "the store has another number of shards");
+    in_parallel(&Vec::from_iter(0..ends.shard_count()), |&shard| {
+        let restored = shard % restored_count;
+        let through = through[usize::from(restored)];
         let scratch = Scratch::new(Part::Replay.path(scratch, shard))?;
-        let replayed = source.replay(&ends, shard, through[usize::from(shard)], scratch.path())?;
-        let (events, escrow) = select(&replayed, through[usize::from(shard)], sought);
+        let replayed = source.replay(&ends, shard, through, scratch.path())?;
+        let (events, escrow) = select(&replayed, (restored, restored_count), through, sought);
         let mut found = found.lock().expect("nothing panics with it");
         found.0.extend(events);
         found.1.extend(escrow.into_keys());
         anyhow::Ok(())
     })?;
     let (mut events, escrow) = found.into_inner().expect("nothing has panicked");
+    // Both halves have what came before a doubling.
+    events.sort_by_key(|it| (it.0, it.1));
+    events.dedup_by_key(|it| (it.0, it.1));
     events.retain(|(.., it)| {
         sought.is_all() || step_of(it).is_some_and(|(id, _)| escrow.contains(id))
     });
@@ -111,14 +115,17 @@ struct Story {
     ended: u8,
 }
 
-/// Gives one shard's events, and the transfers that it had in escrow.
+/// Gives one shard's events, and the transfers that it had in escrow. It is the `restored` one, or descends from that.
 fn select(
     replayed: &Replayed,
+    (restored, restored_count): (ShardId, u16),
     through: u64,
     sought: Sought,
 ) -> (Numbered, HashMap<TransferId, Story>) {
-    let (shard, mut later, mut escrow) = (replayed.books.shard(), Vec::new(), HashMap::new());
+    let (forks, mut later, mut escrow) = (Forks::of(&replayed.books), Vec::new(), HashMap::new());
     for (number, event) in replayed.events(0).flat_map(|(first, events)| (first..).zip(events)) {
+        let origin = forks.origin(number);
+        let shard = if origin % restored_count == restored { origin } else { restored };
         let is_wanted = |(id, step): (_, &Step)| {
             escrow.contains_key(id) && matches!(step, Step::Settled | Step::Refunded(_))
                 || *step == Step::Credited && number - through <= CREDITS_SOUGHT

@@ -27,9 +27,6 @@ pub struct SourceFlags {
     /// The ID of the cluster to read, if the store has several
     #[arg(long, value_name = "CLUSTER")]
     of: Option<String>,
-    /// How many shards that cluster had at the time, if it has been resharded since
-    #[arg(long, value_name = "COUNT")]
-    of_shards: Option<u16>,
     /// The log to follow, if the store has two histories of a shard. May be repeated
     #[arg(long, value_name = "NAME")]
     branch: Vec<String>,
@@ -80,20 +77,15 @@ impl SourceFlags {
     /// Opens the store. The file of a cluster that has been `restored` says what in it is meant.
     pub fn open(&self, url: &Url, restored: Option<&Cluster>) -> Result<Source> {
         let cluster = restored.and_then(StoreMoment::of).map(|it| it.cluster).or(self.of.clone());
-        let shards = restored.map(Cluster::shard_count).or(self.of_shards);
         ensure!(
             self.of.is_none() || self.of == cluster,
             "the cluster file was made for cluster {}; leave out --of",
             cluster.unwrap_or_default()
         );
         let key = self.store_key.as_deref().map(Key::read).transpose()?;
-        let source =
-            Source::open(url, Choice { key, cluster, shards, branches: self.branch.clone() })?;
+        let source = Source::open(url, Choice { key, cluster, branches: self.branch.clone() })?;
         if source.has_other_key {
             warn("the store also has this cluster under another key, and that copy may be newer");
-        }
-        if source.was_resharded && shards.is_none() {
-            note("The cluster has been resharded. For a time before that, pass --of-shards.");
         }
         Ok(source)
     }

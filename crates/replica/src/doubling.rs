@@ -23,7 +23,7 @@ use tollgate_wire::{
     Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding, Settings, Trouble,
 };
 
-use crate::{Output, local::Local, message::Body, shipping};
+use crate::{Output, local::Local, message::Body};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 /// How long the replicas have to answer, and the shards to drain, unless an election takes longer.
@@ -295,9 +295,6 @@ impl Doubling {
         let (families, stage) = (fitness.settings.families(shards), books.stage());
         Some(if stage.active < VERSION_19 || stage.active < stage.accepted {
             "has not finalized its upgrade".into()
-        } else if shipping::target(books, own.cluster()).is_some() {
-            "ships to an object store; run `tollgate store detach`, and attach it again afterwards"
-                .into()
         } else if books.is_recovering() {
             "is recovering from a restore".into()
         } else if let Some((node, _)) = own.cluster().joining(own.node.shard) {

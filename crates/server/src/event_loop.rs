@@ -116,7 +116,7 @@ impl EventLoop {
         // A file that was read during a loan may have ended the loop before the host announced it.
         self.cluster_writer.file.add(&self.host.cluster_to_save());
         self.cluster_writer.file.flush()?;
-        self.shipments.finish(clock::now(), self.host.replicas_mut());
+        self.shipments.finish(clock::now(), patience, self.host.replicas_mut());
         Ok(())
     }
 

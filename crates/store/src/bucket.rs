@@ -1,6 +1,8 @@
 //! A store's URL, and the few calls that are made of it. Each has a deadline, and names its object if it fails.
 
-use std::{env, fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet, env, fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -102,6 +104,8 @@ pub struct Bucket {
     prefix: Path,
     /// The same from the store's URL on, which is how users know it.
     folder: String,
+    /// The folders whose objects it shows beside its own, nearest first. Nothing is written there.
+    inherited: Vec<String>,
     patience: Duration,
 }
 
@@ -124,12 +128,37 @@ impl Bucket {
             }
         };
         let is_on_disk = matches!(url.place, Place::Folder(_));
-        Ok(Self { store, is_on_disk, prefix, folder: String::new(), patience: PATIENCE })
+        Ok(Self {
+            store,
+            is_on_disk,
+            prefix,
+            folder: String::new(),
+            inherited: Vec::new(),
+            patience: PATIENCE,
+        })
     }
 
     /// One of its folders.
     pub fn within(&self, folder: &str) -> Self {
-        Self { folder: self.full_name(folder) + "/", ..self.clone() }
+        let inherited = self.inherited.iter().map(|it| format!("{it}{folder}/")).collect();
+        Self { folder: self.full_name(folder) + "/", inherited, ..self.clone() }
+    }
+
+    /// One of its folders, which also shows what these others of its folders have.
+    pub fn within_inheriting(&self, folder: &str, others: impl Iterator<Item = String>) -> Self {
+        let inherited = others.map(|it| self.full_name(&it) + "/").collect();
+        Self { inherited, ..self.within(folder) }
+    }
+
+    /// The full names that an object may have.
+    fn full_names(&self, name: &str) -> Vec<String> {
+        [&self.folder].into_iter().chain(&self.inherited).map(|it| format!("{it}{name}")).collect()
+    }
+
+    /// What to call an object that it lacks.
+    pub fn missing_name(&self, name: &str) -> String {
+        let others = self.inherited.iter().map(|it| format!(" (or in {it})")).collect::<String>();
+        self.full_name(name) + &others
     }
 
     /// The same folder, with another deadline for each call.
@@ -145,13 +174,13 @@ impl Bucket {
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
         let put = async |path| self.store.put(&path, bytes.into()).await;
         self.check_volume().await?;
-        self.call("write", name, put).await?;
+        self.call("write", &self.full_name(name), put).await?;
         self.check_volume().await
     }
 
     /// Fails if the store is a folder whose volume is away, where a write would create all that is missing.
     pub async fn check_volume(&self) -> Result<()> {
-        let top = Self { folder: String::new(), ..self.clone() };
+        let top = Self { folder: String::new(), inherited: Vec::new(), ..self.clone() };
         ensure!(
             !self.is_on_disk || top.has(MARKER).await.context("cannot write to the store")?,
             "the store's folder lacks the file {MARKER}; mount its volume, or run `tollgate store attach` again"
@@ -159,45 +188,64 @@ impl Bucket {
         Ok(())
     }
 
-    /// Gives none only if the store says that there is no such object.
-    pub async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        let get = async |path| self.store.get(&path).await?.bytes().await;
-        self.call("read", name, async |path| unless_missing(get(path).await)).await
+    /// Gives an object's full name and its bytes, and none only if the store says that there is no such object.
+    pub async fn get(&self, name: &str) -> Result<Option<(String, Bytes)>> {
+        for name in self.full_names(name) {
+            let get = async |path| self.store.get(&path).await?.bytes().await;
+            let get = async |path| unless_missing(get(path).await);
+            if let Some(bytes) = self.call("read", &name, get).await? {
+                return Ok(Some((name, bytes)));
+            }
+        }
+        Ok(None)
     }
 
     pub async fn has(&self, name: &str) -> Result<bool> {
-        let head = async |path| unless_missing(self.store.head(&path).await);
-        Ok(self.call("read", name, head).await?.is_some())
+        for name in self.full_names(name) {
+            let head = async |path| unless_missing(self.store.head(&path).await);
+            if self.call("read", &name, head).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The names of the folders and objects directly in `folder`.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let list = async |path| self.store.list_with_delimiter(Some(&path)).await;
-        let ListResult { common_prefixes, objects, .. } = self.call("list", folder, list).await?;
-        let paths = common_prefixes.into_iter().chain(objects.into_iter().map(|it| it.location));
-        Ok(paths.filter_map(|it| it.filename().map(String::from)).collect())
+        let mut names = BTreeSet::new();
+        for folder in self.full_names(folder) {
+            let list = async |path| self.store.list_with_delimiter(Some(&path)).await;
+            let ListResult { common_prefixes, objects, .. } =
+                self.call("list", &folder, list).await?;
+            let paths =
+                common_prefixes.into_iter().chain(objects.into_iter().map(|it| it.location));
+            names.extend(paths.filter_map(|it| it.filename().map(String::from)));
+        }
+        Ok(Vec::from_iter(names))
     }
 
     /// The same for a folder that has no folders. It may have years of objects, so the deadline is for each.
     pub async fn list_long(&self, folder: &str) -> Result<Vec<String>> {
-        let mut objects =
-            self.call("list", folder, async |it| Ok(self.store.list(Some(&it)))).await?;
-        let mut names = Vec::new();
-        while let Some(object) =
-            self.call("list", folder, async |_| objects.try_next().await).await?
-        {
-            names.extend(object.location.filename().map(String::from));
+        let mut names = BTreeSet::new();
+        for folder in self.full_names(folder) {
+            let mut objects =
+                self.call("list", &folder, async |it| Ok(self.store.list(Some(&it)))).await?;
+            while let Some(object) =
+                self.call("list", &folder, async |_| objects.try_next().await).await?
+            {
+                names.extend(object.location.filename().map(String::from));
+            }
         }
-        Ok(names)
+        Ok(Vec::from_iter(names))
     }
 
+    /// Makes a call about the object or folder with this full name.
     async fn call<T>(
         &self,
         verb: &str,
         name: &str,
         call: impl AsyncFnOnce(Path) -> Result<T, Error>,
     ) -> Result<T> {
-        let name = self.full_name(name);
         let path = Path::parse(format!("{}/{name}", self.prefix).trim_matches('/'))?;
         let why = match tokio::time::timeout(self.patience, call(path)).await {
             Ok(Ok(answer)) => return Ok(answer),

@@ -6,6 +6,8 @@
 //!     books/INDEX-TERM-NONCE/0              a base's pages, in parts
 //!     events/AFTER-HASH-LAST-HASH           a segment of the history
 //! ```
+//!
+//! After a doubling, each half begins a folder, which goes on from its parent's. Nothing is copied.
 
 use std::collections::HashMap;
 
@@ -40,6 +42,15 @@ pub fn parse_cluster_folder(name: &str) -> Option<(&str, &str)> {
 
 pub fn shard_folder(shard: ShardId, shards: u16) -> String {
     format!("shard-{shard}-of-{shards}")
+}
+
+/// A shard's folder in its cluster's. It inherits from those of the `earlier` numbers of shards, in rising order.
+///
+/// A parent has committed only what both halves have, and names tell terms and histories apart. So the log,
+/// the bases and the events of a half go on from its parent's, as those of a new leader do.
+pub fn open_shard(cluster: &Bucket, (shard, shards): (ShardId, u16), earlier: &[u16]) -> Bucket {
+    let ancestors = earlier.iter().rev().map(|&it| shard_folder(shard % it, it));
+    cluster.within_inheriting(&shard_folder(shard, shards), ancestors)
 }
 
 /// The number of shards.

@@ -70,10 +70,9 @@ pub fn unless_unsound<T>(result: Result<T>) -> Result<Option<T>> {
 
 impl<H: DeserializeOwned> Object<H> {
     pub async fn read(bucket: &Bucket, name: &str) -> Result<Self> {
-        let (bytes, name) = (bucket.get(name).await?, bucket.full_name(name));
-        let unsound = |how| Unsound { name: name.clone(), how };
-        let bytes = bytes.with_context(|| unsound("missing"))?;
-        let damaged = || unsound("damaged");
+        let missing = || Unsound { name: bucket.missing_name(name), how: "missing" };
+        let (name, bytes) = bucket.get(name).await?.with_context(missing)?;
+        let damaged = || Unsound { name: name.clone(), how: "damaged" };
         let (sealed, _) = (bytes.split_last_chunk::<32>())
             .filter(|(sealed, sum)| hash(&name, sealed) == **sum)
             .with_context(damaged)?;

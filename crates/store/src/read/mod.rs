@@ -29,8 +29,6 @@ pub struct Choice {
     pub key: Option<Key>,
     /// A cluster's ID, if the store has several.
     pub cluster: Option<String>,
-    /// Its number of shards, if it has been resharded and the last is not meant.
-    pub shards: Option<u16>,
     /// The folders of the logs to follow, for shards that have two histories.
     pub branches: Vec<String>,
 }
@@ -41,10 +39,7 @@ pub struct Source {
     pub cluster: String,
     /// Whether the store also has this cluster under another key.
     pub has_other_key: bool,
-    /// Whether it also has it with another number of shards.
-    pub was_resharded: bool,
-    /// Whether it goes on with more shards than were chosen, so that this is not the end of its history.
-    pub was_doubled_later: bool,
+    /// As many as it has had at last. Their logs lead back through every doubling.
     shards: Vec<Shard>,
     branches: Vec<String>,
 }
@@ -61,6 +56,11 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// How many shards there were then.
+    pub fn shard_count(&self) -> u16 {
+        self.places.len() as u16
+    }
+
     /// The last entry that it has of each shard.
     pub fn positions(&self) -> Vec<tollgate_consensus::Position> {
         self.places.iter().map(Place::position).collect()
@@ -73,7 +73,7 @@ impl Moment {
 }
 
 impl Source {
-    pub fn open(url: &Url, Choice { key, cluster, shards, branches }: Choice) -> Result<Self> {
+    pub fn open(url: &Url, Choice { key, cluster, branches }: Choice) -> Result<Self> {
         let bucket = Bucket::open(url)?;
         let names = block_on(bucket.list(""))?;
         let all = Vec::from_iter(names.iter().filter_map(|it| layout::parse_cluster_folder(it)));
@@ -100,26 +100,14 @@ impl Source {
         let names = block_on(bucket.list(""))?;
         let counts =
             BTreeSet::from_iter(names.iter().filter_map(|it| layout::parse_shard_folder(it)));
-        let count = counts.iter().copied().rfind(|&it| shards.is_none_or(|wanted| it == wanted));
-        let count = count
-            .with_context(|| format!("{url} has cluster {cluster} only with {counts:?} shards"))?;
+        let mut earlier = Vec::from_iter(counts.into_iter().filter(|&it| it > 0));
+        let count = earlier.pop().with_context(|| format!("{url} has no shard of {cluster}"))?;
         let shard = |it| Shard {
-            bucket: bucket.within(&layout::shard_folder(it, count)),
+            bucket: layout::open_shard(&bucket, (it, count), &earlier),
             key: key.clone(),
         };
         let shards = (0..count).map(shard).collect();
-        Ok(Self {
-            cluster,
-            has_other_key: keys.len() > 1,
-            was_resharded: counts.len() > 1,
-            was_doubled_later: counts.last() > Some(&count),
-            shards,
-            branches,
-        })
-    }
-
-    pub fn shard_count(&self) -> u16 {
-        self.shards.len() as u16
+        Ok(Self { cluster, has_other_key: keys.len() > 1, shards, branches })
     }
 
     /// Finds the latest moment that is no later than the wanted one, up to which the store has every shard's log,
@@ -133,11 +121,13 @@ impl Source {
             let ends = self.each(|_, shard| shard.end(&self.branches, until_ms)).await?;
             let mut at_ms = at_ms.or(ends.iter().map(settled_ms).min()).unwrap_or(0);
             loop {
-                let places = self.cut(&ends, at_ms).await?;
+                let mut places = self.cut(&ends, at_ms).await?;
                 match places.iter().map(|it| it.stored_ms).min() {
                     Some(stored_ms) if stored_ms < at_ms => at_ms = stored_ms,
                     _ => {
                         let whole_ms = places.iter().map(|it| it.whole_ms).fold(at_ms, u64::min);
+                        // Before a doubling, the upper halves have only what the lower ones have.
+                        places.truncate(places.iter().map(Place::shard_count).max().unwrap_or(0));
                         return Ok(Moment { at_ms, whole_ms, newest_ms: newest_ms(&ends), places });
                     }
                 }

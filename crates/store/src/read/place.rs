@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use tollgate_consensus::Position;
-use tollgate_ledger::{Batch, Commit, Op, ShardId};
+use tollgate_ledger::{Batch, Commit, Op, ReshardStep, ShardId};
 use tollgate_replica::Slice;
 
 use super::shard::{End, Shard};
@@ -29,6 +29,8 @@ struct Entry {
     position: Position,
     at_ms: u64,
     witnessed: Vec<(ShardId, Commit)>,
+    /// The number of shards from then on, if it halves the books.
+    shards: Option<u16>,
 }
 
 /// The entries of an object of the log. One that only consensus needs has no batch.
@@ -68,6 +70,12 @@ impl Place {
 
     pub fn commit(&self) -> Commit {
         (self.position().term, self.position().index)
+    }
+
+    /// How many shards its books know of.
+    pub fn shard_count(&self) -> usize {
+        let halved = self.entries.iter().rev().find_map(|it| it.shards);
+        halved.map_or(self.header.witnessed.len(), usize::from)
     }
 
     /// The latest base from which the log leads here.
@@ -110,7 +118,14 @@ impl Place {
         let entry = |(position, batch): (Position, Option<Batch>)| {
             at_ms = batch.as_ref().map_or(at_ms, |it| it.at_ms);
             let witnessed = batch.iter().flat_map(|it| &it.ops).flat_map(Op::witnessed).collect();
-            Entry { position, at_ms, witnessed }
+            let shards = batch.iter().flat_map(|it| &it.ops).find_map(|op| {
+                if let Op::Reshard(ReshardStep::Halve { shards, .. }) = op {
+                    Some(*shards)
+                } else {
+                    None
+                }
+            });
+            Entry { position, at_ms, witnessed, shards }
         };
         self.entries = batches(shard, &object)?.into_iter().map(entry).collect();
         for base in &object.header.footing.bases {

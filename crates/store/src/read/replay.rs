@@ -7,7 +7,7 @@ use std::{iter, path::Path};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
-use tollgate_ledger::{Archive, Binder, Books, Event};
+use tollgate_ledger::{Archive, Binder, Books, Event, Op, ReshardStep, ShardId};
 use tollgate_storage::DiskArchive;
 
 use super::{
@@ -33,6 +33,20 @@ pub struct Replayed {
 }
 
 impl Replayed {
+    /// Makes it `shard` of so many `shards`, if it still waits in the pause of a doubling that others have ended.
+    pub fn finish_doubling(&mut self, shard: ShardId, shards: u16) -> Result<()> {
+        if self.books.shards() < shards {
+            let (op, at_ms) =
+                (Op::Reshard(ReshardStep::Halve { shard, shards }), self.books.clock_ms());
+            ensure!(
+                self.books.apply(&op, at_ms, &mut self.archive).is_ok(),
+                "the shards' clocks disagree on whether they had been doubled by then; choose another \
+                 moment with --at"
+            );
+        }
+        Ok(())
+    }
+
     /// The events after this one that it has, with their numbers, a few thousand at a time.
     pub fn events(&self, after: u64) -> impl Iterator<Item = (u64, Vec<Event>)> {
         let mut next = after.max(self.kept_after) + 1;

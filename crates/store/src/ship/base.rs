@@ -48,7 +48,7 @@ pub async fn ship(job: Arc<Job>, shared: Arc<Shared>) -> Option<Base> {
         let earlier = mem::replace(&mut shared.lock().base_error, error.clone());
         match (result, earlier) {
             (Ok(base), _) => return Some(base),
-            (Err(_), None) => tracing::warn!(job.folder, error, "cannot ship the books"),
+            (Err(_), None) => tracing::warn!(shard = job.shard.0, error, "cannot ship the books"),
             (Err(_), Some(_)) => {}
         }
         sleep(pause).await;

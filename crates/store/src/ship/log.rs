@@ -8,6 +8,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use tollgate_consensus::Position;
+use tollgate_ledger::ShardId;
 use tollgate_storage::EventReader;
 use tollgate_wire::{StoreTarget, clock};
 
@@ -17,7 +18,7 @@ use super::{
 };
 use crate::{
     bucket::Bucket,
-    layout::{Base, Footing, LogHeader, LogName, Writer},
+    layout::{self, Base, Footing, LogHeader, LogName, Writer},
     object::{self, Object, Unsound},
 };
 
@@ -38,8 +39,12 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Job {
     pub target: StoreTarget,
-    /// The shard's folder in the store.
-    pub folder: String,
+    /// The cluster's folder in the store.
+    pub cluster_folder: String,
+    /// The shard, and how many there are.
+    pub shard: (ShardId, u16),
+    /// How many there were before each doubling.
+    pub earlier: Vec<u16>,
     /// An entry of the leader's own term.
     pub led: Position,
     /// The index of the first.
@@ -55,7 +60,9 @@ impl Job {
     /// Each runtime needs its own, since a connection belongs to the one that has opened it.
     pub async fn open(&self) -> Result<Bucket> {
         let url = self.target.url.parse()?;
-        Ok(spawn_blocking(move || Bucket::open(&url)).await??.within(&self.folder))
+        let cluster =
+            spawn_blocking(move || Bucket::open(&url)).await??.within(&self.cluster_folder);
+        Ok(layout::open_shard(&cluster, self.shard, &self.earlier))
     }
 }
 
@@ -168,8 +175,10 @@ async fn insist<T, F: Future<Output = Result<T>>>(
         let error = result.as_ref().err().map(|it| format!("{it:#}"));
         let earlier = std::mem::replace(&mut shared.lock().log_error, error.clone());
         match (earlier, error) {
-            (None, Some(error)) => tracing::warn!(job.folder, error, "cannot ship the log"),
-            (Some(_), None) => tracing::info!(job.folder, "the store takes the log again"),
+            (None, Some(error)) => {
+                tracing::warn!(shard = job.shard.0, error, "cannot ship the log")
+            }
+            (Some(_), None) => tracing::info!(shard = job.shard.0, "the store takes the log again"),
             _ => {}
         }
         match result {
@@ -225,7 +234,10 @@ impl Chain {
         let Footing { bases, before_gap, .. } = std::mem::take(&mut self.footing);
         let restorable = self.last.filter(|_| !bases.is_empty()).map(|it| it.0);
         if restorable.is_some() {
-            tracing::warn!(job.folder, "the log in the store has a gap, so it needs new books");
+            tracing::warn!(
+                shard = job.shard.0,
+                "the log in the store has a gap, so it needs new books"
+            );
         }
         (self.footing.before_gap, self.whole_from) = (restorable.or(before_gap), after.index);
     }

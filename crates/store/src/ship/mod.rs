@@ -90,12 +90,15 @@ impl Shipments {
     pub fn finish<'a>(
         &mut self,
         now: Instant,
+        patience: Duration,
         replicas: impl Iterator<Item = &'a mut Replica<DiskArchive>>,
     ) {
         self.look(now, replicas, |_| false);
         if !self.ending.is_empty() {
             let all = futures::future::join_all(self.ending.drain(..));
-            _ = crate::block_on(async { tokio::time::timeout(FINISH_MAX, all).await });
+            _ = crate::block_on(async {
+                tokio::time::timeout(FINISH_MAX.min(patience), all).await
+            });
         }
     }
 
@@ -173,11 +176,9 @@ impl Shipment {
         let key_name = layout::key_name(target.key_bytes());
         let job = log::Job {
             target: target.clone(),
-            folder: format!(
-                "{}/{}",
-                layout::cluster_folder(&cluster.id, &key_name),
-                layout::shard_folder(books.shard(), books.shards())
-            ),
+            cluster_folder: layout::cluster_folder(&cluster.id, &key_name),
+            shard: (books.shard(), books.shards()),
+            earlier: books.forks().iter().map(|it| it.shards).collect(),
             led,
             is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),

@@ -14,7 +14,8 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep};
 use tollgate_client::Client;
 use tollgate_ledger::{
-    Fit, PartId, Reason, Receipt, Recovered, ShardId, Step, Transfer, TransferId, WalletId,
+    Fit, PartId, Reason, Receipt, Recovered, ShardId, ShardMap, Step, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_wire::{RECOVERY_WORK_MAX, Recovery, Reply, Request};
 
@@ -54,7 +55,7 @@ pub struct Driver<'a> {
     pub whole: HashSet<ShardId>,
     /// Those whose gaps a later run may fill, so that nothing [final](Item::is_final) is applied there.
     pub awaiting_events: HashSet<ShardId>,
-    /// By shard: the events may lack the opening of a wallet that was paid after this time.
+    /// By shard of the lost cluster: the events may lack the opening of a wallet that was paid after this time.
     pub openings_ms: Vec<u64>,
     /// The wallets that may have been opened so.
     unheard_of: HashSet<WalletId>,
@@ -141,8 +142,9 @@ impl<'a> Driver<'a> {
     /// The payees of an outcome's parts that have no known end, and are later than the events of the payee's shard.
     fn late_payees(&self, item: &Item) -> impl Iterator<Item = WalletId> {
         let is_late = |&payee: &WalletId| {
-            let known_ms = self.openings_ms.get(usize::from(self.client.shard_of(payee)));
-            known_ms.is_some_and(|&it| item.at_ms > it)
+            let shard = |count| ShardMap::first(count).shard_of(payee);
+            let count = self.openings_ms.len() as u16;
+            count > 0 && item.at_ms > self.openings_ms[usize::from(shard(count))]
         };
         let endless = item.parts().filter(|(_, step)| matches!(step, Step::Debited(_)));
         endless.filter_map(|(part, _)| part.payee()).filter(is_late)

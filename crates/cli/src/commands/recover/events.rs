@@ -1,4 +1,7 @@
 //! The lost cluster's events, from any number of files that may overlap.
+//!
+//! That cluster may have been doubled since the backup. An event keeps the shard that it happened on, and its
+//! outcome goes to the restored shard that this descends from.
 
 use std::{
     collections::{BTreeMap, HashSet, btree_map::Entry},
@@ -58,8 +61,9 @@ impl Events {
         fact: Fact,
         guess: Option<&'static str>,
     ) -> Result<()> {
-        let homes = Vec::from_iter(wallets(&fact).iter().map(|&it| self.map.shard_of(it)));
-        let shard = shard.or(homes.first().copied()).context("it names no wallet")?;
+        let wallets = wallets(&fact);
+        let home = wallets.first().map(|&it| self.map.shard_of(it));
+        let shard = shard.or(home).context("it names no wallet")?;
         // The backup has all that happened before a doubling, which no payment outlasts.
         if self
             .doubled_after
@@ -68,10 +72,14 @@ impl Events {
         {
             return Ok(());
         }
+        // A shard has only ever lost wallets since the doubling that made it.
+        let at_birth = match self.parent(shard) {
+            Some(parent) => (shard - parent).checked_mul(2).map(ShardMap::first),
+            None => Some(self.map),
+        };
         ensure!(
-            shard < self.map.shard_count() && homes.iter().all(|&it| it == shard),
-            "it is from a cluster that has another number of shards; after a doubling, restore a backup that \
-             was taken since"
+            at_birth.is_some_and(|map| wallets.iter().all(|&it| map.shard_of(it) == shard)),
+            "it is from a cluster that has another number of shards"
         );
         match self.all.entry((shard, number)) {
             Entry::Vacant(place) => {
@@ -91,33 +99,61 @@ impl Events {
     pub fn guesses(&self, restored_through: &[u64]) -> BTreeMap<String, &'static str> {
         let named = |(place @ &(shard, number), &guess): (&(ShardId, u64), _)| {
             let Fact::Transfer { transfer, .. } = &self.all[place].1 else { return None };
-            (number > restored_through[usize::from(shard)])
-                .then(|| (transfer.id.to_string(), guess))
+            is_after(restored_through, shard, number).then(|| (transfer.id.to_string(), guess))
         };
         self.guesses.iter().filter_map(named).collect()
     }
 
     /// The shard, first and last number of each run of events that is missing since the backup.
     pub fn gaps(&self, restored_through: &[u64]) -> Vec<(ShardId, u64, u64)> {
-        let mut through = restored_through.to_vec();
+        let mut through = BTreeMap::from_iter((0..).zip(restored_through.iter().copied()));
         let gap = |&(shard, number): &(ShardId, u64)| {
-            let last = &mut through[usize::from(shard)];
+            let inherited = || self.inherited(restored_through, shard, number);
+            let last = through.entry(shard).or_insert_with(inherited);
             let first = std::mem::replace(last, number.max(*last)) + 1;
             (self.are_numbered && first < number).then(|| (shard, first, number - 1))
         };
         self.all.keys().filter_map(gap).collect()
     }
 
+    /// The shard whose upper half this one is, if it is younger than the backup.
+    pub fn parent(&self, shard: ShardId) -> Option<ShardId> {
+        let count = self.map.shard_count();
+        Some(shard - (count << (shard / count).checked_ilog2()?))
+    }
+
+    /// The last event that an upper half surely has from its parent, given the `first` of its own in the files.
+    /// Both halves begin with the start of a term, under the same number.
+    fn inherited(&self, restored_through: &[u64], shard: ShardId, first: u64) -> u64 {
+        let parent = self.parent(shard).expect("the backup has the others");
+        let mut earlier = self.all.range((parent, 0)..=(parent, first)).rev();
+        let is_term = |fact: &Fact| matches!(fact, Fact::Term(..));
+        let restored = restored_through[usize::from(shard % self.map.shard_count())];
+        let shared = match earlier.clone().next() {
+            Some((&(_, last), _)) if last < first && is_term(&self.all[&(shard, first)].1) => last,
+            _ => earlier.find(|(_, it)| is_term(&it.1)).map_or(0, |(it, _)| it.1.saturating_sub(1)),
+        };
+        shared.max(restored)
+    }
+
     /// The shards whose events surely follow the backup's, with none missing before the last.
     pub fn whole_shards(&self, restored_through: &[u64]) -> HashSet<ShardId> {
         let gaps = self.gaps(restored_through);
+        // After a doubling, several of the lost cluster's channels are one here, so their order proves nothing.
+        let was_doubled = self.all.keys().next_back().is_some_and(|it| self.parent(it.0).is_some());
         let is_whole = |&(shard, through): &(ShardId, &u64)| {
-            gaps.iter().all(|it| it.0 != shard)
+            !was_doubled
+                && gaps.iter().all(|it| it.0 != shard)
                 && (self.are_numbered
                     || self.all.range((shard, 0)..=(shard, through + 1)).next().is_some())
         };
         (0..).zip(restored_through).filter(is_whole).map(|(shard, _)| shard).collect()
     }
+}
+
+/// Whether an event is later than the backup, whose shards end at these events.
+pub fn is_after(restored_through: &[u64], shard: ShardId, number: u64) -> bool {
+    number > restored_through[usize::from(shard) % restored_through.len()]
 }
 
 /// The files that a path stands for. An earlier release's export has no `events.jsonl`.

@@ -81,7 +81,7 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     let edge = match url {
         Some(url) => {
             let through = Vec::from_iter(driver.restored_through());
-            store::read(&client, (url, source), &through, past_gaps, &mut events).await?
+            store::read(&client, (url, source), &through, &mut events).await?
         }
         None => store::Edge::default(),
     };
@@ -102,7 +102,8 @@ pub async fn run(Args { events, past_gaps, guess, source, format, remote }: Args
     );
     let gaps = events.gaps(&shared);
     driver.whole = events.whole_shards(&shared);
-    driver.awaiting_events = gaps.iter().filter(|_| !past_gaps).map(|it| it.0).collect();
+    driver.awaiting_events =
+        gaps.iter().filter(|_| !past_gaps).map(|it| it.0 % client.shard_count()).collect();
     edge.remove_from(&mut events);
     if !past_gaps {
         driver.openings_ms = edge.openings_ms;

@@ -10,7 +10,7 @@ use tollgate_ledger::{
 };
 use tollgate_wire::Refusal;
 
-use super::events::Events;
+use super::events::{Events, is_after};
 
 #[derive(Clone)]
 pub struct Item {
@@ -39,19 +39,23 @@ pub struct Plan {
 struct Story {
     parts: BTreeMap<Option<u8>, (Transfer, Step)>,
     tally: Option<Tally>,
-    /// The time of its first event, and the number of the first that its own shard has.
+    /// The time of its first event, and the rank of the first that its own shard has.
     at_ms: u64,
-    number: Option<u64>,
+    rank: Option<Rank>,
     is_old: bool,
 }
+
+/// The latest time in a shard's history up to an event, and that event's number. This keeps each shard's order,
+/// and merges the halves of one that was doubled after the backup.
+type Rank = (u64, u64);
 
 /// An outcome's place on its shard. A channel keeps its order, so a debit whose end is unknown goes last.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    Event(u64),
+    Event(Rank),
     /// Only the payee's shard has told of it, at this time.
     Credit(u64),
-    InDoubt(u64),
+    InDoubt(Rank),
 }
 
 /// The wallets that the events show to have been opened and closed. Before version 19, only payments do.
@@ -82,8 +86,17 @@ impl Plan {
         let (mut wallets, mut freezes) = (Wallets::default(), BTreeMap::new());
         let mut bounds = BTreeMap::new();
         events.wallets.iter().try_for_each(|fact| wallets.note(fact))?;
+        let mut clocks = HashMap::new();
         for (&(shard, number), &(at_ms, ref fact)) in &events.all {
-            let is_new = number > restored_through[usize::from(shard)];
+            let is_new = is_after(restored_through, shard, number);
+            let inherited_ms = || {
+                let earlier =
+                    events.parent(shard).map(|it| events.all.range((it, 0)..(it, number)));
+                earlier.into_iter().flatten().map(|(_, it)| it.0).max().unwrap_or(0)
+            };
+            let clock_ms = clocks.entry(shard).or_insert_with(inherited_ms);
+            *clock_ms = at_ms.max(*clock_ms);
+            let rank = (*clock_ms, number);
             if is_new {
                 wallets.note(fact)?;
             }
@@ -105,7 +118,7 @@ impl Plan {
                     ..
                 } => {
                     turns.push((
-                        Turn::Event(number),
+                        Turn::Event(rank),
                         item(id.wallet, Recovered::Released(id, release.end)),
                     ));
                 }
@@ -116,14 +129,14 @@ impl Plan {
                 } => {
                     let lost =
                         item(transfer.id.wallet, Recovered::Decided(vec![(transfer, step)], None));
-                    turns.push((Turn::Event(number), lost));
+                    turns.push((Turn::Event(rank), lost));
                 }
                 Fact::Transfer { transfer, step, .. } => {
                     let story = stories
                         .entry(transfer.id.clone())
                         .or_insert(Story { at_ms, ..Story::default() });
                     story.is_old |= !is_new;
-                    story.add(transfer, step, number, at_ms)?;
+                    story.add(transfer, step, rank, at_ms)?;
                 }
                 _ => {}
             }
@@ -261,10 +274,10 @@ impl Item {
 }
 
 impl Story {
-    fn add(&mut self, part: Transfer, step: Step, number: u64, at_ms: u64) -> Result<()> {
+    fn add(&mut self, part: Transfer, step: Step, rank: Rank, at_ms: u64) -> Result<()> {
         self.at_ms = self.at_ms.min(at_ms);
         if step != Step::Credited {
-            self.number.get_or_insert(number);
+            self.rank.get_or_insert(rank);
         }
         let step = match step {
             // A second one says only that the refund has come back.
@@ -295,9 +308,9 @@ impl Story {
         let can_wait = first.capture().is_none()
             && first.refund_of().is_none()
             && parts.iter().all(|(_, step)| *step == Step::Debited(0));
-        let turn = match self.number {
-            Some(number) if can_wait => Turn::InDoubt(number),
-            Some(number) => Turn::Event(number),
+        let turn = match self.rank {
+            Some(rank) if can_wait => Turn::InDoubt(rank),
+            Some(rank) => Turn::Event(rank),
             None => Turn::Credit(self.at_ms),
         };
         let outcome = Recovered::Decided(parts, self.tally);

@@ -10,7 +10,10 @@ use tollgate_client::{Client, Error, runs::run_of};
 use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord, ShardId, Step, Tier, Transfer};
 use tollgate_wire::Refusal;
 
-use super::{events::Events, plan::Plan};
+use super::{
+    events::{Events, is_after},
+    plan::Plan,
+};
 use crate::output::{counted, warn};
 
 /// The whole records that are later than the backup, in the order of their events.
@@ -18,7 +21,7 @@ pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<
     let mut runs = BTreeMap::<_, Vec<_>>::new();
     for (&(shard, first), (_, fact)) in &events.all {
         let Fact::Run(head) = fact else { continue };
-        if first <= restored_through[usize::from(shard)] || matches!(head.entry, RunEntry::Row(_)) {
+        if !is_after(restored_through, shard, first) || matches!(head.entry, RunEntry::Row(_)) {
             continue;
         }
         // A page with a gap is left out, so the shard refuses any revision that needs it.

@@ -12,12 +12,11 @@ use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{Fact, ShardId, TokenNames, TransferId};
 use tollgate_store::Url;
 
-use super::{events::Events, stream};
-use crate::{
-    exit::Declined,
-    output::warn,
-    store_flags::{SourceFlags, as_url},
+use super::{
+    events::{Events, is_after},
+    stream,
 };
+use crate::store_flags::{SourceFlags, as_url};
 
 #[derive(Default)]
 pub struct Edge {
@@ -44,7 +43,6 @@ pub async fn read(
     client: &Client,
     (url, flags): (Url, SourceFlags),
     restored_through: &[u64],
-    past_gaps: bool,
     events: &mut Events,
 ) -> Result<Edge> {
     let (cluster, through) = (client.cluster(), restored_through.to_vec());
@@ -56,17 +54,6 @@ pub async fn read(
     let context = format!("nothing was recovered, because of {url}");
     let fetch = move || {
         let source = flags.open(&url, Some(&cluster))?;
-        // Escrow drains before a doubling, so its ends are never on the far side of one.
-        if source.was_doubled_later && sought.is_all() {
-            let why = "the cluster was resharded later, and no event after that fits this backup";
-            ensure!(
-                past_gaps,
-                Declined(format!(
-                    "{why}. Restore the store itself, or pass --past-gaps to lose those events"
-                ))
-            );
-            warn(why);
-        }
         let scratch =
             Scratch::new(std::env::temp_dir().join(format!("tollgate-{}", uuid::Uuid::new_v4())))?;
         later_events(&source, &through, sought, scratch.path())
@@ -82,7 +69,7 @@ fn add(
     events: &mut Events,
 ) -> Result<Edge> {
     let is_late = |shard: ShardId, number, at_ms| {
-        number > restored_through[usize::from(shard)] && at_ms > whole_ms
+        is_after(restored_through, shard, number) && at_ms > whole_ms
     };
     let earlier = later.iter().filter(|it| !is_late(it.0, it.1, it.2.at_ms)).map(|it| &it.2.fact);
     let begun = earlier.chain(events.all.values().map(|it| &it.1)).filter_map(moved);
