@@ -2,10 +2,13 @@
 
 import json
 import os
+import select
 import shutil
 import signal
 import socket
+import socketserver
 import subprocess
+import threading
 import time
 from contextlib import ExitStack, suppress
 
@@ -20,6 +23,30 @@ from tollgate import new_key
 SERVICES = ["master", "volume", "filer", "s3"]
 
 
+class Relay(socketserver.BaseRequestHandler):
+    def handle(self) -> None:
+        address = ("127.0.0.1", self.server.s3_port)
+        with suppress(OSError), socket.create_connection(address) as s3:
+            while True:
+                for source in select.select([self.request, s3], [], [])[0]:
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    if self.server.has_revoked_key:
+                        data = data.replace(b"Credential=tester/", b"Credential=former/")
+                    (self.request if source is s3 else s3).sendall(data)
+
+
+class Proxy(socketserver.ThreadingTCPServer):
+    """Passes bytes to S3 and back. It can rename the user, whom S3 then refuses with no restart."""
+
+    daemon_threads = True
+
+    def __init__(self, s3_port: int) -> None:
+        super().__init__(("127.0.0.1", 0), Relay)
+        self.s3_port, self.has_revoked_key = s3_port, False
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
 class Seaweed:
     """SeaweedFS on loopback, with the bucket `ledger` and one user."""
 
@@ -30,7 +57,8 @@ class Seaweed:
             names = [f"{it}.port{kind}" for it in SERVICES for kind in ["", ".grpc"]]
             free = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in names]
             self.ports = {name: it.getsockname()[1] for name, it in zip(names, free, strict=True)}
-        self.url = f"s3://ledger/prod?endpoint={self.address('s3')}"
+        self.proxy = Proxy(self.ports["s3.port"])
+        self.url = f"s3://ledger/prod?endpoint=http://127.0.0.1:{self.proxy.server_address[1]}"
 
     def address(self, service):
         return f"http://127.0.0.1:{self.ports[f'{service}.port']}"
@@ -76,6 +104,8 @@ def s3(tmp_path, monkeypatch):
         server.start()
         yield server
     finally:
+        server.proxy.shutdown()
+        server.proxy.server_close()
         if server.process:
             server.process.kill()
             server.process.wait()
@@ -115,6 +145,11 @@ def test_a_store_that_hangs_or_refuses_loses_nothing_and_a_cluster_is_restored_f
             await_status(fleet, 3, "no answer in")
             fleet.bench(2)
             s3.process.send_signal(signal.SIGCONT)
+            await_status(fleet, 0, "current")
+            s3.proxy.has_revoked_key = True
+            await_status(fleet, 3, "refuses the credentials")
+            fleet.bench(2)
+            s3.proxy.has_revoked_key = False
             await_status(fleet, 0, "current")
         with fleet.client() as ledger:
             ledger.open_wallets([1, 2])
