@@ -74,3 +74,29 @@ That became 2.5 s when unanswered questions went to the back of the line, and 1.
 
 With 320 processes on four cores of an otherwise idle machine, and their data in memory, `41a7352c` took 3.3, 2.6 and 3.2 s. In turns with it, the new build took 2.2, 2.5 and 2.8 s. Every acknowledged payment and balance was right.
 So both meet the 5 s on cores of their own. On four cores of a machine with a load average of 60, `41a7352c` took 11.8 s in one run, and the new build was not run there.
+
+## The store as a witness
+
+`lost_after_ms` loses a commit if two volumes that held it were rolled back without a trace and the third machine is only late. An object store is outside every volume. So a replica that waits for reports reads the last header of its shard's log there (`store/src/ship/evidence.rs`), and that counts as one more known commit. Headers are in the clear, so it needs no key.
+
+| The store | `lost_after_ms` | `tollgate lost` |
+|---|---|---|
+| has nothing that the survivors lack | goes on | goes on |
+| has a commit that they lack | waits | is refused |
+| does not answer, or its last object is damaged | waits | goes on |
+
+Going on beside a silent store was considered, since a power cut may take a file server with it. But then the check would be missing exactly when an operator relies on it. It goes by the store's latest writer and not its highest term, or commits that an operator had given up would block every later vacancy.
+
+The first version asked the books for the store's URL, and lost the payment in the test on real processes. The entry that attached the store was the last of the log, and a restarted replica applies that only under a leader, as in [bug 492](bugs/bug-492-activation-only-in-the-log.md). It now looks at the unapplied entries too.
+
+**What risk is left**, by the simulator's stories with two rollbacks and a late machine:
+
+| The commit was made | Without a store | With one |
+|---|---|---|
+| 1.1 s before the power cut, at 20 phases of the shipping, of which the tests keep three | lost | kept in all 20 |
+| just before it | lost | lost |
+| 20 s before, while the store took no writes but later answers reads | lost | lost |
+
+At first these stories passed with no store, because only one shard lost power, and the others had heard of the commit within a second.
+
+So the setting stays opt-in, because a stalled store bounds nothing. One more case has no story: a survivor that was rolled back to before `store attach` knows of no store, and checks nothing. `init --store` rules that out, since the cluster file then names it.

@@ -49,7 +49,7 @@ mod writer;
 
 pub use config::{Config, Limits};
 pub use consensus::{
-    Applying, Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, View,
+    Applying, Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, Shipped, View,
     WaitingFor,
 };
 pub use entry::{Entry, MAX_SEATS, Position, Read, Seat};

@@ -1,6 +1,7 @@
 //! What a replica keeps so that its server can ship its shard to an object store.
 
-use tollgate_ledger::Books;
+use tollgate_consensus::Entry;
+use tollgate_ledger::{Batch, Books, Op};
 use tollgate_wire::{Cluster, StoreStatus, StoreTarget};
 
 use crate::LogTail;
@@ -18,6 +19,13 @@ impl Shipping {
         let known = self.reported.clone().filter(|it| it.url == url && it.public_key == public_key);
         known.unwrap_or(StoreStatus { url, public_key, ..StoreStatus::default() })
     }
+}
+
+/// The last store that any of these entries attaches.
+pub(crate) fn last_attached<'a>(entries: impl Iterator<Item = &'a Entry>) -> Option<StoreTarget> {
+    let ops = entries.flat_map(|it| Batch::decode(&it.data)).flat_map(|it| it.ops);
+    ops.filter_map(|op| if let Op::Store(it) = op { StoreTarget::from_stored(&it) } else { None })
+        .last()
 }
 
 /// The books' word overrides the cluster file's.

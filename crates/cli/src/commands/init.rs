@@ -200,8 +200,8 @@ fn explain_lost_machines(cluster: &Cluster) {
     println!("\nIf a machine does not return from a power cut, the others wait {until}.");
     match (seats, settings.lost_after_ms) {
         (5, None) => println!(
-            "With --set lost_after_ms=3000 they go on by themselves. Choose that unless volumes may\n\
-             be restored or rolled back: two such disks and a late machine could then lose a commit."
+            "With --set lost_after_ms=3000 they go on by themselves. Two volumes that were rolled back\n\
+             and a late machine could then lose commits, but with a store only those that it lacks."
         ),
         (5, Some(_)) | (_, None) => {}
         (_, Some(_)) => warn("lost_after_ms has no effect, since it needs five replicas"),

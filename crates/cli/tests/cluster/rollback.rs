@@ -26,10 +26,15 @@ struct Trap {
 
 impl Trap {
     async fn new(strict: bool) -> Self {
+        Self::with(strict, None).await
+    }
+
+    async fn with(strict: bool, lost_after_ms: Option<u64>) -> Self {
         let dev = Dev::start_with(1, 5, |config| {
             let settings = &mut config.settings;
             (settings.strict, settings.rejoin_grace_ms, settings.election_timeout_ms) =
                 (strict, 200, 500);
+            settings.lost_after_ms = lost_after_ms;
         })
         .await;
         let wallets = [dev.wallet(0, 100).await, dev.wallet(0, 0).await];
@@ -307,4 +312,51 @@ async fn a_channel_that_has_halted_can_be_repaired() {
     let client = dev.client.with_deadline(LONG_ENOUGH);
     let outcome = client.submit(payment(alice, bob, 1), Tier::Safe, false).acknowledged().await;
     assert!(outcome.is_ok_and(|it| it.status == Status::Completed), "the channel stays halted");
+}
+
+/// B and C both go back, and A is late. Without a store, `lost_after_ms` would lose the payment.
+#[tokio::test]
+async fn a_store_keeps_lost_after_ms_from_going_on_with_disks_that_have_gone_back() {
+    let (trap, store) = (Trap::with(true, Some(2_000)).await, tempfile::tempdir().unwrap());
+    let Trap { dev, wallets: [alice, bob] } = &trap;
+    dev.run(&format!("store attach file://{}", store.path().display())).await.says(0, "current");
+    trap.tell_d_and_e(Fault::Isolate).await;
+    dev.finals([*alice]).await;
+    let mut segments = [B, C].map(|it| files_in(&dev.dir_of(it))).concat();
+    segments.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
+    let before = Vec::from_iter(segments.iter().map(|file| fs::read(file).unwrap()));
+    assert_eq!(dev.pay(*alice, *bob, 60, Tier::Safe).await.0.status, Status::Completed);
+    // Only an object that is begun after the payment is sure to have it.
+    let objects = files_in(store.path()).len();
+    until(async || files_in(store.path()).len(), |&it| it > objects + 1).await;
+    let reboot = async || {
+        for node in [A, B, C, D, E] {
+            dev.kill(node).await;
+            dev.forget_mark(node);
+        }
+    };
+    let resume_all_but_a = async || {
+        for node in [B, C, D, E] {
+            dev.resume(node).await;
+        }
+    };
+    reboot().await;
+    segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap());
+    resume_all_but_a().await;
+    trap.assert_waits().await;
+    trap.assert_waits().await;
+    dev.resume(A).await;
+    trap.assert_remembers().await;
+
+    // With honest disks they go on, once the store answers.
+    for node in [A, B, C, D, E] {
+        dev.caught_up(node).await;
+    }
+    reboot().await;
+    let (marker, aside) = (store.path().join("tollgate-store"), store.path().join("aside"));
+    fs::rename(&marker, &aside).unwrap();
+    resume_all_but_a().await;
+    trap.assert_waits().await;
+    fs::rename(aside, marker).unwrap();
+    trap.assert_remembers().await;
 }

@@ -12,6 +12,7 @@ use crate::{
 
 impl Run {
     pub(super) fn live_with_lost_machines(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.world.store = plan.shape.settings.lost_after_ms.map(|_| Default::default());
         self.start();
         self.workload.begin(&mut self.world);
         let suspects = self.choose_lost(plan, dice);

@@ -23,6 +23,7 @@ mod operator;
 mod peers;
 mod process;
 mod server;
+mod store;
 mod trouble;
 mod upgrade;
 
@@ -42,6 +43,7 @@ pub use self::{
     network::{Ends, Weather},
     operator::Edit,
     server::{EPOCH_MS, ServerIndex},
+    store::ObjectStore,
     trouble::{Breakdown, Damage, FolderDamage, Stop},
 };
 use self::{
@@ -133,6 +135,7 @@ pub struct World {
     /// The last checkpoint that any replica has cut.
     pub checkpoint: u64,
     pub tracing: bool,
+    pub store: Option<ObjectStore>,
     /// By shard and seat: its holders, oldest first.
     seats: Vec<Vec<Vec<HolderId>>>,
     servers: Vec<Server>,
@@ -182,6 +185,7 @@ impl World {
             events: 0,
             checkpoint: 0,
             tracing: false,
+            store: None,
             servers: Vec::new(),
             seats: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
             operator: Operator::new(cluster_file(&shape)),

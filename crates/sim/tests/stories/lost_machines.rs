@@ -180,6 +180,62 @@ fn with_lost_after_ms_they_lose_a_commit() {
     two_rollbacks_and_a_late_machine("set lost_after_ms 3000", ending);
 }
 
+/// As in [`two_rollbacks_and_a_late_machine`], but every shard loses power, so that none remembers the commit.
+fn two_rollbacks_after_a_power_cut(before: &str, after: &str, ending: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        set lost_after_ms 3000
+        five seats
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        cut off seat 3 of alice; cut off seat 4 of alice; wait 1000ms; {before}
+        save seat 1 of alice; save seat 2 of alice
+        redeem alice 70; {after}; stop shard of alice; reconnect => completed
+        restart shard of bob; restart shard of carol; restart shard of dave
+        roll back seat 1 of alice; roll back seat 2 of alice; start seat 3 of alice; start seat 4 of alice
+        {ending}
+        "
+    ));
+}
+
+const WAITS: &str = "wait 6000ms
+    trouble of seat 3 of alice     => strict
+    declare 0 lost at seat 3 of alice => MissingCommit
+    heal; balances                 => alice 30, bob 1, carol 1, dave 1";
+const LOSES: &str = "wait 6000ms => breaks P12 \n balances => alice 100, bob 1, carol 1, dave 1";
+
+#[test]
+fn with_a_store_they_lose_no_commit_that_is_over_a_second_old() {
+    two_rollbacks_after_a_power_cut("wait 0ms", "wait 1100ms", LOSES);
+    for phase_ms in [0, 500, 950] {
+        let before = format!("the store is attached; wait {phase_ms}ms");
+        two_rollbacks_after_a_power_cut(&before, "wait 1100ms", WAITS);
+    }
+}
+
+/// This is the risk that is left.
+#[test]
+fn but_they_lose_one_that_it_lacks() {
+    two_rollbacks_after_a_power_cut("the store is attached; wait 400ms", "wait 0ms", LOSES);
+    two_rollbacks_after_a_power_cut("the store is full", "wait 20000ms", LOSES);
+}
+
+#[test]
+fn while_the_store_is_down_only_an_operator_takes_a_machine_for_lost() {
+    for remedy in ["the store is back", "declare 0 lost at seat 1 of alice"] {
+        tollgate_sim::tell(&format!(
+            "
+            set lost_after_ms 3000
+            five seats
+            fund alice 100; the store is down
+            restart shard of alice; stop seat 0 of alice; wait 10000ms
+            trouble of seat 1 of alice     => strict
+            {remedy}; wait 2000ms
+            redeem alice 70                => completed
+            "
+        ));
+    }
+}
+
 /// Seat 4 is dead, and the machines of the others reboot in turn, each `after` the last.
 fn reboots_beside_a_dead_machine(setting: &str, after: impl Fn(u8) -> String, ending: &str) {
     let reboots = (0..4).map(|seat| format!("start seat {seat} of alice; {}; ", after(seat)));

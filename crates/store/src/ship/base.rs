@@ -41,14 +41,17 @@ struct Task<'a> {
 pub async fn ship(job: Arc<Job>, shared: Arc<Shared>) -> Option<Base> {
     let mut pause = PAUSE_MIN;
     while !shared.lock().has_ended {
-        let attempt =
-            async { Task { job: &job, shared: &shared, bucket: job.open().await? }.run().await };
+        let attempt = async {
+            Task { job: &job, shared: &shared, bucket: job.home.open().await? }.run().await
+        };
         let result = attempt.await;
         let error = result.as_ref().err().map(|it| format!("{it:#}"));
         let earlier = mem::replace(&mut shared.lock().base_error, error.clone());
         match (result, earlier) {
             (Ok(base), _) => return Some(base),
-            (Err(_), None) => tracing::warn!(shard = job.shard.0, error, "cannot ship the books"),
+            (Err(_), None) => {
+                tracing::warn!(shard = job.home.shard, error, "cannot ship the books")
+            }
             (Err(_), Some(_)) => {}
         }
         sleep(pause).await;
@@ -145,7 +148,8 @@ impl Task<'_> {
     }
 
     async fn put(&self, name: &str, body: Vec<u8>) -> Result<()> {
-        let bytes = object::seal(&self.bucket, name, &Bare {}, body, self.job.target.key_bytes());
+        let bytes =
+            object::seal(&self.bucket, name, &Bare {}, body, self.job.home.target.key_bytes());
         self.bucket.put(name, bytes).await
     }
 }

@@ -4,21 +4,21 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use tokio::{
-    task::{JoinSet, spawn_blocking},
+    task::JoinSet,
     time::{Instant, sleep},
 };
 use tollgate_consensus::Position;
-use tollgate_ledger::ShardId;
 use tollgate_storage::EventReader;
-use tollgate_wire::{StoreTarget, clock};
+use tollgate_wire::clock;
 
 use super::{
     base,
+    home::Home,
     queue::{Item, Shared},
 };
 use crate::{
     bucket::Bucket,
-    layout::{self, Base, Footing, LogHeader, LogName, Writer},
+    layout::{Base, Footing, LogHeader, LogName, Writer},
     object::{self, Object, Unsound},
 };
 
@@ -38,13 +38,7 @@ const OBJECTS_PER_BASE_MAX: u64 = 1_800;
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Job {
-    pub target: StoreTarget,
-    /// The cluster's folder in the store.
-    pub cluster_folder: String,
-    /// The shard, and how many there are.
-    pub shard: (ShardId, u16),
-    /// How many there were before each doubling.
-    pub earlier: Vec<u16>,
+    pub home: Home,
     /// An entry of the leader's own term.
     pub led: Position,
     /// The index of the first.
@@ -54,16 +48,6 @@ pub struct Job {
     /// A base is due after this much log, or as much as the last base had if that is more.
     pub base_after_bytes: u64,
     pub events: EventReader,
-}
-
-impl Job {
-    /// Each runtime needs its own, since a connection belongs to the one that has opened it.
-    pub async fn open(&self) -> Result<Bucket> {
-        let url = self.target.url.parse()?;
-        let cluster =
-            spawn_blocking(move || Bucket::open(&url)).await??.within(&self.cluster_folder);
-        Ok(layout::open_shard(&cluster, self.shard, &self.earlier))
-    }
 }
 
 /// The end of the log in the store.
@@ -94,7 +78,7 @@ pub async fn run(job: Job, shared: Arc<Shared>, is_salvage: bool) {
 
 /// Ships what a follower has applied of a leader that is gone, if that adds to the store's log.
 async fn salvage(job: &Job, shared: &Shared) {
-    let bucket = insist(job, shared, |_| job.open()).await;
+    let bucket = insist(job, shared, |_| job.home.open()).await;
     let found = insist(job, shared, |it| Chain::find(bucket.with_patience(it), job));
     let (mut chain, is_outranked) = found.await;
     let last = chain.last.map(|it| it.1);
@@ -107,7 +91,7 @@ async fn salvage(job: &Job, shared: &Shared) {
 }
 
 async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
-    let bucket = insist(&job, shared, |_| job.open()).await;
+    let bucket = insist(&job, shared, |_| job.home.open()).await;
     let found = insist(&job, shared, |it| Chain::find(bucket.with_patience(it), &job));
     let (mut chain, is_outranked) = found.await;
     // Only a shard that has lost commits goes on in an earlier term, and a restore takes it for that.
@@ -176,9 +160,11 @@ async fn insist<T, F: Future<Output = Result<T>>>(
         let earlier = std::mem::replace(&mut shared.lock().log_error, error.clone());
         match (earlier, error) {
             (None, Some(error)) => {
-                tracing::warn!(shard = job.shard.0, error, "cannot ship the log")
+                tracing::warn!(shard = job.home.shard, error, "cannot ship the log")
             }
-            (Some(_), None) => tracing::info!(shard = job.shard.0, "the store takes the log again"),
+            (Some(_), None) => {
+                tracing::info!(shard = job.home.shard, "the store takes the log again")
+            }
             _ => {}
         }
         match result {
@@ -235,7 +221,7 @@ impl Chain {
         let restorable = self.last.filter(|_| !bases.is_empty()).map(|it| it.0);
         if restorable.is_some() {
             tracing::warn!(
-                shard = job.shard.0,
+                shard = job.home.shard,
                 "the log in the store has a gap, so it needs new books"
             );
         }
@@ -246,7 +232,7 @@ impl Chain {
     async fn write(&mut self, job: &Job, shared: &Shared, bucket: &Bucket, items: Vec<Item>) {
         let (name, header) = (self.next.path(), self.extend(&items, job.led_index));
         let body = Vec::from_iter(items.iter().map(|it| &it.slice.bytes[..])).concat();
-        let bytes = object::seal(bucket, &name, &header, body, job.target.key_bytes());
+        let bytes = object::seal(bucket, &name, &header, body, job.home.target.key_bytes());
         drop(items);
         let put = |it| {
             let (bucket, name, bytes) = (bucket.with_patience(it), &name, bytes.clone());

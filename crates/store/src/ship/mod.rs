@@ -1,6 +1,8 @@
 //! An event loop's side of shipping. It fills each leader's [`queue`], from which a task writes the [`log`].
 
 mod base;
+mod evidence;
+mod home;
 mod log;
 mod queue;
 
@@ -12,14 +14,17 @@ use std::{
 };
 
 use tokio::task::JoinHandle;
-use tollgate_consensus::Position;
+use tollgate_consensus::{Position, Shipped};
 use tollgate_ledger::{Books, Stretch};
 use tollgate_replica::{Replica, Slice};
 use tollgate_storage::DiskArchive;
 use tollgate_wire::{Node, StoreTarget};
 
-use self::queue::{Frozen, Item, Shared};
-use crate::layout;
+use self::{
+    evidence::Evidence,
+    home::Home,
+    queue::{Frozen, Item, Shared},
+};
 
 /// How often a loop looks at its replicas.
 const LOOK_INTERVAL: Duration = Duration::from_millis(100);
@@ -42,6 +47,8 @@ pub struct Shipments {
     active: BTreeMap<Node, Shipment>,
     /// The last entry that each replica has seen to, as a leader that has stepped down or in a salvage.
     seen_to: BTreeMap<Node, Position>,
+    /// For each replica that waits for its peers: what its store says, if it has one.
+    evidence: BTreeMap<Node, Option<Evidence>>,
     /// The tasks of those that have ended, which may still have something to write.
     ending: Vec<JoinHandle<()>>,
 }
@@ -68,6 +75,7 @@ impl Shipments {
             looked_at: now,
             active: BTreeMap::new(),
             seen_to: BTreeMap::new(),
+            evidence: BTreeMap::new(),
             ending: Vec::new(),
         }
     }
@@ -112,7 +120,11 @@ impl Shipments {
         self.ending.retain(|it| !it.is_finished());
         let room = (self.queue_bytes / self.active.len().max(1)).max(QUEUE_BYTES_MIN);
         let mut earlier = mem::take(&mut self.active);
+        let mut sought = mem::take(&mut self.evidence);
         for replica in replicas {
+            self.evidence.extend(sought.remove_entry(&replica.node()));
+            let shipped = self.shipped(replica);
+            replica.set_shipped(shipped);
             let target = if ships(replica) { replica.store() } else { None };
             let mut shipment = earlier.remove(&replica.node());
             let is_same_term = |it: &Shipment| it.queued.has_leader_of(replica.applied());
@@ -139,6 +151,19 @@ impl Shipments {
             self.active.insert(replica.node(), shipment);
         }
         earlier.into_values().for_each(|stopped| self.end(stopped));
+    }
+
+    /// What the store is known to have of a replica's shard. It is asked anew for each wait.
+    fn shipped(&mut self, replica: &Replica<DiskArchive>) -> Shipped {
+        let (node, cluster) = (replica.node(), replica.cluster());
+        if !replica.wants_shipped() {
+            self.evidence.remove(&node);
+            return Shipped::Unread;
+        }
+        let seek = |target| Evidence::seek(Home::new(target, cluster, node.shard));
+        let evidence =
+            self.evidence.entry(node).or_insert_with(|| replica.logged_store().map(seek));
+        evidence.as_ref().map_or(Shipped::Nowhere, Evidence::shipped)
     }
 
     /// No leader may come that would ship the last one's last second, as in a disaster that takes its time.
@@ -173,12 +198,8 @@ impl Shipment {
         is_salvage: bool,
     ) -> Self {
         let (books, cluster, led) = (replica.books(), replica.cluster(), replica.applied());
-        let key_name = layout::key_name(target.key_bytes());
         let job = log::Job {
-            target: target.clone(),
-            cluster_folder: layout::cluster_folder(&cluster.id, &key_name),
-            shard: (books.shard(), books.shards()),
-            earlier: books.forks().iter().map(|it| it.shards).collect(),
+            home: Home::new(target.clone(), cluster, books.shard()),
             led,
             is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),

@@ -31,7 +31,7 @@ use std::time::Instant;
 pub(crate) use self::detours::Way;
 use self::rejoin::Rejoin;
 pub use self::rejoin::{Evidence, PeerSummary, Recovering};
-pub use self::vacancy::Objection;
+pub use self::vacancy::{Objection, Shipped};
 use super::Consensus;
 use crate::entry::BySeat;
 use crate::leadership::Leadership;
@@ -62,6 +62,7 @@ pub(super) struct Recovery {
     /// The seats that are owed a report, and whether to ask for theirs.
     reports_due: BySeat<Option<Ask>>,
     absence: Option<vacancy::Absence>,
+    shipped: Shipped,
     canvass: Option<promises::Canvass>,
     /// What it has promised a peer, which its standing records.
     promise: Option<Promise>,
@@ -94,6 +95,7 @@ impl Recovery {
             boot_write: None,
             reports_due: BySeat::default(),
             absence: None,
+            shipped: Shipped::default(),
             canvass: None,
             promise,
             detours: Default::default(),

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use super::Consensus;
 use crate::Seat;
-use crate::entry::BySeat;
+use crate::entry::{BySeat, Position};
 use crate::record::Doubt;
 
 /// Why a replica has not vacated any seat.
@@ -39,6 +39,18 @@ pub enum Objection {
     NeverBegun,
 }
 
+/// What an object store says of a shard's commits. No rollback of a disk takes that along.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Shipped {
+    /// The shard has no store.
+    #[default]
+    Nowhere,
+    /// Its store has not answered since the wait began. Until it does, only an operator vacates a seat.
+    Unread,
+    /// This is the last commit that the store has.
+    Through(Position),
+}
+
 /// For how long one seat could have been vacated without a break.
 #[derive(Clone, Copy)]
 pub(super) struct Absence {
@@ -56,6 +68,18 @@ impl Consensus {
         self.check_loss(seats).map(|()| self.vacate(seats))
     }
 
+    /// Whether it waits for reports from its peers, and so may come to vacate a seat.
+    pub fn may_vacate(&self) -> bool {
+        self.config.strict && self.recovery.rejoin.seeks_floor() && !self.roster.is_lost()
+    }
+
+    /// Tells it what the survivors must hold, if a seat is to be vacated.
+    pub fn set_shipped(&mut self, shipped: Shipped) {
+        if std::mem::replace(&mut self.recovery.shipped, shipped) != shipped {
+            self.unsettle();
+        }
+    }
+
     /// Vacates a seat after [`Config::lost_after`](crate::Config::lost_after). Only time in which this
     /// replica runs and hears all the others counts. When a pause or a cut ends, every seat has long been
     /// silent, and the last to speak must not be taken for lost. Then it needs [promises](super::promises).
@@ -68,7 +92,8 @@ impl Consensus {
             earlier.filter(|it| it.seat == seat).unwrap_or(first);
         let passed = passed + (self.now - counted_at).min(2 * self.config.heartbeat);
         let is_overdue = passed >= limit || planted::bug("lost-as-a-cut-ends");
-        if is_overdue && self.config.asks_promises && self.has_promises_to_vacate(seat, canvass) {
+        let may_ask = self.config.asks_promises && self.recovery.shipped != Shipped::Unread;
+        if is_overdue && may_ask && self.has_promises_to_vacate(seat, canvass) {
             self.vacate(&[seat]);
         } else {
             self.recovery.absence = Some(Absence { passed, ..first });
@@ -106,7 +131,7 @@ impl Consensus {
         let (config, rejoin, roster) = (&self.config, &self.recovery.rejoin, &self.roster);
         if lost.contains(&config.seat) {
             return Err(Objection::Heard(config.seat));
-        } else if lost.is_empty() || !config.strict || !rejoin.seeks_floor() || roster.is_lost() {
+        } else if lost.is_empty() || !self.may_vacate() {
             return Err(Objection::NotWaiting);
         }
         let survivors = roster.seated_peers(config).filter(|seat| !lost.contains(seat));
@@ -119,11 +144,15 @@ impl Consensus {
         };
         let doubts = reports.iter().map(|report| report.doubt).chain([rejoin.doubt()]);
         let longest = reports.iter().map(|report| report.last).fold(self.last_position(), Ord::max);
+        let shipped = match self.recovery.shipped {
+            Shipped::Through(commit) => commit,
+            Shipped::Nowhere | Shipped::Unread => Position::default(),
+        };
         if let Some(&seat) = lost.iter().find(is_heard) {
             Err(Objection::Heard(seat))
         } else if doubts.filter(|doubt| *doubt == Doubt::None).count() < config.majority() {
             Err(Objection::Majority)
-        } else if rejoin.witnessed().max(roster.latest_commit()) > longest
+        } else if rejoin.witnessed().max(roster.latest_commit()).max(shipped) > longest
             && !planted::bug("lost-despite-known-commit")
         {
             Err(Objection::MissingCommit)
