@@ -3,7 +3,8 @@
 
 Run the same command on every machine, each with its own `--me`. The first load machine founds the
 cluster and prints the results. It hands out the secrets unencrypted, so use a trusted network.
-A cell has the percentage on time, and then the median and p99 in ms.
+A cell has the percentage on time, and then the median and p99 in ms. Each phase also says when
+the machines finished it, and what they did meanwhile.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from typing import Any, TextIO
 
 from climb import REST_S_PER_MILLION_WALLETS, scored_classes
 from harness import Result, words
+from machine_use import Meter, describe_phase
 
 MEETING_PORT, ECHO_PORT = 7398, 7399
 WARMUP_S, IDLE_ECHO_S, PATIENCE_S, REST_MAX_S = 3, 2, 120, 30
@@ -75,15 +77,6 @@ class Meeting:
         return float(self.tell(time.time() + seconds_ahead))
 
 
-def counters(interface: str) -> dict[str, float]:
-    ticks = [
-        int(it) / os.sysconf("SC_CLK_TCK") for it in Path("/proc/stat").read_text().split()[1:9]
-    ]
-    # Where the network is a tunnel, a count of TCP segments may include the tunnel's own.
-    packets = int(Path(f"/sys/class/net/{interface}/statistics/tx_packets").read_text())
-    return {"cores": sum(ticks[:3] + ticks[5:7]), "stolen": ticks[7], "kpackets": packets / 1e3}
-
-
 def cell(it: Result) -> str:
     return f"{100 * it['on_time']:.1f} {it['p50_ms']:.1f}/{it['p99_ms']:.0f}"
 
@@ -105,6 +98,16 @@ class Machine:
         other = socket.gethostbyname((args.hosts if self.is_load else args.loads)[0])
         route = json.loads(subprocess.check_output(["ip", "-json", "route", "get", other]))
         self.interface = route[0]["dev"]
+
+    def meter(self) -> Meter:
+        return Meter(self.interface, Path.cwd())
+
+    def end_phase(self, name: str, use: Result) -> None:
+        if uses := self.meeting.gather(use):
+            Path(f"{name}-use.json").write_text(json.dumps(uses))
+            for role, hosts in ("servers", self.args.hosts), ("loads", self.args.loads):
+                print(f"  {name}, {role}:", describe_phase({it: uses[it] for it in hosts}))
+            sys.stdout.flush()
 
     def start(self, *command: object, out: str) -> subprocess.Popen[bytes]:
         with open(f"{out}.out", "w") as stdout, open(f"{out}.log", "w") as stderr:
@@ -158,6 +161,7 @@ class Machine:
         os.environ.update(
             TOLLGATE_CLUSTER="cluster.toml", TOLLGATE_CA="secrets/ca.pem", TOLLGATE_TOKEN=token
         )
+        meter = self.meter()
         if not self.is_load:
             self.start("up", "--machine", self.args.me, "--dir", "data", "--found", out="up")
         deadline = time.monotonic() + PATIENCE_S
@@ -166,8 +170,15 @@ class Machine:
                 sys.exit(Path("status.out").read_text()[-2000:])
             time.sleep(0.3)
         self.meeting.moment(0)
+        self.end_phase("start", meter.read())
+
+    def open_wallets(self) -> None:
+        meter = self.meter()
         if self.is_load:
             self.run(*self.bench(), "--setup-only")
+        use = meter.read()
+        self.meeting.moment(0)
+        self.end_phase("opening", use if self.is_load else meter.read())
 
     def offer(self, name: str, flags: list[str], rest_s: float) -> None:
         at, seconds = self.meeting.moment(rest_s), self.args.seconds
@@ -178,18 +189,18 @@ class Machine:
             more = ["--skip-setup", "--out", "part", *times, *history, *flags]
             bench = self.start(*self.bench(), *more, out="bench")
         time.sleep(max(0, at + WARMUP_S - time.time()))
-        before = counters(self.interface)
+        meter = self.meter()
         time.sleep(seconds)
-        own: Result = {
-            key: (it - before[key]) / seconds for key, it in counters(self.interface).items()
-        }
+        use, own = meter.read(), {}
         if self.is_load:
             self.finish(bench, "bench")
-            own |= {"echo": json.loads(self.finish(echo, "echo")), "part": Path("part").read_text()}
+            use["seconds"] = time.time() - at - WARMUP_S
+            own = {"echo": json.loads(self.finish(echo, "echo")), "part": Path("part").read_text()}
             if self.args.check:
                 print(self.run("check", "history.jsonl"))
         if results := self.meeting.gather(own):
             self.report(name, results)
+        self.end_phase(name, use)
 
     def report(self, name: str, results: dict[str, Result]) -> None:
         for host in self.args.loads:
@@ -201,15 +212,6 @@ class Machine:
         stall = max(it["longest_stall_ms"] for it in report["shards"])
         echo = echo_cells([results[host]["echo"] for host in self.args.loads])
         print(f"  held {report['held_in_full']}, stall {stall:.0f} ms, echo {echo}")
-        for role, hosts in ("servers", self.args.hosts), ("loads", self.args.loads):
-            columns = {
-                key: [results[host][key] for host in hosts] for key in counters(self.interface)
-            }
-            uses = (
-                f"{key} {sum(it) / len(it):.1f} (max {max(it):.1f})" for key, it in columns.items()
-            )
-            print(f"  {role}:", *uses, end="")
-        print(flush=True)
 
 
 def keep_logs(folder: Path, out: Path) -> None:
@@ -243,6 +245,7 @@ def main() -> None:
         machine = Machine(args, stack)
         machine.measure_idle()
         machine.found()
+        machine.open_wallets()
         # `bench` reads its wallets in that time, and at first the servers save their snapshots.
         for number, flags in enumerate(args.bench):
             each = READ_S_PER_MILLION_WALLETS if number else REST_S_PER_MILLION_WALLETS
