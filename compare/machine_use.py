@@ -1,6 +1,6 @@
 """What a Linux machine and its threads did over a stretch of time, for `machines.py`.
 
-Times are in cores, so 0.5 is half of one core's time. A thread is `queued` while it waits for a core.
+Times are in cores, so 0.5 is half of one core. A thread is `queued` while it waits for a core.
 """
 
 import contextlib
@@ -28,7 +28,8 @@ def machine_counters(interface: str, folder: Path) -> dict[str, float]:
     counts["MB sent"] = int((sent / "tx_bytes").read_text()) / 1e6
     device = folder.stat().st_dev
     with contextlib.suppress(OSError):
-        disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
+        path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+        disk = path.read_text().split()
         counts |= {"disk busy": int(disk[9]) / 1e3, "MB written": int(disk[6]) * 512 / 1e6}
     return counts
 
@@ -74,7 +75,7 @@ def spread(by_host: dict[str, float]) -> str:
 
 
 def describe_phase(uses: dict[str, Result]) -> str:
-    """When these machines finished, what they did, and what their busiest threads did on average."""
+    """When these machines finished, what they did, and the means of their busiest threads."""
     lines = [f"done after {spread({host: it['seconds'] for host, it in uses.items()})} s"]
     keys = dict.fromkeys(key for it in uses.values() for key in it["machine"])
     columns = {key: {host: it["machine"].get(key, 0) for host, it in uses.items()} for key in keys}
