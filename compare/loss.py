@@ -17,7 +17,8 @@ from climb import scored_classes
 from harness import HERE, REPLICAS, WARMUP_S, Stage, arguments, credentials, run, succeeds, words
 
 CLIENT = REPLICAS
-HOSTS = range(CLIENT + 1)
+# Each host is a region of its own.
+APART = "abcdef"
 # From this round trip on, the budgets are those between regions.
 FAR_MS = 20
 
@@ -30,27 +31,32 @@ def namespace(host: int) -> str:
     return f"tg{os.getpid()}-{host}"
 
 
-def on(host: int) -> list[str]:
-    """Each machine has an eighth of the cores. The client shares the rest with the network."""
-    cores = sorted(os.sched_getaffinity(0))
-    each = len(cores) // 8
-    own = cores[host * each :] if host == CLIENT else cores[host * each : (host + 1) * each]
-    return ["taskset", "-c", ",".join(words(own or cores)), "ip", "netns", "exec", namespace(host)]
-
-
 class Network(Stage):
+    def __init__(self, parent: str, regions: str = APART) -> None:
+        """`regions` has a letter for each host, of which the client is the last."""
+        super().__init__(parent)
+        self.regions, self.hosts = regions, range(len(regions))
+
+    def on(self, host: int) -> list[str]:
+        """Each machine has an eighth of the cores. The client shares the rest with the network."""
+        cores = sorted(os.sched_getaffinity(0))
+        each = len(cores) // 8
+        own = cores[host * each :][: None if host == self.hosts[-1] else each]
+        pinned = ["taskset", "-c", ",".join(words(own or cores))]
+        return [*pinned, "ip", "netns", "exec", namespace(host)]
+
     def wire(self, round_trip_ms: float) -> None:
         program = self.dir / "lossy_network"
         run("rustc", "-O", "--edition=2024", "-o", program, HERE / "lossy_network.rs")
-        flags = [f"tg{os.getpid()}-", len(HOSTS), round(round_trip_ms * 500)]
-        command = words([*on(CLIENT)[:3], program, *flags])
+        flags = [f"tg{os.getpid()}-", self.regions, round(round_trip_ms * 500)]
+        command = words([*self.on(self.hosts[-1])[:3], program, *flags])
         carrier = subprocess.Popen(
             command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         )
         self.enter_context(carrier)
         assert carrier.stdin and carrier.stdout and carrier.stdout.readline()
         self.orders = carrier.stdin
-        for host in HOSTS:
+        for host in self.hosts:
             name = namespace(host)
             run("ip", "netns", "add", name)
             self.callback(run, "ip", "netns", "delete", name)
@@ -58,14 +64,16 @@ class Network(Stage):
             setup = f"""link set lo up
                 link set {name} up txqueuelen 10000
                 address add {address(host)}/24 dev {name}"""
-            run(*on(host), "ip", "-batch", "-", input=setup)
+            run(*self.on(host), "ip", "-batch", "-", input=setup)
 
-    def lose(self, percent: float) -> None:
-        print(percent / 100, file=self.orders, flush=True)
+    def lose(self, percent: float, cut_off: str = "") -> None:
+        print(percent / 100, cut_off, file=self.orders, flush=True)
 
     def packets(self) -> int:
         counter = "/sys/class/net/{}/statistics/tx_packets"
-        return sum(int(run(*on(it), "cat", counter.format(namespace(it)))) for it in HOSTS)
+        return sum(
+            int(run(*self.on(it), "cat", counter.format(namespace(it)))) for it in self.hosts
+        )
 
 
 def measure(args: argparse.Namespace, binary: Path, network: Network) -> None:
@@ -74,11 +82,20 @@ def measure(args: argparse.Namespace, binary: Path, network: Network) -> None:
     run(binary, "init", *machines, "--shards", args.shards, "--out", network.dir)
     for host in range(REPLICAS):
         up = ["up", *file, "--machine", address(host), "--dir", f"host{host}", "--found"]
-        network.spawn(*on(host), binary, *up)
+        network.spawn(*network.on(host), binary, *up)
     env = credentials(network.dir / "secrets")
-    status = [*on(CLIENT), binary, "status", "--check", *file]
+    status = [*network.on(CLIENT), binary, "status", "--check", *file]
     network.until("the cluster", lambda: succeeds(*status, env=env))
-    bench = [*on(CLIENT), binary, "bench", *file, "--json", "-q", "--wallets", args.accounts]
+    bench = [
+        *network.on(CLIENT),
+        binary,
+        "bench",
+        *file,
+        "--json",
+        "-q",
+        "--wallets",
+        args.accounts,
+    ]
     bench += ["--rate", args.rate, *(["--network", "far"] if args.rtt >= FAR_MS else [])]
     run(*bench, "--setup-only", env=env)
     time.sleep(2)

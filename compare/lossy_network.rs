@@ -1,7 +1,8 @@
 //! A network that delays and loses real packets, for kernels without netem. `loss.py` builds and runs it.
 //!
-//! `lossy_network PREFIX HOSTS ONE_WAY_US` makes a TUN device `PREFIX<n>` for each host, whose address
-//! ends in `n + 1`. Each line of its input sets the share of packets that are lost.
+//! `lossy_network PREFIX REGIONS ONE_WAY_US` makes a TUN device `PREFIX<n>` for each host, whose address
+//! ends in `n + 1`. `REGIONS` has a letter for each host. Packets pass at once within a region, and to or from
+//! a host in `*`. Each line of input sets the share of the others that are lost, and may name a region to cut off.
 
 use std::{
     collections::VecDeque,
@@ -9,7 +10,7 @@ use std::{
     fs::{File, OpenOptions},
     io::{self, Read, Write},
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicU8, AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -23,6 +24,8 @@ const DESTINATION: usize = 19;
 
 /// The share that is lost, of `u32::MAX`.
 static LOSS: AtomicU32 = AtomicU32::new(0);
+/// The letter of the region that is cut off, or 0.
+static CUT_OFF: AtomicU8 = AtomicU8::new(0);
 
 #[repr(C)]
 struct PollFd(c_int, i16, i16);
@@ -47,26 +50,31 @@ fn open_device(name: &str) -> io::Result<File> {
 }
 
 /// Delivers what one host sends.
-fn carry(host: usize, devices: &[File], delay: Duration) {
+fn carry(host: usize, devices: &[File], regions: &[u8], delay: Duration) {
     // SAFETY: this call takes no pointer.
     unsafe { prctl(PR_SET_TIMERSLACK, 1 as c_ulong) };
     let (mut own, mut buffer) = (&devices[host], [0; 2_048]);
-    let mut crossing = VecDeque::<(Instant, Vec<u8>)>::new();
+    let mut crossing = VecDeque::<(Instant, usize, Vec<u8>)>::new();
     let mut random = 0x9e37_79b9_7f4a_7c15_u64.wrapping_mul(host as u64 + 1);
     loop {
         while let Ok(length) = own.read(&mut buffer) {
             random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
-            if buffer[0] >> 4 == 4 && (random >> 32) as u32 >= LOSS.load(Relaxed) {
-                crossing.push_back((Instant::now() + delay, buffer[..length].to_vec()));
+            let to = usize::from(buffer[DESTINATION].wrapping_sub(1));
+            let Some(&region) = regions.get(to).filter(|_| buffer[0] >> 4 == 4) else { continue };
+            let ends = [regions[host], region];
+            if ends[0] != ends[1] && ends.contains(&CUT_OFF.load(Relaxed)) {
+                continue;
+            } else if ends[0] == ends[1] || ends.contains(&b'*') {
+                _ = (&devices[to]).write(&buffer[..length]);
+            } else if (random >> 32) as u32 >= LOSS.load(Relaxed) {
+                crossing.push_back((Instant::now() + delay, to, buffer[..length].to_vec()));
             }
         }
         let now = Instant::now();
-        while let Some((_, packet)) = crossing.pop_front_if(|(due, _)| *due <= now) {
-            if let Some(mut to) = devices.get(usize::from(packet[DESTINATION].wrapping_sub(1))) {
-                _ = to.write(&packet);
-            }
+        while let Some((_, to, packet)) = crossing.pop_front_if(|(due, ..)| *due <= now) {
+            _ = (&devices[to]).write(&packet);
         }
-        let wait = crossing.front().map_or(delay, |(due, _)| due.duration_since(Instant::now()));
+        let wait = crossing.front().map_or(delay, |(due, ..)| due.duration_since(Instant::now()));
         let time = [wait.as_secs() as c_long, wait.subsec_nanos().into()];
         // SAFETY: the one descriptor and the time outlive the call.
         unsafe { ppoll(&mut PollFd(own.as_raw_fd(), POLLIN, 0), 1, &time, std::ptr::null()) };
@@ -74,18 +82,22 @@ fn carry(host: usize, devices: &[File], delay: Duration) {
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let [_, prefix, hosts, delay_us] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("usage: lossy_network PREFIX HOSTS ONE_WAY_US".into());
+    let [_, prefix, regions, delay_us] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("usage: lossy_network PREFIX REGIONS ONE_WAY_US".into());
     };
-    let devices = (0..hosts.parse()?).map(|host: u8| open_device(&format!("{prefix}{host}")));
+    let regions = &*regions.clone().into_bytes().leak();
+    let devices = (0..regions.len()).map(|host| open_device(&format!("{prefix}{host}")));
     let devices = &*devices.collect::<io::Result<Vec<_>>>()?.leak();
     let delay = Duration::from_micros(delay_us.parse()?);
     for host in 0..devices.len() {
-        std::thread::spawn(move || carry(host, devices, delay));
+        std::thread::spawn(move || carry(host, devices, regions, delay));
     }
     println!("ready");
     for line in io::stdin().lines() {
-        LOSS.store((line?.parse::<f64>()? * f64::from(u32::MAX)) as u32, Relaxed);
+        let line = line?;
+        let (share, cut_off) = line.split_once(' ').unwrap_or((&line, ""));
+        LOSS.store((share.parse::<f64>()? * f64::from(u32::MAX)) as u32, Relaxed);
+        CUT_OFF.store(cut_off.bytes().next().unwrap_or(0), Relaxed);
     }
     Ok(())
 }

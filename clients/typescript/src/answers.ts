@@ -337,6 +337,8 @@ const replica = z.object({
 
 const shard = z.object({
   shard: count,
+  home: text.nullish(),
+  away: z.boolean().default(false),
   leader: count.nullish(),
   gateway: text.nullish(),
   term: count,
@@ -371,6 +373,8 @@ export const clusterStatus = z.object({
   at_ms: count,
   healthy: z.boolean(),
   warnings: z.array(text),
+  families: count.optional(),
+  homes: z.array(text).default([]),
   caps,
   shards: z.array(shard),
   cursor: text,

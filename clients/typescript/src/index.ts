@@ -30,7 +30,7 @@ export {
 } from "./client.js";
 export { TollgateError } from "./error.js";
 export type { EventOptions } from "./events.js";
-export { walletNumber } from "./numbering.js";
+export { walletHome, walletNumber } from "./numbering.js";
 export type {
   Authorization,
   BoundsChange,

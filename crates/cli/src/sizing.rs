@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::{Result, ensure};
 use tollgate_ledger::Families;
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Settings};
 
 /// The value of `--shards`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,13 +40,15 @@ pub fn check_cores(shards: Option<Shards>, cores: Option<u16>) -> Result<()> {
     Ok(())
 }
 
-/// The most shards that divide the `families`, and give none of the `loops` of these `machines` a second
-/// leader. Each machine leads as many as the others, unless that would leave over a quarter of those unused.
-pub fn fit(machines: usize, loops: u8, families: Option<u16>) -> u16 {
-    let (families, machines) = (Families::new(families, 1), machines.max(1));
+/// The most shards that fit the families and the homes, and are no more than the `loops` of these `machines`.
+/// Each machine leads as many as the others, unless that would leave over a quarter of those unused.
+pub fn fit(machines: usize, loops: u8, settings: &Settings) -> u16 {
+    let (families, machines) = (Families::new(settings.families, 1), machines.max(1));
     let most = (machines * usize::from(loops)).min(Cluster::SHARDS_MAX) as u16;
-    let mut fitting = (1..=most).rev().filter(|&it| families.fit(it)).peekable();
-    let largest = fitting.peek().copied().unwrap_or(1);
+    let least = settings.homes.period();
+    let fits = |&shards: &u16| families.fit(shards) && shards.is_multiple_of(least);
+    let mut fitting = (1..=most).rev().filter(fits).peekable();
+    let largest = fitting.peek().copied().unwrap_or(least);
     let even = fitting.find(|&it| usize::from(it).is_multiple_of(machines));
     even.filter(|&it| 4 * it >= 3 * largest).unwrap_or(largest)
 }
@@ -58,8 +60,9 @@ mod tests {
     #[test]
     fn the_shards_divide_the_families_and_are_even_over_the_machines_if_they_can_be() {
         let shapes = [(1, 1), (5, 1), (5, 3), (5, 7), (10, 3), (7, 3), (40, 1), (900, 16)];
-        let counts = shapes.map(|(machines, loops)| fit(machines, loops, None));
+        let counts = shapes.map(|(machines, loops)| fit(machines, loops, &Settings::default()));
         assert_eq!(counts, [1, 5, 15, 30, 30, 20, 40, 960]);
-        assert_eq!([64, 0].map(|families| fit(5, 3, Some(families))), [8, 1]);
+        let with = |line| fit(5, 2, &Settings::default().with(line).unwrap());
+        assert_eq!(["families=64", "families=0", "homes=['a', 'b', 'c']"].map(with), [8, 1, 6]);
     }
 }

@@ -86,5 +86,5 @@ pub use outcome::{News, Outcome, Progress};
 pub use pending::PendingTracker;
 pub use pipeline::{Listener, Pipeline};
 pub use tollgate_slots::Slots;
-pub use tollgate_wire::{BoundsChange, Handling, tls::CaFile};
+pub use tollgate_wire::{BoundsChange, Handling, Homes, tls::CaFile};
 pub use wallets::{History, Opened};

@@ -337,17 +337,20 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
         "--families must be a multiple of the {} shards",
         config.shards
     );
+    let homes = &config.settings.homes;
+    homes.check_shards(config.shards).map_err(anyhow::Error::msg)?;
     let nodes = usize::from(config.shards) * usize::from(config.replicas);
     ensure!(config.machines != Some(0), "--machines must be at least 1");
     let near = saved.as_ref().map(|saved| saved.shards[0].seats[0].port);
     let ports = Ports::claim(nodes + 1, near, config.port)?;
     let gateway_port = if config.port == 0 { ports.free[nodes] } else { config.port };
-    let machines = dev_machines(config.machines, gateway_port);
+    let machines = dev_machines(config.machines, homes, gateway_port);
     let mut shards = match &saved {
         Some(saved) => check_resumable(config, saved).map(|()| saved.shards.clone())?,
         None => {
             let seat = |machine: &Machine| Placement::first(&machine.name, 0);
-            let plan = placement::plan(&machines, config.shards, config.replicas).into_iter();
+            let plan =
+                placement::plan(&machines, homes, config.shards, config.replicas).into_iter();
             plan.map(|holders| Shard::new(holders.into_iter().map(seat).collect())).collect()
         }
     };
@@ -356,8 +359,9 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
     let settings = config.settings.clone();
 
     let Some(saved) = saved else {
-        clear_failed_start(folder)?;
         let mut cluster = Cluster { dev: true, ..birth::cluster(machines, shards, settings) };
+        placement::check_founding(&cluster)?;
+        clear_failed_start(folder)?;
         if config.secure {
             birth::secure(&mut cluster, &folder.secrets())?;
         }
@@ -387,6 +391,11 @@ fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
         "{dir} holds a cluster that was made {}, which cannot change; leave that flag out, or pass \
          another --dir",
         machines.map_or("without --machines".into(), |count| format!("with --machines {count}")),
+    );
+    ensure!(
+        saved.settings.homes == config.settings.homes,
+        "{dir} holds a cluster that was made with other homes or none; leave --homes out, or pass \
+         another --dir"
     );
     ensure!(
         saved.root_token_hash.is_some() == config.secure,

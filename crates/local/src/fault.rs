@@ -47,6 +47,8 @@ pub enum Action {
     IsolateLeader,
     /// Kills replicas, the leader first, until fewer than half are running.
     LoseMajority,
+    /// Kills every server in its home region.
+    LoseHome,
     /// Kills a follower and deletes its server's data.
     WipeFollower,
     /// Slows every sync of its replicas' logs.
@@ -57,11 +59,12 @@ pub enum Action {
 
 impl Action {
     /// Every action.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::KillLeader,
         Self::PauseLeader,
         Self::IsolateLeader,
         Self::LoseMajority,
+        Self::LoseHome,
         Self::WipeFollower,
         Self::SlowDisk,
         Self::Heal,
@@ -74,6 +77,7 @@ impl Action {
             Self::PauseLeader => "pause-leader",
             Self::IsolateLeader => "isolate-leader",
             Self::LoseMajority => "lose-majority",
+            Self::LoseHome => "lose-home",
             Self::WipeFollower => "wipe-follower",
             Self::SlowDisk => "slow-disk",
             Self::Heal => "heal",
@@ -179,6 +183,7 @@ impl Saboteur {
                 self.isolate_leader(shard, hold_ms).await
             }
             Action::LoseMajority => Ok(self.lose_majority(shard).await),
+            Action::LoseHome => self.lose_home(shard).await,
             Action::WipeFollower => self.wipe_follower(shard, seat).await,
             Action::SlowDisk => {
                 let delay_ms = hold_ms.unwrap_or(SLOW_DISK_DEFAULT_MS);
@@ -193,7 +198,8 @@ impl Saboteur {
             }
             Action::Heal => {
                 *held = false;
-                join_all(self.nodes(shard).map(|node| self.process(node).start())).await;
+                let nodes = self.nodes(shard).chain(self.one_of_each_server_at_home(shard));
+                join_all(nodes.map(|node| self.process(node).start())).await;
                 self.tell(&self.running(shard), Fault::Heal).await?;
                 Ok(format!("healed shard {shard}"))
             }
@@ -244,6 +250,24 @@ impl Saboteur {
             listed(&victims),
             self.also(&victims)
         )
+    }
+
+    async fn lose_home(&self, shard: ShardId) -> Result<String> {
+        let cluster = self.client.cluster();
+        let home = cluster.settings.homes.of_shard(shard);
+        let home = home.context("lose-home needs a cluster that was started with --homes")?;
+        let victims = self.one_of_each_server_at_home(shard);
+        join_all(victims.iter().map(|&node| self.process(node).kill())).await;
+        Ok(format!("killed region {home}, the home of shard {shard}{}", self.also(&victims)))
+    }
+
+    /// A replica of each server in the home of `shard`, if it has a home.
+    fn one_of_each_server_at_home(&self, shard: ShardId) -> Vec<Node> {
+        let cluster = self.client.cluster();
+        let home = cluster.settings.homes.of_shard(shard);
+        let is_there = |&node: &Node| cluster.machine_of(node).map(|it| &*it.zone) == home;
+        let by_server = cluster.nodes().filter(is_there).map(|node| (&self.server(node).id, node));
+        BTreeMap::from_iter(by_server).into_values().collect()
     }
 
     async fn wipe_follower(&self, shard: ShardId, seat: Option<Seat>) -> Result<String> {

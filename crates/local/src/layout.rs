@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use tollgate_wire::{Cluster, Machine, Node, ServerId};
+use tollgate_wire::{Cluster, Homes, Machine, Node, ServerId};
 
 /// The one machine of a dev cluster that has a process for each replica.
 const DEV_MACHINE: &str = "local";
@@ -55,16 +55,16 @@ fn machine_name(cluster: &Cluster, node: Node) -> &str {
 }
 
 /// The machines of a dev cluster with this many shared servers, or else with a process for each
-/// replica. They are all on loopback, and have one gateway between them.
-pub fn dev_machines(count: Option<u16>, gateway_port: u16) -> Vec<Machine> {
-    let machine = |name: String| Machine {
-        zone: name.clone(),
+/// replica. They are all on loopback, and have one gateway between them. They take the `homes` in turn.
+pub fn dev_machines(count: Option<u16>, homes: &Homes, gateway_port: u16) -> Vec<Machine> {
+    let machine = |number, name: String| Machine {
+        zone: homes.of_shard(number).unwrap_or(&name).into(),
         name,
         host: Ipv4Addr::LOCALHOST.to_string(),
         gateway_port,
     };
     match count {
-        Some(count) => (0..count).map(|number| machine(format!("m{number}"))).collect(),
-        None => vec![machine(DEV_MACHINE.into())],
+        Some(count) => (0..count).map(|number| machine(number, format!("m{number}"))).collect(),
+        None => vec![machine(0, DEV_MACHINE.into())],
     }
 }

@@ -8,6 +8,10 @@
 //! A machine that is far slower is *evacuated*: all its leaders leave at once. That is so if its disk keeps
 //! them waiting, which shows in no strain if every sync is as slow, or if most of them are under gross strain.
 //!
+//! A shard that has a home is led there. Its preferred seat is one at home, and while that is down any other
+//! there will do. Leading from another region makes every client late by the way there, so a leader leaves
+//! its home only for trouble that is worse than that.
+//!
 //! A seat that is about to move does not lead, since moving a leader would revert payments.
 //!
 //! Strain is only ever compared, so a cluster that is overloaded everywhere stays as it is. Each
@@ -16,9 +20,10 @@
 
 use std::time::{Duration, Instant};
 
+use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Seat};
 
-const PREFERRED_SEAT: Seat = 0;
+const FIRST_SEAT: Seat = 0;
 /// How often it all is looked at.
 const REVIEW_GAP: Duration = Duration::from_millis(250);
 /// How long the preferred seat must have kept up. After a rebalance from it, that is longer, and doubles.
@@ -36,6 +41,8 @@ const EVACUATION_AFTER: Duration = Duration::from_millis(700);
 const STARVED_FOR: Duration = Duration::from_secs(3);
 /// Strain is gross at this many times the limit.
 const GROSS_FACTOR: u32 = 3;
+/// Less strain than this costs clients less than the way to another region would.
+const WORSE_THAN_DISTANCE: Duration = Duration::from_millis(50);
 /// The most rebalances that count, and how long it takes for one to be forgotten.
 const REBALANCES_MAX: u32 = 5;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
@@ -74,8 +81,8 @@ pub(crate) struct Seating {
     review_at: Instant,
     /// The shard's recent rebalances, and when the last was.
     rebalances: (u32, Instant),
-    /// Whether one of them was from the preferred seat. No other says anything against that seat.
-    has_left_preferred_seat: bool,
+    /// A bit for each seat that one of them was from. None says anything against the other seats.
+    seats_left: u32,
     /// By seat: its jitter over the last few seconds.
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
@@ -92,7 +99,7 @@ impl Seating {
             node,
             review_at: now,
             rebalances: (0, now),
-            has_left_preferred_seat: false,
+            seats_left: 0,
             jitters: vec![None; seats.into()],
             strained_from: now,
             far_slower_from: now,
@@ -104,18 +111,15 @@ impl Seating {
 
     /// This replica has begun to lead.
     pub fn begin(&mut self, now: Instant) {
-        let Self { rebalances, has_left_preferred_seat, .. } = *self;
-        *self = Self {
-            rebalances,
-            has_left_preferred_seat,
-            ..Self::new(now, self.node, self.jitters.len() as u8)
-        };
+        let Self { rebalances, seats_left, .. } = *self;
+        *self =
+            Self { rebalances, seats_left, ..Self::new(now, self.node, self.jitters.len() as u8) };
     }
 
     /// The shard's leader, in the seat `from`, is making its rebalance with this number.
     pub fn note_rebalance(&mut self, now: Instant, from: Seat, count: u32) {
-        self.has_left_preferred_seat =
-            from == PREFERRED_SEAT || (count > 1 && self.has_left_preferred_seat);
+        let earlier = if count > 1 { self.seats_left } else { 0 };
+        self.seats_left = earlier | 1u32.unbounded_shl(from.into());
         self.rebalances = (count.min(REBALANCES_MAX), now);
     }
 
@@ -155,9 +159,9 @@ impl Seating {
         }
         let turn = usize::from(self.node.shard) + self.returns as usize;
         let in_turn = view.followers.get(turn.checked_rem(view.followers.len())?);
-        let preferred =
-            view.followers.iter().find(|it| it.0 == PREFERRED_SEAT && self.returns == 0);
-        preferred.or(in_turn).map(|&(seat, _)| Move::Leave(seat))
+        let is_ready = |seat: &Seat| view.followers.iter().any(|it| it.0 == *seat);
+        let preferred = view.preferred_seats(self.node.shard).into_iter().find(is_ready);
+        preferred.filter(|_| self.returns == 0).or(in_turn.map(|it| it.0)).map(Move::Leave)
     }
 
     /// The leaders of one machine take the other machines in turn, so that they need not wait for each other.
@@ -181,9 +185,14 @@ impl Seating {
         let mut refuges =
             Vec::from_iter(view.followers.iter().map(|it| Node { seat: it.0, ..self.node }));
         refuges.retain(|&it| view.machine(it) != view.machine(self.node) && !is_starved(it));
+        let must_leave = view.is_disk_outrun || view.strain > Some(WORSE_THAN_DISTANCE);
+        let stays_home = |to: &Node| !view.leaves_home(self.node, *to);
+        if !must_leave || refuges.iter().any(stays_home) {
+            refuges.retain(stays_home);
+        }
         refuges.sort_by_key(|&it| view.machine(it));
         let is_led_here =
-            |shard| view.machine(Node { shard, seat: PREFERRED_SEAT }) == view.machine(self.node);
+            |shard| view.machine(Node { shard, seat: FIRST_SEAT }) == view.machine(self.node);
         let turn = (0..self.node.shard).filter(|&it| is_led_here(it)).count();
         Some(Move::Rebalance(refuges.get(turn.checked_rem(refuges.len())?)?.seat, rebalances + 1))
     }
@@ -205,6 +214,7 @@ impl Seating {
             let node = Node { seat, ..self.node };
             let leaders = view.strains_beside(node).count();
             let is_refuge = view.machine(node) != view.machine(self.node)
+                && !view.leaves_home(self.node, node)
                 && leaders < room
                 && view.strains_beside(node).all(|strain| strain <= Some(limit));
             is_refuge.then_some((leaders, jitter, seat))
@@ -213,21 +223,30 @@ impl Seating {
     }
 
     fn homecoming(&mut self, now: Instant, view: &View, rebalances: u32) -> Option<Move> {
-        let home = Node { seat: PREFERRED_SEAT, ..self.node };
-        let rebalances = if self.has_left_preferred_seat { rebalances } else { 0 };
-        let (is_fit, probation) = match rebalances {
-            0 => (self.jitters[usize::from(PREFERRED_SEAT)].is_some(), PROBATION),
-            _ => (
-                self.steady_seats().any(|(seat, _)| seat == PREFERRED_SEAT)
-                    && view.strains_beside(home).count() < view.strains_beside(self.node).count(),
-                PROBATION_AFTER_REBALANCE * 2u32.pow(rebalances - 1),
-            ),
-        };
-        if !is_fit && view.cluster.joiner_of(self.node).is_none() {
+        let better = view.preferred_seats(self.node.shard).into_iter();
+        let better = better.take_while(|&seat| seat != self.node.seat);
+        let fit = better.filter_map(|seat| Some((self.probation(view, seat, rebalances)?, seat)));
+        let best = fit.min_by_key(|&(probation, _)| probation);
+        if best.is_none() && view.cluster.joiner_of(self.node).is_none() {
             self.probation_from = now;
         }
+        let (probation, seat) = best?;
         let probation = probation.max(PROBATION * 2u32.pow(self.returns));
-        (is_fit && now >= self.probation_from + probation).then_some(Move::Return(PREFERRED_SEAT))
+        (now >= self.probation_from + probation).then_some(Move::Return(seat))
+    }
+
+    /// How long `seat` must stay fit before it gets the lead back, if it is fit now.
+    fn probation(&self, view: &View, seat: Seat, rebalances: u32) -> Option<Duration> {
+        self.jitters[usize::from(seat)]?;
+        if rebalances == 0 || self.seats_left >> seat & 1 == 0 {
+            return Some(PROBATION);
+        }
+        let node = Node { seat, ..self.node };
+        // Machines in different regions cannot be compared.
+        let is_better = view.leaves_home(node, self.node)
+            || (self.steady_seats().any(|it| it.0 == seat)
+                && view.strains_beside(node).count() < view.strains_beside(self.node).count());
+        is_better.then(|| PROBATION_AFTER_REBALANCE * 2u32.pow(rebalances - 1))
     }
 
     /// The followers that are nearly as steady as the steadiest.
@@ -239,6 +258,25 @@ impl Seating {
 }
 
 impl View<'_> {
+    /// The seats at a shard's home, the most preferred first, or else its first seat.
+    fn preferred_seats(&self, shard: ShardId) -> Vec<Seat> {
+        let mut seats = Vec::from_iter(self.cluster.seats_at_home(shard));
+        match seats[..] {
+            [] => return vec![FIRST_SEAT],
+            [FIRST_SEAT, ..] => {}
+            // The plan did not choose among these, so the shards of one home take them in turn.
+            [..] => {
+                let turn = usize::from(shard / self.cluster.settings.homes.period()) % seats.len();
+                seats.rotate_left(turn);
+            }
+        }
+        seats
+    }
+
+    fn leaves_home(&self, from: Node, to: Node) -> bool {
+        self.cluster.is_at_home(from) && !self.cluster.is_at_home(to)
+    }
+
     /// The strain beyond which a leader is an outlier.
     fn strain_limit(&self) -> Option<Duration> {
         let percent = self.cluster.settings.strain_limit_percent;
@@ -320,6 +358,48 @@ mod tests {
                 self.now += REVIEW_GAP;
                 Some((self.seating.review(self.now, &view)?, (self.now - start).as_secs()))
             })
+        }
+    }
+
+    /// Our seats are in the zones `m0`, `m1` and `m2`, of which those in `at_home` are renamed to be our home.
+    fn with_home(seat: Seat, at_home: &[usize]) -> Scene {
+        let mut scene = Scene::new(seat);
+        scene.cluster.settings.homes = "home".parse().unwrap();
+        at_home.iter().for_each(|&it| scene.cluster.machines[it].zone = "home".into());
+        scene
+    }
+
+    #[test]
+    fn a_leader_goes_home_whichever_seat_is_there() {
+        assert_eq!(with_home(0, &[2]).next_move(), Some((Move::Return(2), 5)));
+        assert_eq!(with_home(2, &[2]).next_move(), None);
+        assert_eq!(with_home(2, &[0, 2]).next_move(), Some((Move::Return(0), 5)));
+        assert_eq!(with_home(2, &[]).next_move(), Some((Move::Return(0), 5)));
+    }
+
+    #[test]
+    fn strain_moves_a_leader_within_its_home_and_out_of_it_only_if_distance_costs_less() {
+        let moved = |at_home, strain| {
+            let mut scene = Scene { strain, ..with_home(0, at_home) };
+            // Another leader shares our machine and its strain.
+            scene.others[4] = (1, strain);
+            scene.next_move().map(|(chosen, _)| chosen)
+        };
+        assert_eq!(
+            [4, 20, 80].map(|it| moved(&[0], it)),
+            [None, None, Some(Move::Rebalance(1, 1))]
+        );
+        for strain in [4, 20, 80] {
+            assert_eq!(moved(&[0, 2], strain), Some(Move::Rebalance(2, 1)));
+        }
+    }
+
+    #[test]
+    fn a_leader_that_had_to_leave_home_goes_back_late_unless_another_seat_is_there() {
+        for (at_home, expected) in [(&[0][..], (0, 120)), (&[0, 2], (2, 5))] {
+            let mut scene = Scene { jitters: [3, 1, 1], ..with_home(1, at_home) };
+            scene.seating.note_rebalance(scene.now, FIRST_SEAT, 1);
+            assert_eq!(scene.next_move(), Some((Move::Return(expected.0), expected.1)));
         }
     }
 
@@ -430,7 +510,7 @@ mod tests {
         assert_eq!(Scene::new(1).next_move(), Some((Move::Return(0), 5)));
         for (jitter, expected) in [(1, Some((Move::Return(0), 120))), (3, None)] {
             let mut scene = Scene { jitters: [jitter, 1, 1], ..Scene::new(1) };
-            scene.seating.note_rebalance(scene.now, PREFERRED_SEAT, 1);
+            scene.seating.note_rebalance(scene.now, FIRST_SEAT, 1);
             assert_eq!(scene.next_move(), expected);
         }
     }

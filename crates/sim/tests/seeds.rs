@@ -52,6 +52,11 @@ fn every_promise_holds_while_the_shards_are_doubled() {
 }
 
 #[test]
+fn every_promise_holds_while_a_region_is_lost() {
+    passes(Mode { regions: true, ..Mode::default() }, 0..10);
+}
+
+#[test]
 fn every_promise_holds_with_several_assets() {
     passes(Mode { assets: true, ..Mode::default() }, 0..60);
 }

@@ -30,7 +30,7 @@ pub use self::{
 };
 use crate::Settings;
 
-/// A replica's place within its shard, from zero. Seat 0 leads whenever it can.
+/// A replica's place within its shard, from zero. Seat 0 leads whenever it can, unless it is away from home.
 pub type Seat = u8;
 
 /// Names a replica.
@@ -101,7 +101,7 @@ pub struct Machine {
     pub name: String,
     /// The name or address at which others reach it.
     pub host: String,
-    /// Machines that may fail together share a zone.
+    /// Machines that may fail together share a zone. In a cluster with homes, it is a region.
     pub zone: String,
     /// The port of its gateway.
     pub gateway_port: u16,
@@ -291,6 +291,7 @@ impl Cluster {
                 self.shards.len()
             ));
         }
+        self.settings.homes.check_shards(self.shard_count()).map_err(BadCluster)?;
         self.check_bounds()?;
         self.check_doublings()?;
         let names: BTreeSet<_> = self.machines.iter().map(|machine| &machine.name).collect();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Asset, Books, Families};
 use toml::{Table, Value};
 
-use crate::{Caps, Weights};
+use crate::{Caps, Homes, Weights};
 
 /// A cluster's settings. The [rules](Self::with_rules_of) are the whole shard's, and
 /// [most of those](Self::CHANGEABLE) can be overridden. A replica reads the others when it starts.
@@ -41,6 +41,10 @@ pub struct Settings {
     // `f6c168bc` cannot read a status that names this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub families: Option<u16>,
+    /// The zones in which the shards are led, in turn.
+    // `f6c168bc` cannot read a status that names this.
+    #[serde(skip_serializing_if = "Homes::is_empty")]
+    pub homes: Homes,
     /// How often a checkpoint is cut.
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
@@ -71,7 +75,7 @@ pub struct Settings {
     pub turn_gap_us: u64,
     /// A leader moves to another machine if its strain is this much of the typical. With 0, never.
     pub strain_limit_percent: u16,
-    /// On a dev cluster: the round trip to imitate.
+    /// On a dev cluster: the round trip to imitate. With `homes`, that is only between regions.
     pub simulated_rtt_us: u64,
     /// The limits on instant transfers.
     pub caps: Caps,
@@ -97,6 +101,7 @@ impl Default for Settings {
             holds_max: 2_000_000,
             assets_max: 256,
             families: None,
+            homes: Homes::NONE,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
             copy_mib_per_s: 8,
@@ -221,6 +226,7 @@ impl Settings {
             caps: other.caps,
             cap_weights: other.cap_weights,
             store: other.store,
+            homes: self.homes.clone(),
             ..*self
         }
     }
@@ -333,6 +339,7 @@ impl Settings {
                     .is_none_or(|hours| hours > 0.0 && hours <= Self::RETENTION_HOURS_MAX),
                 "retention_hours must be above 0, and at most 1000000",
             ),
+            (self.homes.is_within_bounds(), "homes may list 16 zones, each of 1 to 64 bytes"),
             (self.turn_gap_us <= 5_000, "turn_gap_us must be at most 5000"),
             (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
             (self.offer_frames_per_s > 0, "offer_frames_per_s must be at least 1"),

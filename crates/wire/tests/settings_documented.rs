@@ -19,8 +19,10 @@ fn flatten(prefix: &str, table: &Value, defaults: &mut BTreeMap<String, String>)
 fn every_setting_is_documented_with_its_default() {
     let mut defaults = BTreeMap::new();
     flatten("", &serde_json::to_value(Settings::default()).unwrap(), &mut defaults);
-    // It is not written while it is unset.
-    defaults.entry("families".into()).or_insert("unset".into());
+    // These are not written while they are unset.
+    for name in ["families", "homes"] {
+        defaults.entry(name.into()).or_insert("unset".into());
+    }
 
     let rows = include_str!("../../../docs/settings.md").lines().filter_map(|line| {
         let (name, rest) = line.strip_prefix("| `")?.split_once("` | ")?;

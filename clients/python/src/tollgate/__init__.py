@@ -1,7 +1,7 @@
 """A client of the Tollgate ledger that retries safely and follows tickets."""
 
 from ._client import AsyncClient, Client
-from ._numbering import wallet_number
+from ._numbering import wallet_home, wallet_number
 from ._runs import Row, RowOutcome, Run
 from ._types import (
     Authorization,
@@ -44,5 +44,6 @@ __all__ = [
     "TollgateError",
     "Wallet",
     "new_key",
+    "wallet_home",
     "wallet_number",
 ]

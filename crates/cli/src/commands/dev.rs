@@ -13,7 +13,7 @@ use tollgate_server::{
     loops::{self, cores},
 };
 use tollgate_store::Url;
-use tollgate_wire::{Cluster, Settings, StoreTarget};
+use tollgate_wire::{Cluster, Homes, Settings, StoreTarget};
 
 use crate::{
     exit::Exit,
@@ -66,7 +66,12 @@ pub struct Args {
     /// The gateway's port; 0 for any
     #[arg(long, default_value_t = 7400)]
     port: u16,
-    /// A round trip between replicas to imitate, such as 2ms
+    /// Lead the shards in these regions, in turn, as `init --homes` does. Unless you say otherwise, each gets
+    /// two machines and two shards
+    #[arg(long, value_name = "REGION,...")]
+    homes: Option<Homes>,
+    /// A round trip between replicas to imitate, such as 2ms. With --homes it is only between regions, and
+    /// clients are in the home of the wallet that they ask about
     #[arg(long, value_parser = humantime::parse_duration)]
     rtt: Option<Duration>,
     /// Use TLS and tokens, as a real cluster does
@@ -112,7 +117,10 @@ fn configure(args: &Args) -> Result<Config> {
     let saved = saved.as_ref();
     let new = Config::new(std::env::current_exe()?, &args.dir);
     let replicas = args.replicas.or(saved.map(Cluster::seat_count)).unwrap_or(new.replicas);
-    let machines = args.machines.or(saved.and_then(Config::machines_of));
+    let homes = args.homes.as_ref().or(saved.map(|it| &it.settings.homes)).cloned();
+    let homes = homes.unwrap_or_default();
+    let two_for_each_home = Some(homes.period().saturating_mul(2)).filter(|_| !homes.is_empty());
+    let machines = args.machines.or(saved.map_or(two_for_each_home, Config::machines_of));
     sizing::check_cores(args.shards, args.cores)?;
     let shards = match (args.shards, saved) {
         // The line that founded a cluster also resumes it once it has been resharded.
@@ -120,14 +128,15 @@ fn configure(args: &Args) -> Result<Config> {
             count
         }
         (_, Some(saved)) => saved.shard_count(),
-        (Some(Shards::Auto), None) => fit_shards(args)?,
-        (_, None) => new.shards,
+        (Some(Shards::Auto), None) => fit_shards(args, machines)?,
+        (_, None) => two_for_each_home.unwrap_or(new.shards),
     };
     let mut settings = match saved {
         Some(saved) => saved.settings.clone(),
         None => paced(shards, processes(shards, replicas, machines)),
     };
     settings.families = args.families.or(settings.families);
+    settings.homes = homes;
     if let Some(rtt) = args.rtt {
         settings.simulated_rtt_us = rtt.as_micros().try_into()?;
         // An election takes two round trips, and a debit one to commit.
@@ -148,8 +157,8 @@ fn configure(args: &Args) -> Result<Config> {
     })
 }
 
-fn fit_shards(args: &Args) -> Result<u16> {
-    let machines = usize::from(args.machines.context("--shards auto needs --machines")?);
+fn fit_shards(args: &Args, machines: Option<u16>) -> Result<u16> {
+    let machines = usize::from(machines.context("--shards auto needs --machines")?);
     let loops = match args.cores {
         Some(cores) => loops::most(cores.into(), 1),
         None => {
@@ -157,9 +166,9 @@ fn fit_shards(args: &Args) -> Result<u16> {
             loops::most(cores(), machines).min(loops::most_within(memory_bytes))
         }
     };
-    let settings =
-        args.overrides.apply(Settings { families: args.families, ..Settings::default() })?;
-    Ok(sizing::fit(machines, loops, settings.families))
+    let (families, homes) = (args.families, args.homes.clone().unwrap_or_default());
+    let settings = args.overrides.apply(Settings { families, homes, ..Settings::default() })?;
+    Ok(sizing::fit(machines, loops, &settings))
 }
 
 /// How many server processes a dev cluster has.
@@ -246,7 +255,8 @@ fn greet(cluster: &LocalCluster) {
     let payment = format!("--from {alice} --to {bob} --amount 25 --key {}", new_key());
     println!("  tollgate transfer {payment} --tier instant --follow");
     println!("  tollgate wallet show {bob}");
-    println!("  tollgate fault kill-leader --shard 0");
+    let has_homes = !cluster.cluster().settings.homes.is_empty();
+    println!("  tollgate fault {} --shard 0", if has_homes { "lose-home" } else { "kill-leader" });
     println!("  tollgate status");
     println!("  tollgate audit");
     println!("\nLogs are in {}. Ctrl-C stops everything.", cluster.folder().logs().display());

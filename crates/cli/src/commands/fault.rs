@@ -20,6 +20,7 @@ Actions:
   pause-leader    SIGSTOP its leader
   isolate-leader  cut its leader from its followers; clients and other shards still reach it
   lose-majority   SIGKILL its leader and others, until fewer than half are left
+  lose-home       SIGKILL every server in its home region, under `dev --homes`
   wipe-follower   SIGKILL a follower and delete its data
   slow-disk       make each sync of its logs take longer
   heal            undo all of that: what a fault stops stays stopped until then

@@ -7,7 +7,7 @@ use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement};
 use tollgate_server::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN, loops};
 use tollgate_store::Url;
-use tollgate_wire::{Cluster, Machine, Settings};
+use tollgate_wire::{Cluster, Homes, Machine, Settings};
 
 use super::restore::refuse;
 use crate::{
@@ -34,6 +34,10 @@ pub struct Args {
     /// and the most that they can grow to. It can be lowered, but never raised [default: 3840, or near it]
     #[arg(long, conflicts_with = "restore")]
     families: Option<u16>,
+    /// Lead the shards in these zones, in turn. A wallet's home is the one at its number modulo their count.
+    /// A zone that is listed twice gets twice the shards
+    #[arg(long, value_name = "ZONE,...")]
+    homes: Option<Homes>,
     /// How many replicas a shard: 1, 3 or 5
     #[arg(long, default_value_t = 5)]
     replicas: u8,
@@ -112,20 +116,21 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     sizing::check_cores(Some(args.shards), args.cores)?;
     let cores = args.cores.map_or_else(loops::cores, usize::from);
-    let settings = Settings { families: args.families, store, ..Settings::default() };
+    let homes = args.homes.unwrap_or_default();
+    let settings = Settings { families: args.families, homes, store, ..Settings::default() };
     let settings = args.overrides.apply(settings)?;
     let shards = match (&backup, args.shards) {
         (Some(backup), _) => backup.shard_count(),
         (None, Shards::Count(count)) => count,
-        (None, Shards::Auto) => {
-            sizing::fit(machines.len(), loops::most(cores, 1), settings.families)
-        }
+        (None, Shards::Auto) => sizing::fit(machines.len(), loops::most(cores, 1), &settings),
     };
-    let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
+    let shards =
+        placement::place(&machines, &settings.homes, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, settings);
     cluster.first_version = backup.as_ref().map(Backup::first_version).or(cluster.first_version);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
+    placement::check_founding(&cluster)?;
     birth::write(&mut cluster, &out, !args.insecure)?;
     explain(&cluster, &out);
     if args.shards == Shards::Auto && args.restore.is_none() {

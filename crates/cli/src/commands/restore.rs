@@ -161,8 +161,9 @@ fn has_started(folder: &Folder) -> Result<bool> {
 fn dev_cluster(backup: &Backup, replicas: u8, machines: Option<u16>) -> Result<Cluster> {
     ensure!([1, 3, 5].contains(&replicas), "--replicas must be 1, 3 or 5");
     let settings = paced(backup.shard_count(), processes(backup.shard_count(), replicas, machines));
-    let machines = dev_machines(machines, 7400);
-    let shards = placement::place(&machines, backup.shard_count(), replicas, 7401)?;
+    let machines = dev_machines(machines, &settings.homes, 7400);
+    let shards =
+        placement::place(&machines, &settings.homes, backup.shard_count(), replicas, 7401)?;
     let (restored_from, first_version) = (Some(backup.origin(false)), Some(backup.first_version()));
     Ok(Cluster {
         dev: true,

@@ -118,7 +118,9 @@ fn is_nearly_healthy(status: &ClusterStatus) -> bool {
 
 fn table(status: &ClusterStatus, named: bool) -> String {
     let seats = (0..status.shards[0].replicas.len()).map(|seat| format!("SEAT {seat}"));
-    let titles = ["SHARD".into()].into_iter().chain(seats).chain(FIGURES.map(String::from));
+    let home = status.homes.first().map(|_| "HOME".into());
+    let titles =
+        ["SHARD".into()].into_iter().chain(home).chain(seats).chain(FIGURES.map(String::from));
     let mut rows = vec![titles.map(|title| Cell(BOLD, title)).collect::<Vec<_>>()];
     rows.extend(status.shards.iter().map(|shard| row(shard, named)));
 
@@ -136,6 +138,10 @@ fn table(status: &ClusterStatus, named: bool) -> String {
 
 fn row(shard: &Shard, named: bool) -> Vec<Cell> {
     let mut cells = vec![plain(shard.shard)];
+    cells.extend(shard.home.iter().map(|home| match shard.away {
+        true => Cell(YELLOW, format!("{home} (away)")),
+        false => plain(home),
+    }));
     cells.extend(shard.replicas.iter().map(|replica| seat(shard, replica, named)));
     cells.extend([plain(shard.term), plain(shard.wallets)]);
     let sums = [shard.exposure, shard.pending, shard.escrow];

@@ -12,6 +12,7 @@ mod growth;
 mod interruptions;
 mod lost;
 mod refusals;
+mod regions;
 mod removal;
 mod resharding;
 mod reunion;

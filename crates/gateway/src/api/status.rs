@@ -33,6 +33,9 @@ pub struct ClusterStatus {
     /// Wallets whose numbers are equal modulo this share a shard for life. While it is being lowered, it is
     /// the highest that any shard goes by.
     pub families: u16,
+    /// A wallet's home region is the one at its number modulo the length of this list. Empty if there are no homes.
+    #[serde(default)]
+    pub homes: Vec<String>,
     /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,
     /// In order.
@@ -91,6 +94,11 @@ pub struct Shard {
     /// Its number.
     #[schema(value_type = u16)]
     pub shard: ShardId,
+    /// The region in which it is led whenever it can be. Null if there are no homes.
+    pub home: Option<String>,
+    /// Whether it has a home, and is led elsewhere.
+    #[serde(default)]
+    pub away: bool,
     /// The seat of its leader.
     #[schema(value_type = Option<u8>)]
     pub leader: Option<Seat>,

@@ -1,7 +1,7 @@
 //! The moves that take a running cluster to the groups that a new one would have.
 //!
 //! The [plan](super::plan) for the machines has one row for each shard: a group, and its leader. Any
-//! shard may take any row, so the cheapest pairs are matched first. A shard that has its row already
+//! shard may take any row of its home, so the cheapest pairs are matched first. A shard that has its row already
 //! costs nothing, and one that is halfway costs less than it did. So planning again after an
 //! interruption carries on, and planning again at the end finds nothing to do.
 //!
@@ -42,13 +42,15 @@ pub fn rebalance(cluster: &Cluster, machines: &[Machine]) -> Vec<Step> {
         groups.push(group);
     }
 
-    let rows = plan(machines, cluster.shard_count(), cluster.seat_count());
+    let homes = &cluster.settings.homes;
+    let rows = plan(machines, homes, cluster.shard_count(), cluster.seat_count());
     let mut pairs = Vec::new();
     for (shard, group) in groups.iter().enumerate() {
         let costs = rows.iter().map(|row| Route::best(group, row).cost);
         let distance = |row: usize| (shard / machines.len()).abs_diff(row / machines.len());
         pairs.extend(costs.enumerate().map(|(row, cost)| (cost, distance(row), shard, row)));
     }
+    pairs.retain(|&(.., shard, row)| homes.of_shard(shard as _) == homes.of_shard(row as _));
     pairs.sort_unstable();
     let (mut row_of, mut is_taken) = (vec![None; groups.len()], vec![false; rows.len()]);
     for (_, _, shard, row) in pairs {
@@ -141,7 +143,7 @@ impl<'a> Route<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_wire::LoopId;
+    use tollgate_wire::{Homes, LoopId};
 
     use super::*;
     use crate::placement::{nodes_on, place, plan_move, reroute, single_points_of_failure};
@@ -158,7 +160,7 @@ mod tests {
 
     /// A cluster on the first machines, which lists the second too.
     fn cluster(before: &[Machine], after: &[Machine]) -> Cluster {
-        let shards = place(before, 64, 5, 7401).unwrap();
+        let shards = place(before, &Homes::NONE, 64, 5, 7401).unwrap();
         let all = if before.len() > after.len() { before } else { after };
         crate::birth::cluster(all.to_vec(), shards, Default::default())
     }
@@ -184,7 +186,7 @@ mod tests {
         }
         for (count, (from, to)) in [16, 64].into_iter().flat_map(|it| [(it, (5, 7)), (it, (7, 5))])
         {
-            let shards = place(&all[..from], count, 5, 7401).unwrap();
+            let shards = place(&all[..from], &Homes::NONE, count, 5, 7401).unwrap();
             let mut cluster = crate::birth::cluster(all.clone(), shards, Default::default());
             for step in rebalance(&cluster, &all[..to]) {
                 take(&mut cluster, &step);
@@ -271,7 +273,7 @@ mod tests {
             sizes.into_iter().flat_map(|it| [(it, 3), (it, 5), (it, 99)])
         {
             let all = machines(2 * count, zones);
-            let placed = place(&all[..count], shards, 5, 7401).unwrap();
+            let placed = place(&all[..count], &Homes::NONE, shards, 5, 7401).unwrap();
             let mut cluster = crate::birth::cluster(all.clone(), placed, Default::default());
             let new = most_led_by_a_loop(&cluster, count);
             cluster.shards.extend_from_within(..);

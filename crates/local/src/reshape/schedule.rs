@@ -58,6 +58,8 @@ pub(super) fn reroute(cluster: &Cluster, waiting: &mut Vec<Pending>, shard: Shar
 mod tests {
     use tollgate_wire::{Machine, Node};
 
+    use tollgate_wire::Homes;
+
     use super::*;
     use crate::placement::place;
 
@@ -70,7 +72,7 @@ mod tests {
             gateway_port: 1,
         };
         let machines = ["a", "b", "c"].map(machine);
-        let shards = place(&machines, 8, 3, 2).unwrap();
+        let shards = place(&machines, &Homes::NONE, 8, 3, 2).unwrap();
         let cluster = crate::birth::cluster(machines.into(), shards, Default::default());
         let begun = |is_urgent, to: fn(u16) -> String| {
             let step = |node: Node| Pending { step: Step { node, to: to(node.shard) }, is_urgent };

@@ -207,13 +207,19 @@ impl Workload {
 
     /// Funds the wallets, and starts the load.
     pub fn begin(&mut self, world: &mut World) {
-        (self.busy, self.following) = (true, self.mix.follows_feeds);
+        self.following = self.mix.follows_feeds;
         if self.following {
             (0..world.shape.shards).for_each(|shard| self.read_feed(world, shard, None));
         }
         if self.streams {
             self.open_streams(world);
         }
+        self.resume(world);
+    }
+
+    /// Goes on after [`wind_down`](Self::wind_down). The feeds and streams have been followed meanwhile.
+    pub fn resume(&mut self, world: &mut World) {
+        self.busy = true;
         self.fund_wallets(world);
         self.agenda = Agenda::default();
         self.agenda.add(world.now, Chore::Act);

@@ -22,6 +22,7 @@ mod network;
 mod operator;
 mod peers;
 mod process;
+mod regions;
 mod server;
 mod store;
 mod trouble;
@@ -42,6 +43,7 @@ pub use self::{
     layout::Layout,
     network::{Ends, Weather},
     operator::Edit,
+    regions::REGIONS,
     server::{EPOCH_MS, ServerIndex},
     store::ObjectStore,
     trouble::{Breakdown, Damage, FolderDamage, Stop},
@@ -353,11 +355,14 @@ impl World {
 
 fn cluster_file(shape: &Shape) -> Cluster {
     // By machine: the number of its shared server, if it has one.
-    let mut shared_servers = Vec::new();
+    let (mut shared_servers, mut machines) = (Vec::new(), Vec::new());
     let mut place = |node: Node| {
         let server = shape.layout.shared_server(node, shape.seats);
         let known = shared_servers.iter().position(|other| server.is_some() && *other == server);
         let number = known.unwrap_or_else(|| {
+            let mut machine = operator::machine(machines.len());
+            machine.zone = regions::founding_region(shape, node).map_or(machine.zone, Into::into);
+            machines.push(machine);
             shared_servers.push(server);
             shared_servers.len() - 1
         });
@@ -378,7 +383,7 @@ fn cluster_file(shape: &Shape) -> Cluster {
         machine_versions: Default::default(),
         settings: shape.settings.clone(),
         shards,
-        machines: (0..shared_servers.len()).map(operator::machine).collect(),
+        machines,
     };
     cluster.check().expect("the shape is one that an operator may choose");
     cluster

@@ -134,9 +134,11 @@ impl Network {
         now: Micros,
         from: ServerIndex,
         to: ServerIndex,
+        distance: Micros,
     ) -> [Option<Micros>; 2] {
         let weather = self.weather(now);
         let Some(arrival) = self.arrival(now, from, to) else { return [None, None] };
+        let arrival = arrival + distance;
         let first = if self.dice.chance(weather.loss.max(self.loss)) {
             None
         } else if self.dice.chance(weather.stray) {

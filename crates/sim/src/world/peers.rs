@@ -66,7 +66,8 @@ impl World {
         let event = |frame| {
             Event::Server(peer, ServerEvent::Peer(PeerEvent::Frame(from, to, doublings, frame)))
         };
-        let [first, second] = self.network.carry(self.now, index, peer);
+        let distance = self.distance(index, peer);
+        let [first, second] = self.network.carry(self.now, index, peer, distance);
         if let Some(at) = second {
             self.agenda.add(at, event(frame.clone()));
         }
@@ -173,6 +174,7 @@ impl World {
 
     fn signal(&mut self, from: ServerIndex, to: ServerIndex, event: PeerEvent) {
         if let Some(at) = self.network.arrival(self.now, from, to) {
+            let at = at + self.distance(from, to);
             self.agenda.add(at, Event::Server(to, ServerEvent::Peer(event)));
         }
     }
