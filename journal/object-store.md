@@ -99,3 +99,5 @@ A restore cuts the latest shards' logs at one time, as ever. If no half had been
 A server that doubles does not wait for the store. What its leaders had not shipped, the halves ship from the log that they replay. If that begins too late, the log has a gap, as after any restart.
 
 `recover` gives each half's outcomes to the restored shard that it descends from. It merges the halves by their times, and keeps the order within each. An upper half's numbers begin wherever its parent's were, which no event says. But both halves begin with the start of a term under one number, so a missing beginning still shows as a gap. Two things are lost in the merging: a return is no longer inferred from a channel's order, and a payment between the halves with no known end is refused, since one shard has no escrow.
+
+**One run.** The `market` mix ran at 800/s through two doublings, from 2 shards to 8, in a development build on three crowded cores. The store had no gap, and no half shipped books. A backup from before both took 13,014 outcomes in 3.4 s, from the store or from an export, and had every balance and hold of the original. An export from the middle of the load had three outcomes refused for a missing leg or end, which the last export then brought.

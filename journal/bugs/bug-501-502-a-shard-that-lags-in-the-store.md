@@ -24,6 +24,15 @@ One shard could not write to the store while others could, or had lost its major
 
 **The price.** 64 idle shards write 2.8 million objects a day, where they wrote 1.4 million. After a long outage of one shard, the restore is as old as that outage, and `recover` has all the rest to do, in memory and with new times.
 
+**Disasters.** Four shards of three ran the `market` mix at 500/s, beside payments to new wallets, in a development build on three crowded cores. Every process was killed, and each outcome after `restore` and `recover` was compared with what the old disks gave. None had changed in any run.
+
+| 7 s before the disaster | outcomes | recovered | lost, and over 5 s old | the oldest lost, ms | refused |
+|---|---|---|---|---|---|
+| nothing | 7,900 | 0 | 0 | 887 | 0 |
+| one shard lost its majority | 11,703 | 2,479 | 3 | 7,055 | 0 |
+| one shard did | 11,525 | 2,545 | 6 | 7,021 | 2, for missing legs or ends |
+| two shards did | 9,498 | 1,875 | 2 | 7,114 | 0 |
+
 **What is left.** One time for all shards relies on their clocks. If the owner's is ahead, an `--at` within that lead can still have a row without its run. A payment in doubt to a *known* wallet is completed, even if the lost commits had closed that wallet and nobody had heard of the return.
 
 **Tests**, in `crates/cli/tests/cluster/store.rs`: `a_payroll_is_paid_once_although_its_runs_shard_could_not_ship`, `a_moment_just_after_an_idle_shard_has_failed_to_ship_is_refused`, `a_restore_has_nothing_that_is_later_than_the_end_of_any_shards_log` and `a_completed_payment_is_not_refunded_because_its_payees_shard_lags`.
