@@ -678,3 +678,31 @@ async fn a_completed_payment_is_not_refunded_because_its_payees_shard_lags() {
     dev.run("set --reset recovering").await.says(0, "");
     assert_eq!(status_of(&dev, &told.transfer).await, Some(Status::Completed));
 }
+
+/// The hold is in the backup, and only some of the rows were paid before the disaster.
+#[tokio::test]
+async fn a_run_that_is_made_from_its_paid_rows_can_be_finished() {
+    let (store, dev) = (Store::new(), Dev::start(2, 1).await);
+    let payer = dev.wallet(1, 100).await;
+    let payees = [dev.wallet(1, 0).await, dev.wallet(1, 0).await];
+    let hold = format!("--from {payer} --amount 30 --key jan.hold1 --reference");
+    let label = "payroll run jan of 0 #0123456789abcdef";
+    let mut hold = dev.command(&format!("hold authorize {hold}"));
+    assert!(hold.arg(label).output().await.unwrap().status.success());
+    store.attach(&dev).await;
+    store.catches_up_with(&dev).await;
+    let mend = block(&store.folder_of(0));
+    let row = format!("--to {0} --amount 10 --key jan.to{0} --keep", payees[0]);
+    dev.run(&format!("hold capture {payer}:jan.hold1 {row}")).await.says(0, "completed");
+    dev.stop().await;
+    mend();
+
+    let dev = store.restore(2, "").await;
+    let rows = format!("to,amount\n{},10\n{},20\n", payees[0], payees[1]);
+    fs::write(store.path("jan.csv"), rows).unwrap();
+    let pay = format!("transfer --csv {} --from {payer}", store.path("jan.csv").display());
+    dev.run(&format!("{pay} --key january")).await.says(3, "repeat");
+    dev.run(&format!("{pay} --key jan")).await.says(3, "--amend");
+    dev.run(&format!("{pay} --key jan --amend")).await.says(0, "paid earlier: 1 row");
+    assert_eq!(dev.finals([payer, payees[0], payees[1]]).await, [70, 10, 20]);
+}

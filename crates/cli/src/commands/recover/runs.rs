@@ -6,8 +6,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{Client, Error, runs::run_of};
-use tollgate_ledger::{Fact, RunEntry, RunId, RunRecord, ShardId, Step, Tier, Transfer};
+use tollgate_ledger::{
+    Fact, RunEntry, RunId, RunRecord, ShardId, Step, Tier, Transfer, TransferId,
+};
 use tollgate_wire::Refusal;
 
 use super::{
@@ -15,6 +18,8 @@ use super::{
     plan::Plan,
 };
 use crate::output::{counted, warn};
+
+const LOOKUPS_AT_ONCE: usize = 256;
 
 /// The whole records that are later than the backup, in the order of their events.
 pub fn gather(events: &Events, restored_through: &[u64]) -> BTreeMap<RunId, Vec<RunRecord>> {
@@ -49,24 +54,29 @@ pub async fn send(client: &Client, runs: BTreeMap<RunId, Vec<RunRecord>>) -> Res
 
 /// By run, the payments that the plan takes from its holds.
 pub async fn paid_rows(client: &Client, plan: &Plan) -> Result<BTreeMap<RunId, Vec<Transfer>>> {
-    let (mut runs, mut paid) = (HashMap::new(), BTreeMap::<_, Vec<_>>::new());
     let parts = || plan.transfers.iter().flat_map(|it| it.parts().map(|part| (it.is_new, part)));
-    for (_, (hold, _)) in parts().filter(|(_, (it, _))| it.is_hold()) {
-        runs.insert(hold.id.clone(), run_of(hold));
-    }
-    for (is_new, (part, step)) in parts() {
-        let is_paid = is_new && !matches!(step, Step::Rejected(_) | Step::Reverted(..));
-        let Some(hold) = part.captured_hold().filter(|_| is_paid) else { continue };
-        if !runs.contains_key(&hold) {
-            let run = match client.lookup(hold.clone(), None, Tier::Instant).await {
-                Ok(found) => run_of(&found.transfer),
-                Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
-                    None
-                }
-                Err(error) => return Err(error.into()),
-            };
-            runs.insert(hold.clone(), run);
-        }
+    let holds = parts().map(|(_, (it, _))| it).filter(|it| it.is_hold());
+    let mut runs = HashMap::<_, _>::from_iter(holds.map(|it| (it.id.clone(), run_of(it))));
+    let captures = || {
+        let paid = parts().filter(|(is_new, (_, step))| {
+            *is_new && !matches!(step, Step::Rejected(_) | Step::Reverted(..))
+        });
+        paid.filter_map(|(_, (part, _))| Some((part.captured_hold()?, part)))
+    };
+    let older = captures().map(|(hold, _)| hold).filter(|it| !runs.contains_key(it));
+    let look_up =
+        async |hold: TransferId| match client.lookup(hold.clone(), None, Tier::Instant).await {
+            Ok(found) => Ok((hold, run_of(&found.transfer))),
+            Err(it) if matches!(it.refusal(), Some(Refusal::NotFound | Refusal::Expired)) => {
+                Ok((hold, None))
+            }
+            Err(error) => Err(error),
+        };
+    let found =
+        stream::iter(HashSet::<_>::from_iter(older)).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE);
+    runs.extend(found.try_collect::<Vec<_>>().await?);
+    let mut paid = BTreeMap::<_, Vec<_>>::new();
+    for (hold, part) in captures() {
         if let Some(run) = &runs[&hold] {
             paid.entry(run.clone()).or_default().push(part.clone());
         }
