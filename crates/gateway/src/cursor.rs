@@ -131,6 +131,15 @@ impl StreamCursor {
         self.guessed_at_ms.remove(&shard);
     }
 
+    /// Goes back to this place on `shard`.
+    pub fn rewind(&mut self, shard: ShardId, place: Cursor) {
+        match shard < self.shards {
+            true => self.events[usize::from(shard - self.first)] = Place::default(),
+            false => _ = self.halves.remove(&shard),
+        }
+        self.advance(shard, place);
+    }
+
     /// What the reader is given. Until a doubling, it has the form that `d3b4137` gave.
     pub fn text(&self) -> String {
         let mut bytes = Vec::new();

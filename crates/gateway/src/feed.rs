@@ -312,13 +312,13 @@ impl Follower {
         if self.wallet.is_some() {
             let last = forks.last_shared_with(self.shard).filter(|it| it.event < self.cursor.event);
             (self.shard, self.cursor) = (shard, Cursor { notice, ..last.unwrap_or(self.cursor) });
-        } else if let Some((parent, birth)) =
-            forks.birth().filter(|it| it.1.event > self.cursor.event)
-        {
+        } else if let Some((parent, birth)) = forks.birth() {
             let is_taken =
                 |all: &BTreeMap<_, u64>| all.get(&parent).is_none_or(|&it| it >= birth.event);
             _ = self.taken.subscribe().wait_for(is_taken).await;
-            self.cursor = Cursor { notice, ..birth };
+            if self.cursor.event < birth.event {
+                self.cursor = Cursor { notice, ..birth };
+            }
         }
         Ok(self.forks.insert(forks).clone())
     }

@@ -1,10 +1,13 @@
 //! Which events a reader wants, and where it begins. The event stream and webhooks share this.
 
-use std::{cmp::min_by_key, ops::Range};
+use std::{
+    cmp::{max_by_key, min_by_key},
+    ops::Range,
+};
 
 use futures::future::join_all;
 use serde::{Deserialize, de::value::StrDeserializer};
-use tollgate_client::Client;
+use tollgate_client::{Client, Forks};
 use tollgate_ledger::{ShardId, ShardMap, WalletId};
 use tollgate_wire::Cursor;
 
@@ -152,20 +155,37 @@ impl Selection {
         client.across_doublings(open).await
     }
 
-    /// A wider stream gives a wallet's events from before a doubling under the lower half, and meanwhile leaves
-    /// its place on the upper half alone. So the reader of one wallet goes on from whichever is further.
     async fn past_inherited(&self, client: &Client) -> Result<Self, Problem> {
         let mut selection = self.clone();
-        let (Some(wallet), Some(given)) = (self.wallet, &self.given) else { return Ok(selection) };
-        let (shard, covered) = (client.shard_of(wallet), given.covered(client.shard_count()));
-        let forks = client.forks(shard).await?;
-        let read = forks.lineage().filter(|(ancestor, _)| covered.contains(ancestor));
-        let read = read.map(|(it, last)| min_by_key(given.place(it), last, |at| at.event));
-        let own = self.cursor.place(self.source_of(shard));
-        if let Some(place) = read.max_by_key(|at| at.event).filter(|at| at.event > own.event) {
-            selection.cursor.advance(shard, place);
+        if let Some(wallet) = self.wallet.filter(|_| self.given.is_some()) {
+            let shard = client.shard_of(wallet);
+            selection.pass_inherited(shard, client.shard_count(), &client.forks(shard).await?);
         }
         Ok(selection)
+    }
+
+    /// A wider stream gives a wallet's events from before a doubling under the lower half, and meanwhile leaves
+    /// its place on the upper half alone. So the reader of one wallet, on `shard`, goes on from whichever is further.
+    fn pass_inherited(&mut self, shard: ShardId, shards: u16, forks: &Forks) {
+        let Some(given) = &self.given else { return };
+        let (covered, source) = (given.covered(shards), self.source_of(shard));
+        let mut read = Cursor::default();
+        for (ancestor, last) in forks.lineage().filter(|(it, _)| covered.contains(it)) {
+            let place = given.place(ancestor);
+            read = max_by_key(read, min_by_key(place, last, |at| at.event), |at| at.event);
+            // A stream that began after that doubling took the upper half's oldest event for its place there.
+            // Under a retention, that is no sign of having read the earlier ones.
+            if place.event < last.event && ancestor < source && source < given.shard_count() {
+                self.cursor.rewind(source, read);
+                given
+                    .guessed_at_ms(ancestor)
+                    .inspect(|&at_ms| self.cursor.mark_guess(source, at_ms));
+                return;
+            }
+        }
+        if read.event > self.cursor.place(source).event {
+            self.cursor.advance(shard, read);
+        }
     }
 
     async fn open_on(
@@ -261,4 +281,30 @@ fn shards(
         }
     };
     Ok(shard..shard + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cursor::tests::cluster;
+
+    /// Where a wallet of shard 5 goes on, after a stream of ten shards that has these places on shards 0 and 5.
+    /// The two have shared their first 100 events.
+    fn narrowed(lower: u64, upper: u64) -> u64 {
+        let at = |event| Cursor { event, ..Cursor::default() };
+        let places = [lower, 0, 0, 0, 0, upper, 0, 0, 0, 0].map(at);
+        let given = StreamCursor::new(&cluster("a"), 10, 0, places);
+        let (cursor, wallet) = (given.clone().part(5..6).unwrap(), WalletId::new(5));
+        let mut selection =
+            Selection { wallet, cursor, given: Some(given), begins: Begins::AtCursor };
+        selection.pass_inherited(5, 10, &Forks::new(5, [(5, at(100))]));
+        selection.cursor.place(5).event
+    }
+
+    /// Bug 506.
+    #[test]
+    fn a_narrowed_cursor_skips_nothing_that_the_upper_half_has_forgotten_first() {
+        assert_eq!([narrowed(40, 70), narrowed(40, 130)], [40, 40]);
+        assert_eq!([narrowed(40, 0), narrowed(120, 70), narrowed(120, 130)], [40, 100, 130]);
+    }
 }
