@@ -74,6 +74,7 @@ in the repository.
 | [memory-budget](memory-budget.md) | A server has one memory budget, copies a few snapshots at a time, and sends the cluster file once to each other server |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | [recovery](recovery.md) | After a restore, one command applies recorded outcomes and decides nothing (bugs 433 and 472) |
+| [shelf](shelf.md) | Old events are volumes of Parquet, which the books list by hash, and which answer the queries that an archive does |
 | [object-store](object-store.md) | Leaders ship their logs every second, and a restore cuts all shards at one time, pulled back by what each has witnessed |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
@@ -667,3 +668,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [501, 502](bugs/bug-501-502-a-shard-that-lags-in-the-store.md) | A restore cut past a shard that lagged in the store |
 | [504](bugs/bug-504-after-covered-one-member.md) | A group's `after` covered only the member that named it |
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
+| [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |

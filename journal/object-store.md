@@ -82,7 +82,7 @@ Since `recover` has given up the last second, one run of each of the first two r
 
 ## How the next step fits
 
-**History from the store.** A shard's folder gets a fourth kind of object, `history/`: Parquet, sorted by wallet within each day, and named by its first and last event's number and hash, as segments are. So it can be made from `events/` or from the archive, and a replica can check its name against its own events before it forgets them. Headers are JSON, and a reader ignores fields that it does not know, so a log header can name the catalogue with no new format. Servers must read that history, so it cannot be encrypted for this key. Two things must change: a retention must wait for the store, where today the store skips what was forgotten first; and a restore can then fetch only the local window, since it already reads only the segments that its base remembers.
+**History from the store** has since been built, in [another way](shelf.md) than was planned here.
 
 ## A doubling
 

@@ -17,10 +17,11 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_client::Forks;
+use futures::FutureExt;
+use tollgate_client::{Client, Forks};
 use tollgate_gateway::api::{Committed, Place};
 use tollgate_ledger::{
-    Asset, Books, Change, Event, Fact, Hold, Kind, Mark, Membership, Receipt, Reference, ShardId,
+    Asset, Books, Change, Event, Fact, Hold, Mark, Membership, Receipt, Reference, ShardId,
     ShardMap, Step, TokenId, TokenNames, Transfer, WalletId,
 };
 use tollgate_wire::durable;
@@ -28,6 +29,7 @@ use tollgate_wire::durable;
 use crate::{
     Backup,
     file::{PRIVATE, unwritable},
+    period::each_event,
 };
 
 /// How many rows were written to each file.
@@ -62,6 +64,11 @@ pub(crate) fn is_name(name: &str) -> bool {
 impl Backup {
     /// Writes the files into `dir`.
     pub fn export(&self, dir: &Path) -> Result<Exported> {
+        self.export_with(None, dir).now_or_never().expect("it waits only for a cluster")
+    }
+
+    /// Does what [`Self::export`] does. The backup's `cluster` adds the forgotten events that its store has.
+    pub async fn export_with(&self, cluster: Option<&Client>, dir: &Path) -> Result<Exported> {
         let mut balances =
             Table::create(dir, "balances", format_args!("wallet,final,closed,asset"))?;
         let mut history = History::create(dir)?;
@@ -82,8 +89,22 @@ impl Backup {
             write_bounds(&mut bounds, &books)?;
             let (forgotten, inherited) =
                 (books.horizon().forgotten(), Forks::of(&books).inherited());
-            if forgotten > 0 {
-                bring_forward(&mut history, &books, self.events(shard)?)?;
+            let shelf = cluster.map(|it| (it, (books.gone(), forgotten)));
+            if let gone @ 1.. = shelf.map_or(forgotten, |_| books.gone()) {
+                let mut balances = Forward::to_horizon(&books, self.events(shard)?)?;
+                if let Some((client, range)) = shelf {
+                    let undo = |number, event: &_| {
+                        balances.undo(number, event);
+                        Ok(())
+                    };
+                    each_event(client, shard, range, undo).await?;
+                }
+                balances.write(&mut history, gone)?;
+            }
+            if let Some((client, range)) = shelf {
+                let place = (shard, books.shard_map());
+                let write = |number, event: &_| history.add(place, inherited, number, event);
+                each_event(client, shard, range, write).await?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
                 history.add((shard, books.shard_map()), inherited, number, &event?)?;
@@ -211,27 +232,22 @@ fn write_bare(
     ))
 }
 
-/// The balances before the first of `events`, which end at `books`.
-pub(crate) fn bring_forward(
-    history: &mut History,
-    books: &Books,
-    events: impl Iterator<Item = Result<Event>>,
-) -> Result<()> {
-    let mut balances = Forward::default();
-    let wallets = books.wallets().map(|(id, it)| (id, it.asset, books.final_balance(id, it)));
-    balances.add(wallets, books.last_event());
-    let forgotten = books.horizon().forgotten();
-    for (number, event) in (forgotten + 1..).zip(events) {
-        balances.undo(number, &event?);
-    }
-    balances.write(history, forgotten)
-}
-
 /// Balances on their way back to the start of a history. Each has its asset, and the last event that it included.
 #[derive(Default)]
 pub(crate) struct Forward(BTreeMap<WalletId, (i128, Asset, u64)>);
 
 impl Forward {
+    /// The balances before the first of `events`, which are all that `books` remember.
+    pub fn to_horizon(books: &Books, events: impl Iterator<Item = Result<Event>>) -> Result<Self> {
+        let mut balances = Self::default();
+        let wallets = books.wallets().map(|(id, it)| (id, it.asset, books.final_balance(id, it)));
+        balances.add(wallets, books.last_event());
+        for (number, event) in (books.horizon().forgotten() + 1..).zip(events) {
+            balances.undo(number, &event?);
+        }
+        Ok(balances)
+    }
+
     pub fn add(
         &mut self,
         wallets: impl IntoIterator<Item = (WalletId, Asset, tollgate_ledger::Signed)>,
@@ -273,12 +289,9 @@ fn write_event(
         Fact::Freeze(wallet, ..) | Fact::Bounded(wallet, ..) if map.shard_of(wallet) != shard => {
             return Ok(());
         }
-        Fact::Freeze(wallet, frozen, _) => {
-            let step = if frozen { "frozen" } else { "unfrozen" };
+        Fact::Freeze(wallet, ..) | Fact::Bounded(wallet, ..) => {
+            let step = event.step_name().unwrap_or_default();
             return write_bare(table, (wallet, 0, None), step, Some(event), number);
-        }
-        Fact::Bounded(wallet, ..) => {
-            return write_bare(table, (wallet, 0, None), "bounded", Some(event), number);
         }
         Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) | Fact::Opened(..) | Fact::Closed(_) => {
             return Ok(());
@@ -287,7 +300,7 @@ fn write_event(
     // Without this, `history.csv` alone would pass a member off as a transfer of its own.
     let is_accepted = matches!(step, Step::Completed | Step::Debited(_) | Step::Held(_));
     let group = transfer.membership().filter(|_| is_accepted).map(|it| &it.group);
-    let (name, cause) = (name(step), step.failure().1.or(transfer.culprit()).or(group));
+    let (name, cause) = (step.name(), step.failure().1.or(transfer.culprit()).or(group));
     let (reason, cause, at_ms) = (Blank(step.reason_name()), Blank(cause), event.at_ms);
     let (columns, reference) = (Columns(transfer), Blank(transfer.reference().map(Quoted)));
     let (hold, by) = (Blank(transfer.captured_hold()), Blank(token(event)));
@@ -306,21 +319,6 @@ fn write_event(
 
 fn token(event: &Event) -> Option<TokenId> {
     event.by.is_some().then_some(event.by)
-}
-
-fn name(step: &Step) -> &'static str {
-    match step {
-        Step::Completed => "completed",
-        Step::Debited(_) => "debited",
-        Step::Credited => "credited",
-        Step::Settled => "settled",
-        Step::Refunded(_) => "refunded",
-        Step::Reverted(..) => "reverted",
-        Step::Rejected(_) => "rejected",
-        Step::Held(_) => "held",
-        Step::Released(_) => "released",
-        Step::Counted(_) => "counted",
-    }
 }
 
 /// Both ends of every channel. A receipt in an outbox is in escrow unless its peer has applied it.
@@ -408,12 +406,7 @@ struct Columns<'a>(&'a Transfer);
 impl Display for Columns<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (id, from, to) = (self.0.part_id(), Blank(self.0.payer()), Blank(self.0.payee()));
-        let kind = match self.0.kind {
-            Kind::Payment(_) | Kind::Split => "payment",
-            Kind::Issue => "issue",
-            Kind::Redemption => "redemption",
-            Kind::Hold { .. } => "hold",
-        };
+        let kind = self.0.kind.row_name();
         write!(f, "{id},{kind},{from},{to},{}", self.0.amount)
     }
 }

@@ -12,7 +12,7 @@ use tollgate_wire::{Refusal, Reply, Request, durable};
 
 use crate::{
     Backup,
-    export::{Forward, History, bring_forward},
+    export::{Forward, History},
     file::unwritable,
     reminder::Reminder,
     take::{after, fetch_page},
@@ -109,7 +109,7 @@ async fn export_span(
     each_event(client, shard, (span.after, span.through), write).await
 }
 
-async fn each_event(
+pub(crate) async fn each_event(
     client: &Client,
     shard: ShardId,
     (start, through): (u64, u64),
@@ -140,7 +140,8 @@ impl Backup {
         let mut table = History::create(dir)?;
         for ((shard, (start, inherited)), span) in (0..).zip(starts).zip(&spans) {
             if period.from_ms.is_none() && start > 0 {
-                bring_forward(&mut table, &self.books(shard)?, self.events(shard)?)?;
+                Forward::to_horizon(&self.books(shard)?, self.events(shard)?)?
+                    .write(&mut table, start)?;
             }
             for (number, event) in (start + 1..=span.through).zip(self.events(shard)?) {
                 let event = event?;
@@ -164,7 +165,7 @@ impl Backup {
                 turns.push((number, at_ms));
             }
         }
-        let mut search = books.search_span(period);
+        let mut search = books.search_remembered_span(period);
         while let Some(needed) = search.needs() {
             let passed = turns.partition_point(|&(number, _)| number <= needed);
             ensure!(passed > 0, "shard {}'s events are missing", books.shard());

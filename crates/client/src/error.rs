@@ -117,7 +117,7 @@ impl Error {
             | ErrorKind::Refused(Refusal::NotLeader(_) | Refusal::Deposed(_)) => 100,
             ErrorKind::Refused(Refusal::WindowFull | Refusal::FundsPending(Some(_)))
             | ErrorKind::Backlog => 500,
-            ErrorKind::Refused(Refusal::PayeeUnreachable(_))
+            ErrorKind::Refused(Refusal::PayeeUnreachable(_) | Refusal::Store(_))
             | ErrorKind::Deadline
             | ErrorKind::Unreachable(_) => 1_000,
             _ => return None,

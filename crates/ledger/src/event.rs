@@ -22,7 +22,7 @@ const SHARED_CHAINS: u64 = 1_021;
 pub(crate) const OPENED_MAX: usize = 32;
 
 /// The chain that has a wallet's events until it is opened.
-pub(crate) fn shared_chain(wallet: WalletId) -> u16 {
+pub fn shared_chain(wallet: WalletId) -> u16 {
     (wallet.get() % SHARED_CHAINS) as u16
 }
 
@@ -118,6 +118,22 @@ impl Fact {
 }
 
 impl Step {
+    /// The word for it in an export.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Completed => "completed",
+            Self::Debited(_) => "debited",
+            Self::Credited => "credited",
+            Self::Settled => "settled",
+            Self::Refunded(_) => "refunded",
+            Self::Reverted(..) => "reverted",
+            Self::Rejected(_) => "rejected",
+            Self::Held(_) => "held",
+            Self::Released(_) => "released",
+            Self::Counted(_) => "counted",
+        }
+    }
+
     /// The wallets in whose histories this step of `transfer` belongs, if they are on its shard: the
     /// one in the ID, and another that is paid. An event has a link for each.
     #[inline]
@@ -240,7 +256,42 @@ impl Event {
         }
     }
 
-    /// The same for any event in `wallet`'s chain, which before the wallet was opened also has
+    /// The word for it in an export, if it is in any wallet's history.
+    pub fn step_name(&self) -> Option<&'static str> {
+        match self.fact {
+            Fact::Transfer { ref step, .. } => Some(step.name()),
+            Fact::Freeze(_, frozen, _) => Some(if frozen { "frozen" } else { "unfrozen" }),
+            Fact::Bounded(..) => Some("bounded"),
+            Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) | Fact::Opened(..) | Fact::Closed(_) => {
+                None
+            }
+        }
+    }
+
+    /// The wallets in whose histories it belongs, if they are on its shard.
+    pub fn histories(&self) -> impl Iterator<Item = WalletId> {
+        let wallets = match self.fact {
+            Fact::Transfer { ref transfer, ref step, .. } => step.histories(transfer),
+            Fact::Freeze(id, ..) | Fact::Bounded(id, ..) => [Some(id), None],
+            Fact::Term(..) | Fact::Kept(..) | Fact::Run(_) | Fact::Opened(..) | Fact::Closed(_) => {
+                [None; 2]
+            }
+        };
+        wallets.into_iter().flatten()
+    }
+
+    /// The [shared chains](shared_chain) that it is part of.
+    pub fn shared_chains(&self) -> [Option<u16>; 2] {
+        let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {
+            return [None; 2];
+        };
+        let [payer, payee] =
+            [(Some(transfer.id.wallet), payer_earlier), (transfer.payee(), payee_earlier)]
+                .map(|(wallet, link)| wallet.filter(|_| link & SHARED != 0).map(shared_chain));
+        [payer, payee.filter(|_| payee != payer)]
+    }
+
+    /// Does what [`Self::earlier`] does, for any event in `wallet`'s chain, which before the wallet was opened also has
     /// those of other wallets.
     pub fn earlier_in_chain(&self, wallet: WalletId) -> Option<u64> {
         let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {

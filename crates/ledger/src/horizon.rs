@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Books, TransferId, VERSION_18, kept::Unnamed, period::CLOCK_SKEW_MS};
+use crate::{Books, Shelf, TransferId, VERSION_18, kept::Unnamed, period::CLOCK_SKEW_MS};
 
 /// Events are forgotten a stretch at a time, and a retention has about this many stretches.
 const MILESTONES_MAX: usize = 128;
@@ -33,6 +33,7 @@ pub struct Horizon {
     pub(crate) paced_ms: u64,
     /// Every event that was forgotten before version 18 has an earlier time than this.
     pub(crate) skewed_until_ms: u64,
+    pub(crate) shelf: Option<Shelf>,
 }
 
 /// The events through this one, and their IDs, are dated no later than this.
@@ -182,11 +183,15 @@ impl Horizon {
         self.add(Milestone { event: last_event, at_ms: now_ms.max(youngest_ms) });
         self.outliers.retain(|id| id.key.date_ms() >= at_ms);
         let first_kept = self.unnamed.unsearched().map_or(last_event, |it| it.start);
-        let passed =
-            self.milestones.partition_point(|it| it.at_ms < at_ms && it.event < first_kept);
+        let shelved = self.shelved();
+        let may_go =
+            |it: &Milestone| it.at_ms < at_ms && it.event < first_kept && it.event <= shelved;
+        let passed = self.milestones.partition_point(may_go);
         if let Some(last) = self.milestones.drain(..passed).next_back() {
             self.forgotten = last.event;
         }
+        // A history with a gap would give wrong balances, and let a payment be refunded again.
+        self.shelf.take_if(|it| it.through < self.forgotten);
     }
 
     fn add(&mut self, new: Milestone) {

@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Books, Op, Stage, VERSION_18, books::Front};
+use crate::{Books, Op, Shelf, Stage, VERSION_18, books::Front};
 
 /// The books' clock stands still for a leader whose own is this little behind it. If the gap is
 /// larger, one of the two was wrong, and to wait would misdate every event until the gap had closed.
@@ -79,12 +79,16 @@ impl Fall {
     }
 
     /// Gives none if the time has not fallen yet.
-    fn search(books: &Books, at_ms: u64) -> Option<Self> {
+    fn search(books: &Books, shelf: Option<&Shelf>, at_ms: u64) -> Option<Self> {
         let Front { setbacks, last_event, clock_ms, horizon, .. } = &books.front;
         let mut peaks = setbacks.iter().copied().chain([(*last_event, *clock_ms)]);
         let (high, _) = peaks.find(|&(_, peak_ms)| peak_ms >= at_ms)?;
-        let forgotten = horizon.forgotten();
-        let is_old = forgotten > 0 && at_ms < books.forgotten_until_ms();
+        let (mut forgotten, mut until_ms) = (horizon.forgotten(), books.forgotten_until_ms());
+        // A recent time must not depend on the store.
+        if let Some(shelf) = shelf.filter(|_| at_ms < until_ms) {
+            (forgotten, until_ms) = (shelf.after, shelf.times_from_ms);
+        }
+        let is_old = forgotten > 0 && at_ms < until_ms;
         Some(Self {
             at_ms,
             low: forgotten.min(high),
@@ -118,10 +122,21 @@ impl Books {
         activates.then(|| Op::Setbacks(self.front.setbacks.clone()))
     }
 
-    /// Begins to look for the events of a period. One without a start has all that is not forgotten.
+    /// Begins to look for the events of a period. One without a start has all that is not [gone](Self::gone).
     pub fn search_span(&self, period: Period) -> SpanSearch {
-        let (fall, now) = (|at_ms| Fall::search(self, at_ms), Fall::known(self.last_event()));
-        let start = period.from_ms.map_or(Some(Fall::known(self.horizon().forgotten())), fall);
+        self.search_span_with(self.shelf(), period)
+    }
+
+    /// Does what [`Self::search_span`] does, for a caller that has only the events which are not forgotten.
+    pub fn search_remembered_span(&self, period: Period) -> SpanSearch {
+        self.search_span_with(None, period)
+    }
+
+    fn search_span_with(&self, shelf: Option<&Shelf>, period: Period) -> SpanSearch {
+        let fall = |at_ms| Fall::search(self, shelf, at_ms);
+        let (oldest, now) = (self.horizon().forgotten(), Fall::known(self.last_event()));
+        let oldest = shelf.map_or(oldest, |it| it.after);
+        let start = period.from_ms.map_or(Some(Fall::known(oldest)), fall);
         let end = period.to_ms.and_then(fall);
         let is_sure = |at_ms| self.doubt_about(at_ms).is_none();
         let is_complete =
@@ -134,6 +149,11 @@ impl SpanSearch {
     /// The number of the event whose time it must be [given](Self::take) next, unless it has ended.
     pub fn needs(&self) -> Option<u64> {
         self.ends.iter().find_map(Fall::needs)
+    }
+
+    /// Whether it would take all these times alike, so that any may stand for the one that it needs.
+    pub fn is_indifferent(&self, earliest_ms: u64, latest_ms: u64) -> bool {
+        self.ends.iter().all(|end| (earliest_ms < end.at_ms) == (latest_ms < end.at_ms))
     }
 
     /// Takes the time of the event that it needs.

@@ -97,6 +97,7 @@ impl Op {
             | Self::Limit(..)
             | Self::Act(_)
             | Self::Store(_)
+            | Self::Shelf(_)
             | Self::Succeed(..) => true,
         }
     }

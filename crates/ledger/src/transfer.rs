@@ -33,6 +33,18 @@ pub enum Kind {
     Hold { expires_in_ms: u64 },
 }
 
+impl Kind {
+    /// The word for it in an export, where each leg of a split is a payment.
+    pub fn row_name(self) -> &'static str {
+        match self {
+            Self::Payment(_) | Self::Split => "payment",
+            Self::Issue => "issue",
+            Self::Redemption => "redemption",
+            Self::Hold { .. } => "hold",
+        }
+    }
+}
+
 impl Transfer {
     /// A plain transfer.
     #[inline]

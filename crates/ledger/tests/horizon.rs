@@ -1,8 +1,8 @@
 //! The books under a horizon: an ID is remembered or refused, and never neither.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Books, Breach, Key, Kind, MemoryArchive, Op, Transfer, TransferId,
-    WalletId,
+    Acceptance, Amount, Archive, Binder, Books, Breach, Event, Fact, Key, Kind, MemoryArchive, Op,
+    PAGES, Recalled, ShelfStep, Stage, Step, Tally, Transfer, TransferId, VERSION_19, WalletId,
 };
 use uuid::Builder;
 
@@ -154,4 +154,63 @@ fn old_books_come_to_the_same_state_whatever_their_archive_has_dropped() {
         assert!(replay(&mut archive) == books, "the books have diverged");
         assert_eq!(archive.read(first, usize::MAX), whole.read(first, usize::MAX));
     }
+}
+
+impl Shard {
+    fn with_shelf() -> Self {
+        let mut shard = Self::new();
+        shard.apply(Op::Upgrade(Stage::at(VERSION_19))).unwrap();
+        shard.apply(Op::Shelf(ShelfStep::Open.into())).unwrap();
+        shard
+    }
+
+    fn shelve(&mut self, after: u64, through: u64) {
+        let step = ShelfStep::Extend { after, through, until_ms: 0, catalogue: [7].into() };
+        self.apply(Op::Shelf(step.into())).unwrap();
+    }
+}
+
+#[test]
+fn nothing_is_forgotten_that_the_shelf_lacks_until_the_store_is_detached() {
+    let (mut shard, first) =
+        (Shard::with_shelf(), TransferId { wallet: wallet(), key: dated(START) });
+    shard.pass(2 * DAY);
+    shard.shelve(1, 500);
+    shard.pass(HOUR);
+    assert_eq!(shard.books.horizon().forgotten(), 0, "a step that leaves a gap does nothing");
+    shard.shelve(0, 500);
+    shard.pass(HOUR);
+    assert!((400..=500).contains(&shard.books.horizon().forgotten()));
+    assert_eq!((shard.books.gone(), shard.books.can_recall(&first)), (0, true));
+    assert!(shard.issue(&first.key).is_err());
+
+    let mut binder = Binder::default();
+    (0..PAGES).for_each(|number| binder.add(&shard.books.page(number)).unwrap());
+    assert_eq!(binder.finish().unwrap().shelf(), shard.books.shelf());
+
+    shard.apply(Op::Store(String::new())).unwrap();
+    shard.pass(HOUR);
+    assert!(shard.books.shelf().is_none() && shard.books.gone() > 500);
+    shard.apply(Op::Shelf(ShelfStep::Open.into())).unwrap();
+    let last = TransferId { wallet: wallet(), key: dated(shard.now_ms) };
+    shard.pass(2 * DAY);
+    assert_eq!([&first, &last].map(|id| shard.books.can_recall(id)), [false, true]);
+}
+
+#[test]
+fn a_recovered_refund_of_a_shelved_payment_adds_to_the_earlier_ones() {
+    let counted = |(number, refundable)| {
+        let transfer = Transfer::new("2:a".parse().unwrap(), Kind::Payment(wallet()), Amount(10));
+        let fact = Fact::Transfer {
+            transfer: transfer.with_refund_of("1:a".parse().ok()),
+            step: Step::Counted(Tally { number, refundable: Amount(refundable) }.into()),
+            payer_earlier: 0,
+            payee_earlier: 0,
+            downgraded: None,
+        };
+        Event { at_ms: 0, fact, by: Default::default() }
+    };
+    let events = (1..).zip([(1, 90), (2, 80), (1, 90), (1, 90)].map(counted));
+    let tally = Recalled(events.collect()).tally();
+    assert_eq!(tally, Some(Tally { number: 4, refundable: Amount(60) }));
 }

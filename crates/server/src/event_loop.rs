@@ -75,6 +75,7 @@ pub struct EventLoop {
     pub store: Store,
     pub lifecycle: Lifecycle,
     pub shipments: tollgate_store::Shipments,
+    pub shelves: tollgate_store::Shelves,
     pub events: Receiver<Event>,
     pub cluster_writer: ClusterWriter,
     pub stop: Arc<AtomicBool>,
@@ -153,6 +154,7 @@ impl EventLoop {
             }
             if self.shipments.is_due(now) {
                 self.shipments.poll(now, self.host.replicas_mut());
+                self.shelves.poll(now, self.host.replicas_mut());
             }
             if self.id.index() == 0 && now >= check_mark_at {
                 self.store.renew_mark()?;

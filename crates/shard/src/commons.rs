@@ -26,6 +26,7 @@ pub(crate) struct Commons {
     pub tokens: Tokens,
     pub recovery: Recovery,
     pub pause: crate::pause::Pause,
+    pub shelving: crate::Shelving,
 }
 
 impl Commons {

@@ -18,6 +18,11 @@ pub struct Context<'a> {
 }
 
 impl Context<'_> {
+    pub(crate) fn with_archive<'a>(&'a mut self, archive: &'a dyn Archive) -> Context<'a> {
+        let Self { now, books, counters, responses, network, .. } = self;
+        Context { now: *now, books, archive, counters, responses, network: *network }
+    }
+
     pub(crate) fn respond(&mut self, caller: Caller, result: Result<Reply, Refusal>, haste: Haste) {
         self.responses.push(caller.response(result, haste));
     }

@@ -9,8 +9,9 @@ mod entry;
 
 use foldhash::HashSet;
 use tollgate_ledger::{
-    ANTICIPATED_MAX, Acceptance, Amount, Asset, Destination, EPOCH_SHIFT, Op, Outcome, PartOutcome,
-    Reason, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer, TransferId, WalletId, rules,
+    ANTICIPATED_MAX, Acceptance, Amount, Asset, Books, Destination, EPOCH_SHIFT, Op, Outcome,
+    PartOutcome, Reason, Recalled, Receipt, ShardId, Status, Term, Tier, TokenId, Transfer,
+    TransferId, WalletId, rules,
 };
 use tollgate_slots::{AHEAD, RingMap};
 use tollgate_speculation::Cap;
@@ -471,6 +472,9 @@ impl InFlightTable {
     ) -> Need {
         let verdict = match watcher.interest() {
             Interest::Resender(..) => keys.check_new(cx.books, cx.archive, &id),
+            // The horizon has passed it meanwhile, so it must be asked of the shelf.
+            Interest::None if cx.books.is_shelved(&id) => Err(Refusal::Undecided),
+            Interest::None if cx.books.can_recall(&id) => Ok(()),
             Interest::Sender | Interest::Ticket(_) | Interest::None => {
                 keys.check_unexpired(cx.books, cx.archive, &id)
             }
@@ -558,6 +562,29 @@ fn tell_outcome(
         return Wait::Done;
     }
     wait
+}
+
+/// Whether a lookup of `id` needs the shelf. An active hold is in the books, however old its key.
+pub(crate) fn is_only_on_shelf(books: &Books, id: &TransferId) -> bool {
+    books.is_shelved(id) && books.hold(id).is_none()
+}
+
+/// Answers such a lookup from the `events` of its ID.
+pub(crate) fn answer_recalled(
+    cx: &mut Context,
+    peers: &Peers,
+    events: &Recalled,
+    (caller, id, wait): (Caller, &TransferId, Tier),
+) {
+    let cx = &mut cx.with_archive(events);
+    let Some(outcome) = cx.books.outcome(id, events) else {
+        let refusal = if cx.books.can_recall(id) { Refusal::NotFound } else { Refusal::Expired };
+        return cx.answer(caller, Err(refusal));
+    };
+    let mut watcher = Watcher::new(cx.now, caller, wait, Interest::None);
+    if tell_outcome(cx, peers, &mut watcher, &outcome) == Wait::Keep {
+        cx.answer(caller, Err(Refusal::Undecided));
+    }
 }
 
 /// Answers a ticket whose ID a later request has decided.

@@ -20,7 +20,7 @@ use tollgate_wire::{
 
 use crate::{
     Caller, Context, LeaderId, Log, Poll, PollRequest, PollResult, Polling, RollCall, Room,
-    Session, Sums, TokenId,
+    Session, Shelving, Sums, TokenId,
     admin::{self, Admin, Subject},
     bounds::BoundsRequests,
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
@@ -30,7 +30,7 @@ use crate::{
     freezes::Freezes,
     handover::Handover,
     holds::HoldRequests,
-    inflight::Need,
+    inflight::{Need, is_only_on_shelf},
     pause::Pause,
     peer::{
         Disagreement, Frame, Intake, LinkMessage, Peers, Priority,
@@ -106,6 +106,7 @@ impl Leader {
             tokens: Tokens::new(now, wall_ms),
             recovery: Default::default(),
             pause: Pause::new(books),
+            shelving: Shelving { wall_ms, ..Shelving::default() },
         };
         commons.speculation.set_clock(now, wall_ms);
         Self {
@@ -244,6 +245,14 @@ impl Leader {
         self.transfers.retention().readers().note_checkpoint(now);
     }
 
+    pub fn shelving(&mut self) -> &mut Shelving {
+        &mut self.commons.shelving
+    }
+
+    pub fn shelf_error(&self) -> Option<&String> {
+        self.commons.shelving.error.as_ref()
+    }
+
     pub fn term(&self) -> Term {
         self.term
     }
@@ -342,6 +351,12 @@ impl Leader {
                 let bytes = follow_up_bytes(&ticket.transfer, &[]);
                 let permit = self.commons.budgets.admit_follow_up(caller, bytes, is_stuck)?;
                 self.reads.add(permit, Task::Request(request));
+            }
+            Request::Lookup { id, ticket: None, wait } if is_only_on_shelf(cx.books, &id) => {
+                check_wallets(cx.books, &[id.wallet])?;
+                let permit = self.commons.budgets.admit(caller, Class::Lookup, 0)?;
+                let recall = Deferred::Client(permit, Task::Recall(id, wait));
+                self.commons.read_index.defer(cx.now, recall);
             }
             Request::Lookup { ticket: None, .. } => {
                 self.reads.add(
@@ -674,6 +689,9 @@ impl Leader {
             Item::Refund(RefundItem::Reply(query, paid)) => {
                 self.transfers.refunds().take_reply(query, paid, None)
             }
+            Item::Refund(RefundItem::Unreadable(query, why)) => {
+                self.transfers.refunds().take_failure(now, query, why)
+            }
             Item::Refund(RefundItem::Vouched(query, paid, voucher)) => {
                 // A damaged reply counts as lost, so that it cannot stop this leader.
                 if query.payment.voucher(query.payee, paid) == voucher {
@@ -759,7 +777,10 @@ impl Leader {
             Op::Open(_) | Op::OpenAs(..) | Op::Close(_) | Op::Upgrade(_) => self.admin.finish(cx),
             Op::Set(_) => self.admin.finish_set(cx),
             Op::Store(_) => self.admin.finish(cx),
-            Op::Recover(_) => self.commons.recovered(cx),
+            Op::Recover(_) => {
+                self.transfers.forget_recalled_tallies(cx.now);
+                self.commons.recovered(cx);
+            }
             Op::RefuseClose(_) => self.admin.finish_refusal(cx),
             Op::Grant(_) => {
                 self.admin.finish(cx);
@@ -784,6 +805,7 @@ impl Leader {
             | Op::Begin(..)
             | Op::Forget(_)
             | Op::Pace(_)
+            | Op::Shelf(_)
             | Op::Doubt
             | Op::EndDoubt(_)
             | Op::Keep(..)
@@ -848,11 +870,14 @@ impl Leader {
         }
         self.commons.speculation.set_watched(self.subscriptions.is_watched());
 
-        for step in self.reads.begin_turn() {
+        let fetched = self.reads.take_fetched(cx, &self.commons);
+        for step in self.reads.begin_turn().into_iter().chain(fetched) {
             self.step_and_answer(cx, sums, step);
         }
         self.reads.answer_singles(cx, &self.commons.speculation, &self.commons.tokens);
-        while let Some(step) = self.reads.next(cx, |it| self.subscriptions.query(books, it)) {
+        while let Some(step) =
+            self.reads.next(cx, &self.commons.shelving, |it| self.subscriptions.query(books, it))
+        {
             let answered = cx.responses.len();
             let cost = self.step_and_answer(cx, sums, step);
             self.reads.charge(cost, cx.responses[answered..].iter().map(|(_, answer, _)| answer));
@@ -899,6 +924,7 @@ impl Leader {
                 }
                 Ok(reply)
             }
+            Task::Recall(..) => unreachable!("the reads answer it when its events have come"),
             Task::Balances(_) | Task::History(_) | Task::Statement(_) | Task::Span(_) => {
                 self.reads.step(cx, &self.commons.speculation, Step { permit, task, events }, cost)
             }
@@ -1053,6 +1079,11 @@ impl Leader {
         }
         self.roll.review(now, &mut self.commons.peers);
         self.transfers.tick(cx, &mut self.commons);
+        self.commons.shelving.wall_ms = self.wall_ms;
+        // Only one half of a doubling might commit a step of the pause, and the other would store its events again.
+        if let Some(step) = self.commons.shelving.step.take().filter(|_| !self.is_pausing()) {
+            self.commons.proposer.extend([Op::Shelf(step.into())]);
+        }
         if self.commons.proposer.poll_strain(now) {
             self.commons.peers.share_strain(now, self.commons.proposer.strain().is_some());
         }

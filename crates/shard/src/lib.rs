@@ -18,6 +18,7 @@
 //! | `roll` | Gets every other shard's word before a payment is declined |
 //! | `read_index` | Holds work back until a majority has confirmed that this is still the leader |
 //! | `reads` | Schedules reads fairly, in steps of bounded size |
+//! | `shelf` | Waits for the object store, on behalf of reads and refunds of forgotten events |
 //! | `subscriptions` | Serves the feed of events and notices |
 //! | `cuts` | Cuts checkpoints, and notes the pending value at each |
 //! | `dating` | Logs when its dates are in doubt, and whether they were right |
@@ -58,6 +59,7 @@ mod room;
 mod runs;
 mod scheduler;
 mod sharing;
+mod shelf;
 mod speculating;
 mod speculator;
 mod split;
@@ -80,4 +82,5 @@ pub use self::{
 };
 pub use room::Room;
 pub use sharing::Sharing;
+pub use shelf::{Fetched, ShelfReader, Shelving};
 pub use tollgate_ledger::TokenId;

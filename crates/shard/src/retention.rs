@@ -8,7 +8,7 @@
 //! - After that it stays one retention behind the *paced* time. That follows the shard's time, but no faster
 //!   than the monotonic clock runs. It catches up a little faster only as far as the clients' keys show that
 //!   it is behind. The books record it, so a retention that is lowered takes effect at the next step.
-//! - It waits for [`readers`] of the oldest events.
+//! - It waits for [`readers`] of the oldest events, and for the [shelf](tollgate_ledger::Shelf) to have them.
 //! - It never passes a transfer that has been accepted and is not yet in the books, or whose sender may
 //!   still be waiting for its answer.
 
@@ -160,6 +160,8 @@ impl Retention {
             }
         }
         let limit_ms = self.readers.limit(now, wall_ms.saturating_sub(lag_ms), period, horizon);
+        let shelf = books.shelf().filter(|it| it.is_growing && it.through < books.last_event());
+        let limit_ms = shelf.map_or(limit_ms, |it| it.until_ms.min(limit_ms));
         let goal_ms = limit_ms.min(self.paced_ms.saturating_sub(lag_ms));
         if goal_ms > self.floor_ms {
             (self.floor_ms, self.reached_ms) = (goal_ms, goal_ms + lag_ms);

@@ -71,7 +71,7 @@ impl Reader {
     /// forgotten. Gives the number of an event that must be read before that can be said.
     fn check(&mut self, books: &Books) -> Result<Option<u64>, Refusal> {
         let Cursor { event, term, nonce, .. } = self.cursor;
-        let forgotten = books.horizon().forgotten();
+        let forgotten = books.gone();
         if self.is_checked && event >= forgotten {
             return Ok(None);
         }

@@ -104,6 +104,12 @@ impl Transfers {
         &mut self.inflight
     }
 
+    /// A recovery may have brought back later ones.
+    pub fn forget_recalled_tallies(&mut self, now: Instant) {
+        self.refunds.forget_recalled();
+        self.refunds.trim(now, &self.inflight);
+    }
+
     pub fn refunds(&mut self) -> &mut Refunds {
         &mut self.refunds
     }
@@ -272,16 +278,17 @@ impl Transfers {
         let mut tally = None;
         if let Some(payment) = transfer.refund_of() {
             match self.refunds.check(cx, &mut commons.peers, transfer, sender.since) {
-                None => {
+                Err(refusal) => return Vetted::Refuse(refusal),
+                Ok(None) => {
                     return Vetted::Wait(Delay::Payment(
                         cx.books.shard_map().shard_of(payment.transfer.wallet),
                     ));
                 }
-                Some(Err(reason)) if cx.books.is_recovering() => {
+                Ok(Some(Err(reason))) if cx.books.is_recovering() => {
                     return Vetted::Refuse(Refusal::Recovering(reason));
                 }
-                Some(Err(reason)) => return Vetted::Reject(reason),
-                Some(Ok(next)) => tally = Some(next),
+                Ok(Some(Err(reason))) => return Vetted::Reject(reason),
+                Ok(Some(Ok(next))) => tally = Some(next),
             }
         }
         if cx.books.is_recovering() {
@@ -569,7 +576,7 @@ impl Transfers {
         settings: &Settings,
     ) {
         if self.refunds.has_work() {
-            for wallet in self.refunds.poll(cx, &self.inflight, &mut commons.peers) {
+            for wallet in self.refunds.poll(cx, &self.inflight, commons) {
                 if self.admission.has_waiters(wallet) {
                     self.admission.wake(cx.now, wallet);
                 }

@@ -454,6 +454,7 @@ impl Speculation {
             | Op::Lineage(..)
             | Op::SealKey(..)
             | Op::Store(_)
+            | Op::Shelf(_)
             | Op::Grant(_)
             | Op::By(_)
             | Op::Limit(..)

@@ -1,7 +1,8 @@
 //! A store's URL, and the few calls that are made of it. Each has a deadline, and names its object if it fails.
 
 use std::{
-    collections::BTreeSet, env, fmt, path::PathBuf, str::FromStr, sync::Arc, time::Duration,
+    collections::BTreeSet, env, fmt, ops::Range, path::PathBuf, str::FromStr, sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -84,6 +85,15 @@ impl Url {
     /// Whether this is meant as a URL, and not as a path.
     pub fn is_meant(text: &str) -> bool {
         text.split_once("://").is_some_and(|(scheme, _)| scheme.chars().all(char::is_alphanumeric))
+    }
+
+    /// What other programs put before the name of one of its objects.
+    pub fn root(&self) -> String {
+        let root = match &self.place {
+            Place::Folder(dir) => dir.display().to_string(),
+            Place::S3 { bucket, prefix, .. } => format!("s3://{bucket}/{prefix}"),
+        };
+        root.trim_end_matches('/').into()
     }
 
     /// Creates its folder, if it is one, and the file without which no server writes there.
@@ -198,6 +208,17 @@ impl Bucket {
             }
         }
         Ok(None)
+    }
+
+    /// Some bytes of an object. It gives fewer if the object is too short, and none if there is no such object.
+    pub async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let get = async |path| match self.store.get_range(&path, range.clone()).await {
+            Err(Error::Generic { .. }) if self.store.head(&path).await?.size < range.end => {
+                Ok(Bytes::new())
+            }
+            result => result,
+        };
+        self.call("read", &self.full_name(name), async |path| unless_missing(get(path).await)).await
     }
 
     pub async fn has(&self, name: &str) -> Result<bool> {

@@ -11,6 +11,7 @@
 //! are no locks and no conditional writes, and a leader that has been deposed does no harm.
 
 mod bucket;
+mod history;
 mod http;
 mod key;
 mod layout;
@@ -24,6 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub use self::{
     bucket::Url,
+    history::Shelves,
     key::Key,
     read::{Choice, Moment, Replayed, Source},
     ship::Shipments,

@@ -391,6 +391,9 @@ pub enum Refusal {
          if you mean to, ask again, over HTTP with \"bounds_version\": {0}"
     )]
     StaleBounds(u64),
+    /// With what is wrong, which names the object.
+    #[error("this needs history from the object store, which cannot be read now: {0}")]
+    Store(String),
 }
 
 impl Refusal {

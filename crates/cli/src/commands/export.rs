@@ -45,15 +45,17 @@ pub async fn run(Args { dir, from, period, format, remote }: Args) -> Result<Exi
         note_if_incomplete(period, is_complete);
         return Ok(Exit::Done);
     }
+    let mut cluster = None;
     let (backup, checkpoint) = match from {
         Some(from) => {
             let backup = Backup::open(&from)?;
             backup.verify().map(|checkpoint| (backup, checkpoint))?
         }
-        None => Backup::take(&remote.connect().await?, &folder.scratch()).await?,
+        None => Backup::take(cluster.insert(remote.connect().await?), &folder.scratch()).await?,
     };
     let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
-    let Exported { balances, history, escrow, holds, frozen, bounds } = backup.export(&dir)?;
+    let Exported { balances, history, escrow, holds, frozen, bounds } =
+        backup.export_with(cluster.as_ref(), &dir).await?;
     folder.finish()?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let lines = [

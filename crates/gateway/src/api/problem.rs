@@ -283,6 +283,7 @@ impl From<Refusal> for Problem {
             Refusal::NotLeader(_)
             | Refusal::Deposed(_)
             | Refusal::Undecided
+            | Refusal::Store(_)
             | Refusal::PayeeUnreachable(_) => Code::Unavailable,
             Refusal::Overloaded | Refusal::CheckpointGone(_) => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,

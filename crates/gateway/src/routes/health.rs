@@ -110,7 +110,14 @@ async fn read(
         while cursor.event < *run.end() {
             let limit = u16::try_from(run.end() - cursor.event).unwrap_or(u16::MAX);
             let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
-                Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(..))) => break,
+                Err(error)
+                    if matches!(
+                        error.refusal(),
+                        Some(Refusal::Forgotten(..) | Refusal::Store(_))
+                    ) =>
+                {
+                    break;
+                }
                 // The shard has lost these events since some replica saw them.
                 Ok(feed) if feed.cursor.event <= cursor.event => break,
                 feed => feed?,

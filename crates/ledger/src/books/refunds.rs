@@ -60,8 +60,9 @@ impl Books {
     /// Records the tally of a refund that has just been debited.
     #[cold]
     pub(super) fn count(&mut self, refund: &Transfer, tally: Tally, archive: &mut impl Archive) {
-        // A barred payment gets no more refunds, and an archive may already have dropped its ID.
-        if let Some(payment) = refund.refund_of().filter(|it| !self.bars_refunds(&it.transfer)) {
+        // A barred payment gets more refunds only if the shelf can tell of the earlier ones.
+        let is_open = |id| !self.bars_refunds(id) || self.shelf_covers(id);
+        if let Some(payment) = refund.refund_of().filter(|it| is_open(&it.transfer)) {
             self.note_decided(&payment.transfer);
             self.record(refund, Step::Counted(tally.into()), None, archive);
         }

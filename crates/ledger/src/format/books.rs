@@ -72,9 +72,11 @@ struct StoredHorizon {
     paced_ms: u64,
     #[serde(skip)]
     skewed_until_ms: u64,
-    /// So has this.
+    /// So has each of these.
     #[serde(skip)]
     unnamed: crate::kept::Unnamed,
+    #[serde(skip)]
+    shelf: Option<crate::Shelf>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -45,6 +45,7 @@ mod released;
 mod reshard;
 mod run;
 mod sections;
+mod shelf;
 mod transfer;
 
 pub use digest::Digest;

@@ -72,6 +72,7 @@ enum StoredOp {
     Group(Vec<(Transfer, Acceptance)>),
     Store(String),
     Bound(WalletId, crate::Bounds),
+    Shelf(Box<crate::ShelfStep>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -62,6 +62,7 @@ mod tag {
     pub const RESHARDING: Tag = 35;
     pub const FILE_SETTINGS: Tag = 41;
     pub const STORE: Tag = 45;
+    pub const SHELF: Tag = 47;
     pub const REQUESTER: Tag = 21;
     pub const ADMIN_ACTS: Tag = 22;
     pub const TOKEN_LIMITS: Tag = 23;
@@ -211,6 +212,7 @@ pub(super) fn write_front(front: &Front) -> Vec<u8> {
     page.put(tag::OVERRIDES, overrides);
     page.put(tag::FILE_SETTINGS, file_settings);
     page.put(tag::STORE, store);
+    page.put(tag::SHELF, &horizon.shelf);
     page.put(tag::STAGE, stage);
     page.put(tag::SHARED_CHAINS, shared_chains);
     page.put(tag::TERM_STARTS, term_starts);
@@ -234,7 +236,7 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         page.take(tag::COUNTERS)?;
     let (paced_ms, skewed_until_ms) = page.take(tag::HORIZON_TIMES)?;
     let (now, next, is_odd) = page.take(tag::UNNAMED_IDS)?;
-    let unnamed = Unnamed { now, next, is_odd };
+    let (unnamed, shelf) = (Unnamed { now, next, is_odd }, page.take(tag::SHELF)?);
     let front = Front {
         shard,
         issued,
@@ -243,7 +245,13 @@ fn read_front(sections: &[u8]) -> Result<Front, BadPage> {
         checkpoint,
         term,
         channels: page.take(tag::CHANNELS)?,
-        horizon: crate::Horizon { paced_ms, skewed_until_ms, unnamed, ..page.take(tag::HORIZON)? },
+        horizon: crate::Horizon {
+            paced_ms,
+            skewed_until_ms,
+            unnamed,
+            shelf,
+            ..page.take(tag::HORIZON)?
+        },
         secret: page.take(tag::SECRET)?,
         grants: page.take(tag::GRANTS)?,
         token_limits: page.take(tag::TOKEN_LIMITS)?,

@@ -364,7 +364,11 @@ impl<A: Archive> Replica<A> {
                 links_relayed: self.routes.relayed().collect(),
                 ..leader.status(now, books)
             }),
-            store: leader.and_then(|_| self.store()).map(|it| self.shipping.status(it)),
+            store: leader.and_then(|leader| {
+                let mut status = self.shipping.status(self.store()?);
+                status.error = status.error.or_else(|| leader.shelf_error().cloned());
+                Some(status)
+            }),
             settings: self.settings(),
             forks: books.forks().iter().map(|it| (it.shards, it.into())).collect(),
             overridden: books.overrides().keys().cloned().collect(),

@@ -167,6 +167,8 @@ pub(crate) enum RefundItem {
     Reply(PaymentQuery, Option<Paid>),
     /// A reply with an amount has its [voucher](PartId::voucher).
     Vouched(PaymentQuery, tollgate_ledger::Amount, u64),
+    /// The payment is on the shelf, which cannot be read for this reason. Only version 19 has a shelf.
+    Unreadable(PaymentQuery, String),
 }
 
 /// Whether a [payee](crate::payees) has ever been opened.

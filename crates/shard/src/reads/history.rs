@@ -9,7 +9,10 @@ use std::borrow::Cow;
 use tollgate_ledger::{Books, Event, Query, WalletId};
 use tollgate_wire::{Refusal, Reply};
 
-use crate::scheduler::{Cost, LINK_COST};
+use crate::{
+    scheduler::{Cost, LINK_COST},
+    shelf::is_for_shelf,
+};
 
 /// The most events in a page.
 pub(super) const PAGE_EVENTS_MAX: u16 = 1_024;
@@ -45,7 +48,7 @@ impl HistoryRead {
         limit: u16,
     ) -> Result<Self, Refusal> {
         let newest = books.wallet(wallet).ok_or(Refusal::NotFound)?.last_event;
-        let forgotten = books.horizon().forgotten();
+        let forgotten = books.gone();
         match from {
             Some(from) if (1..=forgotten).contains(&from) => {
                 Err(Refusal::Forgotten(forgotten, 0, 0))
@@ -68,7 +71,7 @@ impl HistoryRead {
     }
 
     fn floor(&self, books: &Books) -> u64 {
-        self.floor.max(books.horizon().forgotten())
+        self.floor.max(books.gone())
     }
 
     /// The events that its next step needs, unless the page is complete.
@@ -86,7 +89,8 @@ impl HistoryRead {
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         *cost += LINK_COST * events.len();
-        if events.is_empty() && self.query(books).is_some() {
+        // An event that the archive has dropped meanwhile comes from the shelf in the next step.
+        if events.is_empty() && self.query(books).is_some_and(|it| !is_for_shelf(books, &it)) {
             return Err(strange_cursor());
         }
         let floor = self.floor(books);

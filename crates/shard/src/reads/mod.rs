@@ -8,7 +8,7 @@ mod statement;
 mod steps;
 
 use postcard::ser_flavors::Size;
-use tollgate_ledger::{Event, Query, WalletId};
+use tollgate_ledger::{Event, Query, Tier, TransferId, WalletId};
 use tollgate_speculation::Speculation;
 use tollgate_wire::{Request, Response};
 
@@ -20,9 +20,12 @@ pub(crate) use self::{
     statement::{SpanRead, StatementRead},
 };
 use crate::{
-    Caller, Context,
+    Caller, Context, Shelving,
     budgets::Permit,
+    commons::Commons,
+    inflight::answer_recalled,
     scheduler::{Cost, Scheduler},
+    shelf::{Fetches, is_for_shelf},
     subscriptions::Reader,
     tokens::Tokens,
     watcher::Inquiry,
@@ -39,6 +42,8 @@ pub(crate) enum Task {
     Confirmed(Request),
     /// A question about a transfer, once its read index has passed.
     Inquiry(Inquiry),
+    /// The lookup of an ID that is behind the horizon, once its read index has passed.
+    Recall(TransferId, Tier),
     Balances(BalancesRead),
     History(HistoryRead),
     Statement(Box<StatementRead>),
@@ -64,11 +69,17 @@ pub(crate) struct Reads {
     /// Reads of one wallet that found no other read waiting, and so need no place in its queue.
     singles: Vec<(Permit, WalletId)>,
     disk: DiskReads,
+    shelf: Fetches<(Permit, Task)>,
 }
 
 impl Reads {
     pub fn new() -> Self {
-        Self { scheduler: Scheduler::new(), singles: Vec::new(), disk: DiskReads::new() }
+        Self {
+            scheduler: Scheduler::new(),
+            singles: Vec::new(),
+            disk: DiskReads::new(),
+            shelf: Fetches::new(),
+        }
     }
 
     /// Whether no read could take a step now.
@@ -104,11 +115,35 @@ impl Reads {
         self.disk.take_finished()
     }
 
+    /// Returns the steps whose events have come from the object store, and answers the reads that end with that.
+    pub fn take_fetched(&mut self, cx: &mut Context, commons: &Commons) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for ((permit, task), query, result) in self.shelf.take_finished(cx) {
+            let caller = permit.caller;
+            match (commons.tokens.check_token(cx, caller).and(result), task, query) {
+                (Err(refusal), ..) => cx.answer(caller, Err(refusal)),
+                (Ok(events), Task::Recall(id, wait), _) => {
+                    answer_recalled(cx, &commons.peers, &events, (caller, &id, wait));
+                }
+                (Ok(_), task, Query::Markers { wallet, found, .. }) if found.get().is_none() => {
+                    let after = cx.books.horizon().forgotten();
+                    self.disk.add(permit, task, Query::Markers { wallet, after, found });
+                }
+                (Ok(events), task, _) => {
+                    let events = events.0.into_iter().map(|(_, event)| event).collect();
+                    steps.push(Step { permit, task, events });
+                }
+            }
+        }
+        steps
+    }
+
     /// The next step of this turn, which must then be [charged](Self::charge). Those that need the
-    /// disk are handed to the archive's threads instead.
+    /// disk are handed to the archive's threads instead, and those that need the store to the shelf's reader.
     pub fn next(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
+        shelving: &Shelving,
         feed_query: impl Fn(&mut Reader) -> Option<Query>,
     ) -> Option<Step> {
         while let Some((permit, mut task)) = self.scheduler.next() {
@@ -117,6 +152,7 @@ impl Reads {
                 Task::Statement(read) => read.query(cx.books),
                 Task::Span(read) => read.query(),
                 Task::Feed(reader) => feed_query(reader),
+                Task::Recall(id, _) => Some(Query::Transfer(id.clone())),
                 // A ticket is how a payer hears of a revert, so it does not queue behind readers.
                 Task::Request(Request::Lookup { id, ticket: None, .. } | Request::Void(id)) => {
                     Some(Query::Transfer(id.clone()))
@@ -126,6 +162,13 @@ impl Reads {
                 }
             };
             let Some(query) = query else { return Some(Step { permit, task, events: Vec::new() }) };
+            if matches!(task, Task::Recall(..)) || is_for_shelf(cx.books, &query) {
+                let begun = self.shelf.begin((cx.books, shelving), query, (permit, task));
+                if let Err(((permit, _), refusal)) = begun {
+                    cx.answer(permit.caller, Err(refusal));
+                }
+                continue;
+            }
             match cx.archive.read_from_memory(&history::one_step_of(&query)) {
                 Some(events) => return Some(Step { permit, task, events }),
                 None => self.disk.add(permit, task, query),
@@ -145,6 +188,7 @@ impl Reads {
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
         let singles = self.singles.into_iter().map(|(permit, _)| permit.caller);
-        singles.chain(self.scheduler.into_callers()).chain(self.disk.into_callers())
+        let fetching = self.shelf.into_work().map(|(permit, _)| permit.caller);
+        singles.chain(self.scheduler.into_callers()).chain(self.disk.into_callers()).chain(fetching)
     }
 }

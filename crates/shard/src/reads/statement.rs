@@ -91,7 +91,7 @@ impl StatementRead {
     ) -> Result<Option<Reply>, Refusal> {
         // A page must not end early because the rest of its period has been forgotten meanwhile.
         if let Stage::Seeking(span, _) | Stage::Reading(span, ..) = self.stage
-            && span.after < books.horizon().forgotten()
+            && span.after < books.gone()
         {
             return Err(Refusal::Undecided);
         }

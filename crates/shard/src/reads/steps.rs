@@ -75,7 +75,11 @@ impl Reads {
             Task::History(read) => read.step(cx.books, events, cost)?,
             Task::Statement(read) => read.step((cx.books, cx.archive), events, cost)?,
             Task::Span(read) => read.step(&events, cost)?.map(Reply::Span),
-            Task::Request(_) | Task::Confirmed(_) | Task::Inquiry(_) | Task::Feed(_) => {
+            Task::Request(_)
+            | Task::Confirmed(_)
+            | Task::Inquiry(_)
+            | Task::Recall(..)
+            | Task::Feed(_) => {
                 unreachable!("the leader takes these steps")
             }
         };

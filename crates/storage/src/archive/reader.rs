@@ -4,6 +4,7 @@ use std::{
     io,
     ops::Range,
     panic::{self, AssertUnwindSafe},
+    path::PathBuf,
     sync::{Arc, Weak},
 };
 
@@ -21,9 +22,28 @@ pub struct EventReader {
 impl EventReader {
     /// The first few of these events, which must all have been appended. Gives none if the first has been dropped.
     pub fn read(&self, wanted: Range<u64>) -> io::Result<Vec<Event>> {
+        self.open()?.events(wanted)
+    }
+
+    /// The number of the last event that has been appended.
+    pub fn last(&self) -> io::Result<u64> {
+        Ok(self.open()?.shared.lock().last())
+    }
+
+    /// A folder on the archive's disk, for files that have no name.
+    pub fn scratch_folder(&self) -> io::Result<PathBuf> {
+        Ok(self.open()?.shared.member.dir().into())
+    }
+
+    /// Has the archive's replica polled.
+    pub fn wake(&self) {
+        _ = self.open().inspect(|it| it.shared.wake());
+    }
+
+    fn open(&self) -> io::Result<ArchiveHandle> {
         let open = self.closer.upgrade().zip(self.shared.upgrade());
         let (_closer, shared) = open.ok_or_else(|| io::Error::other("the replica has stopped"))?;
-        ArchiveHandle { shared, _closer }.events(wanted)
+        Ok(ArchiveHandle { shared, _closer })
     }
 }
 

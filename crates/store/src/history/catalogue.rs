@@ -1,0 +1,142 @@
+//! What leads to the stored history. Changing anything here changes the store's format.
+//!
+//! ```text
+//! history/AFTER-RANDOM/            a volume, which has the events of a day at most
+//!     events-000000.parquet        by number
+//!     entries-000000.parquet       by wallet and number, with balances
+//!     keys-000000.parquet          the numbers of the events about each ID
+//!     index                        the first key and the hash of each row group
+//! history/files.csv                the files of entries that count, for other programs
+//! ```
+//!
+//! The books list a few [nodes](Node), and each piece has the hashes of those below it. So nothing is listed
+//! or overwritten, and what a deposed leader has written is never read.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::Topic;
+
+const FORMAT: u8 = 1;
+/// So many nodes of one level become one of the next.
+pub const FAN_OUT: usize = 16;
+pub const INDEX: &str = "index";
+
+/// What a table is sorted by. The second part is an event's number.
+pub type Key = (u64, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Table {
+    /// The first part of its keys is 0.
+    Events,
+    /// The first part is a wallet.
+    Entries,
+    /// The first part is a [topic's key](topic_key), or a shared chain of wallets that are not open.
+    Keys,
+}
+
+impl Table {
+    pub fn file(self, number: usize) -> String {
+        let name = match self {
+            Self::Events => "events",
+            Self::Entries => "entries",
+            Self::Keys => "keys",
+        };
+        format!("{name}-{number:06}.parquet")
+    }
+}
+
+/// It begins with the ID's date, so a volume's range of keys rules out most IDs. Several topics may share one.
+pub fn topic_key((id, leg): Topic) -> u64 {
+    let hash = tollgate_ledger::with_encoding(&(id, leg), blake3::hash);
+    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("32 bytes"));
+    match id.key.date_ms() {
+        0 => 1 << 48 | hash >> 16,
+        date_ms => date_ms << 16 | hash >> 48,
+    }
+}
+
+/// The least and the greatest of some numbers.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Bounds(pub u64, pub u64);
+
+impl Default for Bounds {
+    fn default() -> Self {
+        Self(u64::MAX, 0)
+    }
+}
+
+impl Bounds {
+    pub fn add(&mut self, number: u64) {
+        self.join(Self(number, number));
+    }
+
+    pub fn join(&mut self, other: Self) {
+        *self = Self(self.0.min(other.0), self.1.max(other.1));
+    }
+
+    pub fn has(self, number: u64) -> bool {
+        (self.0..=self.1).contains(&number)
+    }
+}
+
+/// Some bytes of an object.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u64,
+    pub length: u64,
+    pub hash: [u8; 16],
+}
+
+impl Extent {
+    pub fn of(offset: u64, bytes: &[u8]) -> Self {
+        let hash = *blake3::hash(bytes).as_bytes().first_chunk().expect("32 bytes");
+        Self { offset, length: bytes.len() as u64, hash }
+    }
+
+    /// Appends `value` to an index.
+    pub fn append(index: &mut Vec<u8>, value: &impl Serialize) -> Self {
+        let offset = index.len();
+        tollgate_ledger::encode(value, index);
+        Self::of(offset as u64, &index[offset..])
+    }
+}
+
+/// A file of a table, whose extent in the index lists its row groups. Or else one of those, whose extent in
+/// its file is the column of records.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub first: Key,
+    pub rows: u32,
+    pub times: Bounds,
+    pub extent: Extent,
+}
+
+/// A volume, if its level is 0. Any other lists nodes of the level below.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub level: u8,
+    /// The store that it was written to, and its folder there.
+    pub url: String,
+    pub folder: String,
+    /// In its index: the files of each table, or its nodes.
+    pub contents: Extent,
+    pub after: u64,
+    pub through: u64,
+    pub times: Bounds,
+    /// Those of transfers, and those of tallies.
+    pub topic_keys: [Bounds; 2],
+    pub entry_files: usize,
+}
+
+pub fn encode(nodes: &[Node]) -> Box<[u8]> {
+    let mut bytes = vec![FORMAT];
+    tollgate_ledger::encode(&nodes, &mut bytes);
+    bytes.into()
+}
+
+/// The nodes that a shelf lists, oldest first.
+pub fn decode(catalogue: &[u8]) -> Result<Vec<Node>> {
+    let Some((&format, rest)) = catalogue.split_first() else { return Ok(Vec::new()) };
+    ensure!(format == FORMAT, "the history has format {format}; run the release that wrote it");
+    postcard::from_bytes(rest).context("the catalogue of the history is malformed")
+}

@@ -1,0 +1,226 @@
+//! A table's rows as Parquet.
+//!
+//! The last column of every table, `record`, has all that Tollgate reads back: the key, a balance and the encoded
+//! event. The other columns say the same for other programs.
+
+use std::{io::Write, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use parquet::{
+    basic::Compression,
+    column::reader::ColumnReaderImpl,
+    data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArrayType, Int64Type},
+    file::{
+        metadata::ColumnChunkMetaData,
+        properties::{EnabledStatistics, WriterProperties},
+        serialized_reader::SerializedPageReader,
+        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+    },
+    schema::{parser::parse_message_type, types::SchemaDescriptor},
+};
+use tollgate_ledger::{Event, Fact, Signed, Step, Transfer, WalletId};
+
+use super::catalogue::{Bounds, Extent, Key, Part, Table};
+
+/// A reader fetches one row group to find a row.
+const GROUP_ROWS: usize = 2_048;
+const FILE_GROUPS: usize = 64;
+const RECORD: &str = "required binary record;";
+/// In the order of [`write_entries`].
+const ENTRY_COLUMNS: &str = "
+    required int64 wallet (integer(64, false));
+    required int64 event (integer(64, false));
+    required int64 time (timestamp(millis, true));
+    required fixed_len_byte_array(16) change (decimal(38, 0));
+    required fixed_len_byte_array(16) balance (decimal(38, 0));
+    required binary step (string);
+    optional binary id (string);
+    optional binary kind (string);
+    optional int64 payer (integer(64, false));
+    optional int64 payee (integer(64, false));
+    optional int64 amount (integer(64, false));
+    optional binary asset (string);
+    optional binary reason (string);
+    optional binary refund_of (string);
+    optional binary reference (string);";
+
+/// Makes a record. Only an entry has a balance, and a topic's key has no event.
+pub fn record(key: Key, Signed(balance): Signed, event: &[u8], into: &mut Vec<u8>) {
+    into.clear();
+    tollgate_ledger::encode(&(key, balance), into);
+    into.extend_from_slice(event);
+}
+
+/// A record that has been taken apart.
+pub struct Row {
+    pub key: Key,
+    pub balance: Signed,
+    event: Bytes,
+}
+
+impl Row {
+    fn parse(record: Bytes) -> Result<Self> {
+        let ((key, balance), event) = postcard::take_from_bytes(&record)?;
+        Ok(Self { key, balance: Signed(balance), event: record.slice_ref(event) })
+    }
+
+    pub fn event(&self) -> Result<Event> {
+        Event::decode(&self.event).context("cannot decode an event; run the release that wrote it")
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.event.len()
+    }
+}
+
+/// The rows of the group whose column of records is `chunk`.
+pub fn read_group(chunk: Bytes, rows: usize) -> Result<Vec<Row>> {
+    let schema = parse_message_type(&format!("message m {{ {RECORD} }}"))?;
+    let column = SchemaDescriptor::new(schema.into()).column(0);
+    let place = ColumnChunkMetaData::builder(column.clone())
+        .set_compression(Compression::SNAPPY)
+        .set_total_compressed_size(chunk.len() as i64)
+        .build()?;
+    let pages = SerializedPageReader::new(Arc::new(chunk), &place, rows, None)?;
+    let mut records = Vec::with_capacity(rows);
+    let mut reader = ColumnReaderImpl::<ByteArrayType>::new(column, Box::new(pages));
+    reader.read_records(rows, None, None, &mut records)?;
+    ensure!(records.len() == rows, "a row group is short");
+    records.into_iter().map(|it| Row::parse(Bytes::from_owner(it))).collect()
+}
+
+/// Fills one file of a table, with records in the order of their keys.
+pub struct FileWriter {
+    table: Table,
+    file: SerializedFileWriter<Vec<u8>>,
+    /// Where each group's records are. Their hashes are filled in at the end.
+    groups: Vec<Part>,
+    records: Vec<u8>,
+    ends: Vec<usize>,
+    times: Bounds,
+}
+
+impl FileWriter {
+    pub fn new(table: Table) -> Result<Self> {
+        let columns = if table == Table::Entries { ENTRY_COLUMNS } else { "" };
+        let schema = parse_message_type(&format!("message m {{ {columns} {RECORD} }}"))?;
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true)
+            .set_column_dictionary_enabled("record".into(), false)
+            .set_column_dictionary_enabled("id".into(), false)
+            .set_column_statistics_enabled("record".into(), EnabledStatistics::None);
+        let file = SerializedFileWriter::new(Vec::new(), schema.into(), properties.build().into())?;
+        let (groups, records, ends, times) = Default::default();
+        Ok(Self { table, file, groups, records, ends, times })
+    }
+
+    /// Adds a record, with its time if the table is that of events. Says whether the file is full.
+    pub fn push(&mut self, record: &[u8], at_ms: Option<u64>) -> Result<bool> {
+        self.records.extend_from_slice(record);
+        self.ends.push(self.records.len());
+        at_ms.inspect(|&it| self.times.add(it));
+        if self.ends.len() == GROUP_ROWS {
+            self.end_group()?;
+        }
+        Ok(self.groups.len() == FILE_GROUPS)
+    }
+
+    /// Gives the file and its row groups.
+    pub fn finish(mut self) -> Result<(Bytes, Vec<Part>)> {
+        self.end_group()?;
+        let file = self.file.into_inner()?;
+        for Part { extent, .. } in &mut self.groups {
+            let chunk = &file[extent.offset as usize..][..extent.length as usize];
+            *extent = Extent::of(extent.offset, chunk);
+        }
+        Ok((file.into(), self.groups))
+    }
+
+    fn end_group(&mut self) -> Result<()> {
+        let (all, mut start) = (Bytes::from(std::mem::take(&mut self.records)), 0);
+        let next = |end| all.slice(std::mem::replace(&mut start, end)..end);
+        let records = Vec::from_iter(self.ends.drain(..).map(next));
+        let Some(first) = records.first().cloned() else { return Ok(()) };
+        let (mut group, rows) = (self.file.next_row_group()?, records.len() as u32);
+        if self.table == Table::Entries {
+            write_entries(&mut group, &records)?;
+        }
+        column::<ByteArrayType>(&mut group, records.into_iter().map(|it| Some(it.into())))?;
+        let (offset, length) = group.close()?.columns().last().context("no column")?.byte_range();
+        let (extent, times) =
+            (Extent { offset, length, hash: [0; 16] }, std::mem::take(&mut self.times));
+        self.groups.push(Part { first: Row::parse(first)?.key, rows, times, extent });
+        Ok(())
+    }
+}
+
+type Group<'a, W> = SerializedRowGroupWriter<'a, W>;
+
+fn write_entries(group: &mut Group<impl Write + Send>, records: &[Bytes]) -> Result<()> {
+    let entry = |record: &Bytes| {
+        let row = Row::parse(record.clone())?;
+        anyhow::Ok((row.event()?, WalletId::new(row.key.0).context("no wallet")?, row))
+    };
+    let entries = records.iter().map(entry).collect::<Result<Vec<_>>>()?;
+    let (events, rows) = (entries.iter().map(|it| &it.0), entries.iter().map(|it| &it.2));
+    let steps = events.clone().map(transfer_step);
+    let transfers = steps.clone().map(|it| it.map(|(transfer, _)| transfer));
+
+    numbers(group, rows.clone().map(|it| Some(it.key.0)))?;
+    numbers(group, rows.clone().map(|it| Some(it.key.1)))?;
+    numbers(group, events.clone().map(|it| Some(it.at_ms)))?;
+    amounts(group, entries.iter().map(|(event, wallet, _)| event.change_of(*wallet)))?;
+    amounts(group, rows.map(|it| it.balance.0))?;
+    texts(group, events.map(Event::step_name))?;
+    texts(group, transfers.clone().map(|it| Some(it?.part_id())))?;
+    texts(group, transfers.clone().map(|it| Some(it?.kind.row_name())))?;
+    numbers(group, transfers.clone().map(|it| Some(it?.payer()?.get())))?;
+    numbers(group, transfers.clone().map(|it| Some(it?.payee()?.get())))?;
+    numbers(group, transfers.clone().map(|it| Some(it?.amount.0)))?;
+    texts(group, transfers.clone().map(|it| Some(it?.asset())))?;
+    texts(group, steps.map(|it| it?.1.reason_name()))?;
+    texts(group, transfers.clone().map(|it| it?.refund_of()))?;
+    texts(group, transfers.map(|it| Some(it?.reference()?.as_str())))
+}
+
+fn transfer_step(event: &Event) -> Option<(&Transfer, &Step)> {
+    if let Fact::Transfer { transfer, step, .. } = &event.fact {
+        Some((transfer, step))
+    } else {
+        None
+    }
+}
+
+fn numbers(
+    group: &mut Group<impl Write + Send>,
+    values: impl Iterator<Item = Option<u64>>,
+) -> Result<()> {
+    column::<Int64Type>(group, values.map(|it| it.map(u64::cast_signed)))
+}
+
+fn amounts(group: &mut Group<impl Write + Send>, values: impl Iterator<Item = i128>) -> Result<()> {
+    column::<FixedLenByteArrayType>(group, values.map(|it| Some(it.to_be_bytes().to_vec().into())))
+}
+
+fn texts(
+    group: &mut Group<impl Write + Send>,
+    values: impl Iterator<Item = Option<impl ToString>>,
+) -> Result<()> {
+    let bytes = |text: String| ByteArray::from(text.into_bytes());
+    column::<ByteArrayType>(group, values.map(|it| Some(bytes(it?.to_string()))))
+}
+
+/// Writes the group's next column.
+fn column<T: DataType>(
+    group: &mut Group<impl Write + Send>,
+    values: impl Iterator<Item = Option<T::T>>,
+) -> Result<()> {
+    let mut levels = Vec::new();
+    let values = Vec::from_iter(values.inspect(|it| levels.push(it.is_some().into())).flatten());
+    let mut column = group.next_column()?.context("the schema has too few columns")?;
+    column.typed::<T>().write_batch(&values, Some(&levels), None)?;
+    Ok(column.close()?)
+}

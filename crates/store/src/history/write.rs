@@ -1,0 +1,233 @@
+//! Turns the events that a shelf lacks into volumes. It runs on a thread that may wait.
+
+use std::{collections::HashMap, mem, ops::ControlFlow, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use tollgate_ledger::{Books, Event, ShardId, ShardMap, ShelfStep, Signed, WalletId};
+
+use super::{
+    DAY_MS, Events,
+    catalogue::{self, Bounds, Extent, FAN_OUT, INDEX, Node, Part, Table, topic_key},
+    sort::Sorter,
+    table::{self, FileWriter},
+};
+use crate::bucket::Bucket;
+
+/// What each of the two sorted tables may hold in memory.
+const RUN_BYTES: usize = 8 << 20;
+/// An event that is dated further ahead than this has a wrong date, and does not wait for it.
+const LEAD_MAX_MS: u64 = 60_000;
+const PUTS_MAX: usize = 3;
+
+pub struct Job<'a> {
+    pub events: &'a dyn Events,
+    pub scratch: PathBuf,
+    pub url: String,
+    /// The shard's folder of history.
+    pub bucket: Bucket,
+    /// It stores the events from before this time.
+    pub until_ms: u64,
+    pub now_ms: u64,
+    /// The most that a volume has.
+    pub events_max: u64,
+}
+
+/// Where a job stands between two events.
+struct Place {
+    shard: (ShardId, ShardMap),
+    through: u64,
+    /// The books' last event.
+    last: u64,
+    /// Of the shard's wallets that have later events.
+    balances: HashMap<WalletId, i128>,
+}
+
+impl Job<'_> {
+    /// Gives the steps that extend the shelf of `books` to `log`, each once its volume is whole.
+    pub fn run(&self, books: Books, mut log: impl FnMut(ShelfStep)) -> Result<()> {
+        let mut nodes = catalogue::decode(&books.shelf().context("no shelf")?.catalogue)?;
+        // A store that is down should not cost a pass over the events.
+        crate::bulk_runtime().block_on(self.bucket.has(super::LIST))?;
+        let mut place = self.rewind(books)?;
+        loop {
+            let after = place.through;
+            if self.next_ms(&place)?.is_some() {
+                nodes.push(self.write_volume(&mut place)?);
+                self.gather(&mut nodes)?;
+            }
+            let next_ms = self.next_ms(&place)?;
+            let until_ms = next_ms.filter(|&it| it < self.until_ms);
+            let until_ms = until_ms.unwrap_or(self.until_ms - u64::from(next_ms.is_some()));
+            let catalogue = catalogue::encode(&nodes);
+            log(ShelfStep::Extend { after, through: place.through, until_ms, catalogue });
+            if next_ms.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn is_due(&self, event: &Event) -> bool {
+        !(self.until_ms..self.now_ms + LEAD_MAX_MS).contains(&event.at_ms)
+    }
+
+    /// The time of the next event, if that is due.
+    fn next_ms(&self, place: &Place) -> Result<Option<u64>> {
+        let mut at_ms = None;
+        self.events.each(place.through, place.last, &mut |_, event| {
+            at_ms = self.is_due(&event).then_some(event.at_ms);
+            Ok(ControlFlow::Break(()))
+        })?;
+        Ok(at_ms)
+    }
+
+    /// Takes the balances back to the end of the shelf, and lets go of the books.
+    fn rewind(&self, books: Books) -> Result<Place> {
+        let (through, last) = (books.shelf().context("no shelf")?.through, books.last_event());
+        let present = |id| books.wallet(id).map_or(0, |it| books.final_balance(id, it).0);
+        let mut balances = HashMap::new();
+        self.events.each(through, last, &mut |_, event| {
+            for id in event.histories().filter(|&id| books.remote(id).is_none()) {
+                *balances.entry(id).or_insert_with(|| present(id)) -= event.change_of(id);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(Place { shard: (books.shard(), books.shard_map()), through, last, balances })
+    }
+
+    fn write_volume(&self, place: &mut Place) -> Result<Node> {
+        let (after, (shard, map)) = (place.through, place.shard);
+        let mut volume = Volume::new(self.new_folder(after));
+        let [mut entries, mut keys] = [(); 2].map(|()| Sorter::new(&self.scratch, RUN_BYTES));
+        let (mut bytes, mut record, mut day) = (Vec::new(), Vec::new(), None);
+        let (mut times, mut topic_keys) = (Bounds::default(), [Bounds::default(); 2]);
+        let last = place.last.min(after + self.events_max);
+        self.events.each(after, last, &mut |number, event| {
+            if !self.is_due(&event)
+                || *day.get_or_insert(event.at_ms / DAY_MS) < event.at_ms / DAY_MS
+            {
+                return Ok(ControlFlow::Break(()));
+            }
+            bytes.clear();
+            event.encode(&mut bytes);
+            table::record((0, number), Signed(0), &bytes, &mut record);
+            volume.push(Table::Events, &record, Some(event.at_ms))?;
+            // From before a doubling, each half stores the entries of its own wallets.
+            for id in event.histories().filter(|&id| map.shard_of(id) == shard) {
+                let balance = place.balances.get_mut(&id).context("a wallet has no balance")?;
+                *balance += event.change_of(id);
+                table::record((id.get(), number), Signed(*balance), &bytes, &mut record);
+                entries.push((id.get(), number), &record)?;
+            }
+            let topic = event.topic().map(|topic| {
+                let key = topic_key(topic);
+                topic_keys[usize::from(topic.1.is_some())].add(key);
+                (key, &[][..])
+            });
+            let chains = event.shared_chains().into_iter().flatten();
+            for (key, event) in chains.map(|it| (it.into(), &bytes[..])).chain(topic) {
+                table::record((key, number), Signed(0), event, &mut record);
+                keys.push((key, number), &record)?;
+            }
+            times.add(event.at_ms);
+            place.through = number;
+            Ok(ControlFlow::Continue(()))
+        })?;
+        ensure!(place.through > after, "a volume has no events");
+        volume.end_file(Table::Events)?;
+        for (table, sorter) in [(Table::Entries, entries), (Table::Keys, keys)] {
+            sorter.finish(|record| volume.push(table, record, None))?;
+            volume.end_file(table)?;
+            // Its replica may no longer lead.
+            self.events.last()?;
+        }
+        let Volume { bucket, mut index, files, .. } = volume;
+        let contents = Extent::append(&mut index, &files);
+        put(&bucket, INDEX, index.into())?;
+        Ok(Node {
+            level: 0,
+            url: self.url.clone(),
+            folder: bucket.full_name(""),
+            contents,
+            after,
+            through: place.through,
+            times,
+            topic_keys,
+            entry_files: files[Table::Entries as usize].len(),
+        })
+    }
+
+    /// Replaces each full level at the end of `nodes` by one node, so that the books list only a few.
+    fn gather(&self, nodes: &mut Vec<Node>) -> Result<()> {
+        while let Some(all @ [first, .., last]) = nodes.last_chunk::<FAN_OUT>()
+            && first.level == last.level
+        {
+            let (bucket, mut index) = (self.new_folder(first.after), Vec::new());
+            let mut node = Node {
+                level: first.level + 1,
+                url: self.url.clone(),
+                folder: bucket.full_name(""),
+                contents: Extent::append(&mut index, &&all[..]),
+                through: last.through,
+                entry_files: 0,
+                ..*first
+            };
+            for child in all {
+                node.times.join(child.times);
+                node.topic_keys
+                    .iter_mut()
+                    .zip(child.topic_keys)
+                    .for_each(|(it, more)| it.join(more));
+            }
+            put(&bucket, INDEX, index.into())?;
+            nodes.truncate(nodes.len() - FAN_OUT);
+            nodes.push(node);
+        }
+        Ok(())
+    }
+
+    fn new_folder(&self, after: u64) -> Bucket {
+        self.bucket.within(&format!("{after:012}-{:016x}", rand::random::<u64>()))
+    }
+}
+
+/// A volume that is being written, one table after the other.
+struct Volume {
+    bucket: Bucket,
+    index: Vec<u8>,
+    files: [Vec<Part>; 3],
+    file: Option<FileWriter>,
+}
+
+impl Volume {
+    fn new(bucket: Bucket) -> Self {
+        Self { bucket, index: Vec::new(), files: Default::default(), file: None }
+    }
+
+    fn push(&mut self, table: Table, record: &[u8], at_ms: Option<u64>) -> Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(FileWriter::new(table)?),
+        };
+        if file.push(record, at_ms)? { self.end_file(table) } else { Ok(()) }
+    }
+
+    fn end_file(&mut self, table: Table) -> Result<()> {
+        let Some(file) = mem::take(&mut self.file) else { return Ok(()) };
+        let ((bytes, groups), files) = (file.finish()?, &mut self.files[table as usize]);
+        put(&self.bucket, &table.file(files.len()), bytes)?;
+        let mut file = Part { extent: Extent::append(&mut self.index, &groups), ..groups[0] };
+        for group in &groups[1..] {
+            file.rows += group.rows;
+            file.times.join(group.times);
+        }
+        files.push(file);
+        Ok(())
+    }
+}
+
+/// One put that fails should not waste a day's volume.
+fn put(bucket: &Bucket, name: &str, bytes: Bytes) -> Result<()> {
+    let put = || crate::bulk_runtime().block_on(bucket.put(name, bytes.clone()));
+    (1..PUTS_MAX).fold(put(), |result, _| result.or_else(|_| put()))
+}

@@ -1,0 +1,48 @@
+# The shelf: history beyond the disks
+
+**The problem.** At 25,000 payments a second the replicas' disks fill in 13 days. A retention bounds them, but then statements, lookups and refunds ended with it.
+
+**The decision.** A leader writes its events to the store in *volumes* of a day at most, and logs an op that lists them by hash. The books call that the *shelf*, and forget nothing beyond its end. A volume answers the very `Query` that an archive does, so histories, statements, past balances and streams run the code that they always did, with a lower floor. [The guide](../docs/store.md#old-history) says what users see.
+
+## What a volume has
+
+| option | why not |
+|---|---|
+| Read the backup's `events/` | It is encrypted for a key that servers lack, and a month's 1,450 links would be as many reads in series |
+| Files of what one sort in memory holds | At the target a shard has 100 million events a day, so each of a wallet's events would still be in another file |
+| Merge those, as an LSM tree does | Tollgate deletes nothing in the store, so every level would be kept |
+| One table, by wallet | A stream or an export needs the events by number, and a lookup would scan a merchant's whole day |
+| **Three tables: by number, by wallet with balances, and by ID** | |
+
+None of the others was built. The sort spills to a file that has no name. If that fails, the volume shrinks until it fits in memory, since the retention may be all that can free the disk.
+
+The plan was to name files by their events, and have every replica check the name. Instead each attempt has a random folder, and the op carries hashes. So a deposed leader or a clone overwrites nothing, no reader lists anything, and a doubling or a restore needs no code: the books go with the shard, and name the old folders. The price is that a glob can find rows twice, so DuckDB reads `files.csv`.
+
+Tollgate never reads a Parquet footer. The crate writes no checksums, so an index of ours has the hash of each row group's last column, which repeats the row in our own encoding. Damage in the other columns shows only to DuckDB. The books list at most 15 nodes of each level, so a writer never has to read the store, and one lost object does not stop the retention.
+
+Balances come from a pass over all unstored events, which takes the frozen books back to the shelf's end. That map has each wallet that those events touch, and no budget counts it.
+
+## Old IDs
+
+An old key stays barred, and applying never reads the store. A lookup fetches the ID's events, and hands them to the books as a tiny archive.
+
+The archive's index drops an ID by its key's date. So yesterday's refund of last year's payment is in no index, and not yet in a volume. To miss it would allow another refund.
+
+| option | why not |
+|---|---|
+| Keep such events in the books | Memory on every replica, for a day's refunds |
+| Index them again under a made-up date | Another event for each, and the index is a released format |
+| Write a volume on demand | A volume for each refund |
+| **The leader reads all events beyond the shelf, and indexes those with old keys** | |
+
+For that index to stay small, the horizon waits at the time where the shelf ends. A new leader must first read up to a day of events, and old lookups get a 503 until it has. The last few events are read on the leader's own thread, at the moment of the answer. Otherwise a payment that came back during the fetch would be called completed.
+
+A refund waits for its payment in its wallet's line, where a hung store would have delayed a merchant's other payments. So a refund of a shelved payment is told to ask again instead, which the clients and gateways do. It can then be overtaken by later payments of its batch.
+
+**Wrong guesses.** The last tally seemed to be all that a refund needs. But `recover` numbers a tally by the archive, and so calls each recovered refund of a shelved payment the first. Tallies are now added up back to one with a higher number. A restored cluster without a store was to forget as if detached, which would have ended its access to all old history within a retention. Only `store detach` does that now.
+
+## What is left
+
+- A history with a gap is given up, although the volumes are still there.
+- A key that was dated over a day ahead, before the retention was set, is `expired` until its date has passed.
+- The simulator has no store, so it never has a shelf.

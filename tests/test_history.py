@@ -1,0 +1,284 @@
+"""History beyond the disks: every kind of answer, before and after the replicas have forgotten."""
+
+import json
+import re
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import httpx
+from conftest import BINARY, PATIENCE_S, ROOT, Dev, dev_cluster
+from released.cluster import wait_until
+from test_store import s3  # noqa: F401
+
+from tollgate import new_key
+
+RETENTION = "--set=retention_hours=0.001"
+SHAPE = ["--machines=3", "--replicas=3", "--shards=2", RETENTION]
+BUYERS, SELLER, CLOSED, LATE = [10, 11, 12, 13], 21, 31, 42
+WALLETS = [*BUYERS, SELLER, CLOSED, LATE]
+FOLDERS = count()
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def name(event: Any) -> tuple[int, int]:
+    return event["shard"], event["number"]
+
+
+@dataclass
+class Shop:
+    """Makes every kind of event, and remembers what it was told of them."""
+
+    dev: Dev
+    told: dict[str, Any] = field(default_factory=dict)
+    orders: list[str] = field(default_factory=list)
+    http: httpx.Client = field(default_factory=lambda: httpx.Client(timeout=PATIENCE_S))
+
+    def ask(self, path: str, body: Any = None, method: str | None = None) -> httpx.Response:
+        method = method or ("GET" if body is None else "POST")
+        return self.http.request(method, f"{self.dev.url}/v1/{path}", json=body)
+
+    def get(self, path: str, body: Any = None, method: str | None = None) -> Any:
+        """It sits out an election or a doubling."""
+        deadline = time.monotonic() + PATIENCE_S
+        while (answer := self.ask(path, body, method)).status_code in (429, 503):
+            assert time.monotonic() < deadline, answer.text
+            time.sleep(0.1)
+        assert answer.status_code in (200, 201, 202, 204), (path, answer.text)
+        return answer.json() if answer.content else None
+
+    def pay(self, payer: int, path: str = "transfers", **fields: Any) -> Any:
+        return self.get(path, {"key": new_key(), "from": payer} | fields)
+
+    def refund(self, order: str, amount: int, **fields: Any) -> str | None:
+        return self.pay(SELLER, refund_of=order, amount=amount, **fields).get("reason")
+
+    def open(self) -> None:
+        self.get("wallets", {"ids": [*BUYERS, SELLER, CLOSED]})
+        self.get(f"wallets/{CLOSED}", method="DELETE")
+        for wallet in [*BUYERS, SELLER]:
+            self.get("issues", {"key": new_key(), "to": wallet, "amount": 10**6})
+        # Its history begins in a chain that it shares with another wallet.
+        for payer in [LATE, LATE + 2 * 1021, LATE]:
+            self.pay(payer, to=SELLER, amount=1)
+        self.get("wallets", {"id": LATE})
+
+    def trade(self) -> None:
+        """One period's events, and every answer about it while the replicas still have them."""
+        began, ids = now_ms(), []
+        for buyer in BUYERS:
+            order = self.pay(buyer, to=SELLER, amount=100, reference="Order 1")["id"]
+            assert self.refund(order, 10) is None
+            self.orders.append(order)
+            legs = [{"to": to, "amount": 5} for to in (SELLER, CLOSED, LATE)]
+            holds = [self.pay(buyer, "holds", amount=50)["id"] for _ in range(2)]
+            self.get(f"holds/{holds[0]}/void", method="POST")
+            made = [
+                self.pay(buyer, legs=legs),
+                self.pay(buyer, to=CLOSED, amount=3),
+                self.pay(buyer, to=SELLER, amount=10**9),
+                self.pay(buyer, to=SELLER, amount=20, hold=holds[1]),
+            ]
+            ids += [f"holds/{it}" for it in holds]
+            ids += [f"transfers/{it}" for it in [order, *holds, *(it["id"] for it in made)]]
+        many = [{"key": new_key(), "from": 10, "to": SELLER, "amount": 1} for _ in range(900)]
+        self.get("transfers/batch", {"transfers": many})
+        time.sleep(0.01)
+        ended = now_ms()
+        self.get("checkpoints", method="POST")
+        period = f"from_ms={began}&to_ms={ended}"
+        for wallet in WALLETS:
+            ids += [f"wallets/{wallet}?at_ms={at}" for at in (began, (began + ended) // 2)]
+            ids += [f"wallets/{wallet}/history?{period}&order={it}" for it in ("oldest", "newest")]
+            ids += [f"wallets/{wallet}/history?to_ms={ended}"]
+        ids += [f"export --since={began} --until={ended}", f"statement {SELLER} --until={ended}"]
+        self.told |= {it: self.answer(it) for it in ids}
+
+    def answer(self, question: str) -> Any:
+        if question.startswith("export"):
+            folder = self.dev.dir / f"export-{next(FOLDERS)}"
+            self.dev.run(BINARY, *question.split(), folder)
+            return sorted((folder / "history.csv").read_text().splitlines())
+        if question.startswith("statement"):
+            return self.dev.run(BINARY, *question.split(), "--csv")
+        if "/history" not in question:
+            return self.get(question)
+        pages = [self.get(f"{question}&limit=700")]
+        while pages[-1]["next"]:
+            pages.append(self.get(f"{question}&limit=700&cursor={pages[-1]['next']}"))
+        # A restored cluster has cursors of its own.
+        return [page | {"next": bool(page["next"])} for page in pages]
+
+    def stream(self, query: str = "") -> Iterator[Any]:
+        url = f"{self.dev.url}/v1/events?cursor=start{query}"
+        with self.http.stream("GET", url) as events:
+            for line in events.iter_lines():
+                if line.startswith("data:") and "number" in (event := json.loads(line[5:])):
+                    yield event
+
+    def await_forgetting(self) -> None:
+        """A backup has only what the replicas keep, and exports the rest as brought forward."""
+
+        def has_forgotten() -> bool:
+            # A shard never forgets its last event.
+            for wallet in BUYERS:
+                self.pay(wallet, to=SELLER, amount=10**9, reference="tick")
+            backup, folder = (self.dev.dir / f"kept-{next(FOLDERS)}" for _ in range(2))
+            self.dev.run(BINARY, "backup", backup)
+            self.dev.run(BINARY, "export", f"--from={backup}", folder)
+            rows = (folder / "history.csv").read_text().splitlines()[1:]
+            time.sleep(1)
+            return all("brought_forward" in it or "tick" in it for it in rows)
+
+        wait_until("the replicas have forgotten", has_forgotten)
+
+    def compare(self) -> None:
+        for question, answer in self.told.items():
+            assert self.answer(question) == answer, question
+        history = [e for page in self.answer(f"wallets/{SELLER}/history?") for e in page["events"]]
+        expected = [name(it) for it in reversed(history)]
+        streamed = (it for it in self.stream(f"&wallet={SELLER}") if it["type"] != "term")
+        assert [name(it) for _, it in zip(expected, streamed, strict=False)] == expected
+        missing = set(expected)
+        for event in self.stream():
+            missing.discard(name(event))
+            if not missing:
+                break
+        whole = self.answer("export")
+        assert not any("brought_forward" in it for it in whole)
+        changes = [int(it.split(",")[1]) for it in whole if it.startswith(f"{SELLER},")]
+        assert sum(changes) == self.get(f"wallets/{SELLER}")["final"]
+
+    def refund_an_old_order(self) -> None:
+        """It has had 10 of 100 back. The second refund finds the first before the store has it."""
+        for order in [self.orders.pop(0), self.orders.pop(0)]:
+            reasons = [self.refund(order, amount) for amount in (91, 50, 41)]
+            assert reasons == ["exceeds_payment", None, "exceeds_payment"]
+            self.dev.wait_until_whole()
+            self.dev.fault("kill-leader", SELLER % len(self.get("status")["shards"]))
+            assert self.refund(order, 41) == "exceeds_payment"
+            with ThreadPoolExecutor() as pool:
+                reasons = list(pool.map(self.refund, [order] * 6, [10] * 6))
+            assert reasons.count(None) == 4
+            self.dev.fault("heal", SELLER % len(self.get("status")["shards"]))
+            never_paid = order[:-4] + "0000"
+            assert self.refund(never_paid, 1) == "unknown_payment"
+            assert self.ask(f"transfers/{never_paid}").status_code == 404
+            payer, key = order.split(":")
+            again = {"key": key, "from": int(payer), "to": SELLER, "amount": 100}
+            assert self.ask("transfers", again).json()["code"] == "expired"
+
+    def query_as_the_guide_says(self, store: Path) -> None:
+        """All that has moved money must have been stored."""
+        [queries] = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/store.md").read_text(), re.S)
+        cluster = self.get("cluster")["id"]
+        queries = queries.replace("/mnt/ledger/CLUSTER", f"{store}/{cluster}").split(";")[:-1]
+        with duckdb.connect() as database:
+            *_, trial, found = [database.execute(it).fetchall() for it in queries]
+        for wallet, debits, credits, closing in trial:
+            if wallet in WALLETS:
+                assert credits - debits == closing == self.get(f"wallets/{wallet}")["final"]
+        assert {row[0] for row in trial} >= set(WALLETS) - {CLOSED}
+        paid = [row[3] for row in found if row[1] == SELLER and row[4] == 100]
+        assert set(self.orders) <= set(paid) and len(paid) == len(set(paid))
+
+
+def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_path):
+    store = tmp_path / "store"
+    url = f"file://{store}"
+    with dev_cluster(*SHAPE, f"--store={url}") as dev:
+        shop = Shop(dev)
+        shop.open()
+        for _ in range(2):
+            shop.trade()
+        shop.await_forgetting()
+        shop.compare()
+        shop.refund_an_old_order()
+        shop.trade()
+        dev.wait_until_whole()
+        dev.run(BINARY, "reshard")
+        shop.trade()
+        shop.await_forgetting()
+        shop.compare()
+        shop.query_as_the_guide_says(store)
+        shop.refund_an_old_order()
+        time.sleep(3)
+        restored = tmp_path / "restored"
+        dev.run(BINARY, "restore", url, "--dev", *SHAPE[:2], f"--dir={restored}")
+    with dev_cluster(RETENTION, f"--store={url}", kept=restored) as dev:
+        shop.dev = dev
+        dev.run(BINARY, "recover", url)
+        dev.run(BINARY, "set", "--reset", "recovering")
+        shop.compare()
+        shop.refund_an_old_order()
+        shop.await_forgetting()
+        shop.query_as_the_guide_says(store)
+
+
+def test_an_object_that_is_missing_or_damaged_is_named(tmp_path):
+    store, folder = tmp_path / "store", tmp_path / "dev"
+    with dev_cluster(*SHAPE, f"--store=file://{store}", kept=folder) as dev:
+        shop = Shop(dev)
+        shop.open()
+        shop.trade()
+        shop.await_forgetting()
+    objects = {it: it.read_bytes() for it in store.glob("*/*/history/*/*")}
+    order = shop.orders[0]
+    refund = {"key": new_key(), "from": SELLER, "refund_of": order, "amount": 1}
+    questions = [(f"transfers/{order}", None), (f"wallets/{SELLER}/history?order=oldest", None)]
+    # The servers begin with nothing in memory, and keep no piece that is wrong.
+    with dev_cluster(kept=folder) as shop.dev:
+        shop.dev.wait_until_whole()
+        for how, spoil in [
+            ("missing", lambda path: path.unlink()),
+            ("damaged", lambda path: path.write_bytes(objects[path][:4])),
+            ("damaged", lambda path: path.write_bytes(objects[path][::-1])),
+        ]:
+            for path in objects:
+                if path.suffix == ".parquet":
+                    spoil(path)
+            for question in questions:
+                answer = shop.ask(*question)
+                assert answer.status_code == 503
+                assert re.search(rf"history/\S+parquet is {how}", answer.json()["detail"])
+        assert "is damaged" in shop.ask("transfers", refund | {"key": new_key()}).json()["detail"]
+        for path, content in objects.items():
+            path.write_bytes(content)
+        shop.compare()
+        assert shop.refund(order, 90) is None
+
+
+def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile(s3):  # noqa: F811
+    with dev_cluster(*SHAPE, f"--store={s3.url}") as dev:
+        shop = Shop(dev)
+        shop.open()
+        order = shop.pay(10, to=SELLER, amount=100)["id"]
+        shop.await_forgetting()
+        s3.process.send_signal(signal.SIGSTOP)
+        refund = {"key": new_key(), "from": SELLER, "refund_of": order, "amount": 100}
+        with ThreadPoolExecutor() as pool:
+            old = [pool.submit(shop.ask, f"transfers/{order}")]
+            old.append(pool.submit(shop.ask, "transfers", refund))
+            time.sleep(0.3)
+            recent = shop.pay(SELLER, to=10, amount=1)
+            assert recent["status"] == "completed" and not any(it.done() for it in old)
+            for answer in (it.result() for it in old):
+                assert answer.status_code == 503 and "object store" in answer.json()["detail"]
+        for _ in range(8):
+            shop.pay(SELLER, to=10, amount=1)
+            time.sleep(1)
+        assert shop.ask(f"transfers/{recent['id']}").json()["status"] == "completed"
+        s3.process.send_signal(signal.SIGCONT)
+        shop.await_forgetting()
+        assert shop.get(f"transfers/{recent['id']}")["status"] == "completed"
+        assert [shop.refund(order, 100), shop.refund(order, 1)] == [None, "exceeds_payment"]
+        shop.compare()
