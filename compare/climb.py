@@ -34,7 +34,7 @@ def traffic_flags(cluster: Tollgate, rate: int) -> list[object]:
     return ["--replay", folder]
 
 
-def offer(cluster: Tollgate, rate: int) -> Result:
+def offer(cluster: Tollgate, rate: int, **others: list[int]) -> Result:
     """Runs `tollgate bench`, and adds to its report what a transfer cost while the load lasted."""
     flags = [*traffic_flags(cluster, rate), *cluster.args.flags]
     opened = cluster.report(*flags, "--setup-only")["opened"]
@@ -47,7 +47,7 @@ def offer(cluster: Tollgate, rate: int) -> Result:
         assert bench.stdout
         said = bench.stdout.readline()
         time.sleep(WARMUP_S)
-        usage = Usage(servers=cluster.dev.pid, bench=bench.pid)
+        usage = Usage(servers=[cluster.dev.pid], bench=[bench.pid], **others)
         time.sleep(cluster.args.seconds)
         costs = usage.for_each_transfer(rate)
         said += bench.stdout.read()

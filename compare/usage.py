@@ -7,14 +7,14 @@ from pathlib import Path
 
 
 class Usage:
-    """Counts from its creation. Each process is named, and counts with all that it has started."""
+    """Counts from its creation. A process counts under its name, with all that it has started."""
 
-    def __init__(self, **processes: int) -> None:
+    def __init__(self, **processes: list[int]) -> None:
         self.processes, self.began = processes, time.monotonic()
         self.before = self.totals()
 
     def totals(self) -> dict[str, float]:
-        times = {f"{name}_us": cpu_us(pid) for name, pid in self.processes.items()}
+        times = {f"{name}_us": sum(map(cpu_us, pids)) for name, pids in self.processes.items()}
         return times | {"packets": packets()}
 
     def for_each_transfer(self, rate: int) -> dict[str, float]:
