@@ -34,7 +34,7 @@ use crate::{
     origin,
     request_id::Traced,
     route_class::RouteClass,
-    routes::transfers,
+    routes::{transfers, wallets},
     state::{Gateway, Shared},
     tokens,
     unread_bodies::UnreadBodies,
@@ -103,6 +103,11 @@ impl Middleware {
             let paid = transfers::pay(&self.gateway, &parts, Raw::decode(body.bytes.into())?)?;
             drop(parts);
             return paid.await;
+        }
+        if let Some(wallet) = wallets::plainly_read(&parts) {
+            let balance = wallets::read(&self.gateway, &parts, wallet)?;
+            drop((parts, body));
+            return balance.await;
         }
         Box::pin(self.route(*parts, body)).await
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::{FromRequestParts, Request, State},
-    http::HeaderMap,
+    http::{HeaderMap, Method, request::Parts},
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
@@ -113,20 +113,35 @@ pub async fn wallet(
     request: Request,
 ) -> Result<Response, Problem> {
     let (mut parts, _) = request.into_parts();
-    let (Caller(client), _place) = Caller::on_own_thread(&parts, &gateway)?;
+    let Caller(client) = Caller::from_request_parts(&mut parts, &gateway).await?;
     let Path(id) = path?;
-    if parts.uri.query().is_some()
-        && let Query(Moment { at_ms: Some(at_ms) }) =
-            Query::from_request_parts(&mut parts, &()).await?
-    {
-        let page = Box::pin(client.balance_at(id.into(), at_ms)).await?;
-        return Ok(Json(PastBalance::new(id, at_ms, &page)).into_response());
-    }
-    drop(parts);
-    let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
-    let asking = gateway.hints.begin(&client, id.into());
-    let balance = client.balance(id.into()).await?.ok_or_else(never)?;
-    Ok(asking.respond(&client, Json(Wallet::new(id.into(), balance))))
+    let Query(Moment { at_ms }) = Query::from_request_parts(&mut parts, &()).await?;
+    let Some(at_ms) = at_ms else { return read(&gateway, &parts, id.into())?.await };
+    let page = client.balance_at(id.into(), at_ms).await?;
+    Ok(Json(PastBalance::new(id, at_ms, &page)).into_response())
+}
+
+/// The wallet, if a request plainly asks for its present balance. Any other form is left to the router.
+pub fn plainly_read(head: &Parts) -> Option<WalletId> {
+    let is_plain = head.method == Method::GET && head.uri.query().is_none();
+    let digits = head.uri.path().strip_prefix("/v1/wallets/").filter(|_| is_plain)?;
+    digits.starts_with(|first| matches!(first, '1'..='9')).then(|| digits.parse().ok())?
+}
+
+/// Reads a present balance. The future keeps nothing of the request, since hundreds wait at a time.
+pub fn read<'a>(
+    gateway: &'a Gateway,
+    head: &Parts,
+    id: WalletId,
+) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
+    let (Caller(client), place) = Caller::on_own_thread(head, gateway)?;
+    Ok(async move {
+        let never = || Problem::new(Code::NotFound, format_args!("wallet {id} was never opened"));
+        let asking = gateway.hints.begin(&client, id);
+        let balance = client.balance(id).await?.ok_or_else(never)?;
+        drop(place);
+        Ok(asking.respond(&client, Json(Wallet::new(id, balance))))
+    })
 }
 
 #[derive(Deserialize, IntoParams)]
