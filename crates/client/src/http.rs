@@ -1,15 +1,16 @@
 //! Requests to a gateway: for the cluster file, and for what only a gateway offers.
 
-use std::sync::Arc;
+use std::{future::poll_fn, sync::Arc};
 
+use h2::client::ResponseFuture;
 use http_body_util::{BodyExt, Limited};
 use hyper::{
-    HeaderMap, Method, Request, Uri,
+    HeaderMap, Method, Request, Response, Uri,
     body::Bytes,
-    client::conn::{http1, http2},
-    header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue},
+    client::conn::http1,
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HOST, HeaderValue},
 };
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 use tollgate_wire::{Cluster, Hint, frame::FRAME_BYTES_MAX, tls};
 
@@ -18,6 +19,8 @@ use crate::{Effect, Error, ErrorKind, Options, dial, router::Loss};
 const CLUSTER_PATH: &str = "/v1/cluster";
 /// Twice what the largest cluster file takes as JSON. Any gateway may be asked for it, even a stranger.
 const CLUSTER_BYTES_MAX: usize = 4 << 20;
+/// How much HTTP/2 lets a gateway send before we have read it.
+const WINDOW_BYTES: u32 = 4 << 20;
 
 /// A gateway's URL, taken apart, and what every request to it carries.
 pub struct GatewayUrl {
@@ -47,7 +50,8 @@ pub struct GatewayConnection(Sender);
 
 enum Sender {
     Http1(http1::SendRequest<String>),
-    Http2(http2::SendRequest<String>),
+    /// Without `hyper`, which would add a task and two channels to each request.
+    Http2(h2::client::SendRequest<Bytes>),
 }
 
 /// What a gateway answered.
@@ -106,19 +110,31 @@ impl GatewayUrl {
         format!("{}:{}", self.host, self.port)
     }
 
+    fn request(&self, path: &str, json: Option<String>) -> Result<Request<String>, Loss> {
+        let method = if json.is_some() { Method::POST } else { Method::GET };
+        let request = Request::builder().method(method).uri([&self.prefix, path].concat());
+        let mut request = request.body(json.unwrap_or_default()).map_err(broken)?;
+        request.headers_mut().clone_from(&self.headers);
+        Ok(request)
+    }
+
     /// Opens a connection, tuned like those to replicas.
     pub async fn connect(&self) -> Result<GatewayConnection, Loss> {
         let stream = dial::open(bare(&self.host), self.port, self.tls.clone()).await?;
-        let stream = TokioIo::new(stream);
         // The connection's task ends when its senders have been dropped.
         let sender = match self.version {
             HttpVersion::Http1 => {
-                let (sender, connection) = http1::handshake(stream).await.map_err(broken)?;
+                let (sender, connection) =
+                    http1::handshake(TokioIo::new(stream)).await.map_err(broken)?;
                 tokio::spawn(connection);
                 Sender::Http1(sender)
             }
             HttpVersion::Http2 => {
-                let handshake = http2::handshake(TokioExecutor::new(), stream);
+                let handshake = h2::client::Builder::new()
+                    .enable_push(false)
+                    .initial_window_size(WINDOW_BYTES)
+                    .initial_connection_window_size(WINDOW_BYTES)
+                    .handshake(stream);
                 let (sender, connection) = handshake.await.map_err(broken)?;
                 tokio::spawn(connection);
                 Sender::Http2(sender)
@@ -133,7 +149,7 @@ impl GatewayConnection {
     pub async fn is_usable(&mut self) -> bool {
         match &mut self.0 {
             Sender::Http1(sender) => sender.ready().await.is_ok(),
-            Sender::Http2(sender) => sender.ready().await.is_ok(),
+            Sender::Http2(sender) => poll_fn(|cx| sender.poll_ready(cx)).await.is_ok(),
         }
     }
 
@@ -152,26 +168,65 @@ impl GatewayConnection {
         path: &str,
         json: Option<String>,
     ) -> Result<HttpAnswer, Loss> {
-        let method = if json.is_some() { Method::POST } else { Method::GET };
-        let request = Request::builder().method(method).uri(url.prefix.clone() + path);
-        let mut request = request.body(json.unwrap_or_default()).map_err(broken)?;
-        request.headers_mut().clone_from(&url.headers);
-        let response = match &mut self.0 {
-            Sender::Http1(sender) => sender.send_request(request).await,
-            Sender::Http2(sender) => sender.send_request(request).await,
-        };
-        let (mut head, body) = response.map_err(broken)?.into_parts();
         let limit = if path == CLUSTER_PATH { CLUSTER_BYTES_MAX } else { FRAME_BYTES_MAX };
-        let body = Limited::new(body, limit).collect().await.map_err(broken)?.to_bytes();
-        Ok(HttpAnswer {
-            status: head.status.as_u16(),
-            body,
-            hint: head.headers.remove(Hint::HEADER),
-        })
+        match &mut self.0 {
+            Sender::Http1(sender) => {
+                let response = sender.send_request(url.request(path, json)?);
+                // Boxed, so that a request of HTTP/2 does not carry the room for it.
+                Box::pin(async {
+                    let (head, body) = response.await.map_err(broken)?.into_parts();
+                    let body = Limited::new(body, limit).collect().await.map_err(broken)?;
+                    Ok(HttpAnswer::new(Response::from_parts(head, body.to_bytes())))
+                })
+                .await
+            }
+            Sender::Http2(sender) => {
+                poll_fn(|cx| sender.poll_ready(cx)).await.map_err(broken)?;
+                let response = send_http2(sender, url.request(path, json)?).map_err(broken)?;
+                receive_http2(response, limit).await
+            }
+        }
     }
 }
 
+fn send_http2(
+    sender: &mut h2::client::SendRequest<Bytes>,
+    request: Request<String>,
+) -> Result<ResponseFuture, h2::Error> {
+    let (mut head, body) = request.into_parts();
+    if body.is_empty() {
+        return Ok(sender.send_request(Request::from_parts(head, ()), true)?.0);
+    }
+    head.headers.insert(CONTENT_LENGTH, body.len().into());
+    let (response, mut stream) = sender.send_request(Request::from_parts(head, ()), false)?;
+    stream.send_data(body.into(), true)?;
+    Ok(response)
+}
+
+async fn receive_http2(response: ResponseFuture, limit: usize) -> Result<HttpAnswer, Loss> {
+    let (mut answer, mut stream) = {
+        let (head, stream) = response.await.map_err(broken)?.into_parts();
+        (HttpAnswer::new(Response::from_parts(head, Bytes::new())), stream)
+    };
+    let mut body = Vec::new();
+    while let Some(chunk) = stream.data().await {
+        let chunk = chunk.map_err(broken)?;
+        if body.len() + chunk.len() > limit {
+            return Err(broken("the answer is too long"));
+        }
+        stream.flow_control().release_capacity(chunk.len()).map_err(broken)?;
+        body.extend_from_slice(&chunk);
+    }
+    answer.body = body.into();
+    Ok(answer)
+}
+
 impl HttpAnswer {
+    fn new(response: Response<Bytes>) -> Self {
+        let (mut head, body) = response.into_parts();
+        Self { status: head.status.as_u16(), body, hint: head.headers.remove(Hint::HEADER) }
+    }
+
     /// Which gateway is beside the leader that answered, if it says.
     pub fn hint(&self) -> Option<Hint<'_>> {
         Hint::parse(self.hint.as_ref()?.to_str().ok()?)

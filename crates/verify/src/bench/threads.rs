@@ -19,13 +19,17 @@ const RATE_TIMES_CONNECTIONS: f64 = 1_920_000.0;
 const WRITERS_MAX: usize = 8;
 const CONNECTIONS_PER_WRITER: usize = 4;
 
-const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
+/// The requests a second for one thread over HTTP/1.1, where each is a write, and over HTTP/2.
+/// A thread that has more is late with the answers, which then look like the gateway's fault.
+const HTTP1_RATE_PER_THREAD: f64 = 8_000.0;
+const HTTP2_RATE_PER_THREAD: f64 = 24_000.0;
 
 /// As few as are punctual, because each thread has its own connections, and so its own packets.
 pub async fn threads(args: &Args, context: &LoadContext, rate: f64) -> Result<usize> {
     Ok(match (args.threads, args.via) {
         (Some(threads), _) => threads.into(),
-        (None, Via::Http) => sharing(rate, HTTP_RATE_PER_THREAD),
+        (None, Via::Http) if args.http2 => sharing(rate, HTTP2_RATE_PER_THREAD),
+        (None, Via::Http) => sharing(rate, HTTP1_RATE_PER_THREAD),
         (None, Via::Native) if rate <= RATE_PER_THREAD_MIN => 1,
         (None, Via::Native) => {
             let connections = connections_per_lane(context).await?;

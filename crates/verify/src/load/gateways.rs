@@ -83,7 +83,8 @@ impl Gateways {
         // The first may only have been slow, and the second be the one that hangs.
         let answer = tokio::select! {
             biased;
-            answer = self.ask(second, path, json) => answer,
+            // Boxed, so that a request that is sent once does not carry the room for it.
+            answer = Box::pin(self.ask(second, path, json)) => answer,
             Ok(answer) = first_answer => Ok(answer),
         };
         match answer {

@@ -6,28 +6,29 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use serde::Deserialize;
 use smol_str::SmolStr;
-use tokio::{sync::mpsc, time::sleep};
-use tollgate_client::{self as client, Client, Effect, HttpAnswer};
-use tollgate_ledger::{Amount, Capture, Kind, Leg, ShardId, Tier, TransferId, WalletId};
+use tokio::sync::mpsc;
+use tollgate_client::{Client, HttpAnswer};
+use tollgate_ledger::{Amount, Capture, Kind, Leg, ShardId, TransferId, WalletId};
 use tollgate_wire::{Balance, Ticket};
 
 use super::{
     Clock, LoadContext,
+    follow_ups::FollowUps,
     gateways::{Answered, Gateways},
     pool::Unanswered,
-    via::{LoadEvent, heard},
+    via::LoadEvent,
 };
 use crate::history::{Failed, Outcome, Record, Recorder, Sent, Stage, Told, spelling};
 
-/// Lookups that nobody is timing leave together, this often for each shard. Sent one by one, they
-/// would cost the leaders more packets than the transfers do.
-const FOLLOW_UP_GAP_US: u64 = 100_000;
+/// Room for the usual request, so that its buffer need not grow.
+const BODY_BYTES: usize = 160;
 
 pub struct Http {
     client: Client,
     clock: Clock,
     recorder: Recorder,
     gateways: Arc<Gateways>,
+    follow_ups: Arc<FollowUps>,
     news: mpsc::UnboundedSender<LoadEvent>,
 }
 
@@ -37,7 +38,8 @@ impl Http {
         let (news, arrivals) = mpsc::unbounded_channel();
         let (client, recorder) = (context.client.clone(), context.recorder.clone());
         let gateways = Gateways::new(context)?.into();
-        Ok((Self { client, clock: context.clock, recorder, gateways, news }, arrivals))
+        let follow_ups = FollowUps::new(context, news.clone()).into();
+        Ok((Self { client, clock: context.clock, recorder, gateways, follow_ups, news }, arrivals))
     }
 
     pub async fn connect(&self) {
@@ -47,9 +49,9 @@ impl Http {
 
     pub fn send(&self, slot: usize, sent: Sent) {
         let (clock, news, gateways) = (self.clock, self.news.clone(), self.gateways.clone());
-        let (client, recorder) = (self.client.clone(), self.recorder.clone());
+        let (follow_ups, recorder) = (self.follow_ups.clone(), self.recorder.clone());
+        let shard = self.client.shard_of(sent.transfer.id.wallet);
         tokio::spawn(async move {
-            let shard = client.shard_of(sent.transfer.id.wallet);
             let (answer, ticket) = match post(&gateways, shard, &sent, clock, &recorder).await {
                 Ok((told, ticket)) => (Ok(told), ticket),
                 Err((code, no_effect)) => {
@@ -59,14 +61,14 @@ impl Http {
             let goes_on = answer.as_ref().is_ok_and(|told| !told.outcome.status.is_terminal());
             let _ = news.send(LoadEvent::Transfer(slot, answer));
             if goes_on {
-                let phase_us =
-                    FOLLOW_UP_GAP_US * u64::from(shard) / u64::from(client.shard_count());
-                let due_us = (clock.now_us() + phase_us).next_multiple_of(FOLLOW_UP_GAP_US);
-                clock.sleep_until(due_us - phase_us).await;
-                let end = follow_up(&client, sent.transfer.id, ticket).await;
-                let _ = news.send(LoadEvent::Transfer(slot, heard(end, clock.now_us())));
+                follow_ups.add(shard, slot, sent.transfer.id, ticket);
             }
         });
+    }
+
+    /// Ends a turn of the lane.
+    pub fn flush(&self) {
+        self.follow_ups.send_due();
     }
 
     pub fn read(&self, slot: usize, wallet: WalletId) {
@@ -124,7 +126,8 @@ async fn post(
 fn request(sent: &Sent) -> (&'static str, String) {
     let Sent { transfer, tier, downgrade, after, .. } = sent;
     let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
-    let mut body = format!(r#"{{"key":"{key}","from":{wallet}"#);
+    let mut body = String::with_capacity(BODY_BYTES);
+    _ = write!(body, r#"{{"key":"{key}","from":{wallet}"#);
     if sent.no_wait_for_funds {
         body.push_str(r#","wait_for_funds":false"#);
     }
@@ -217,22 +220,4 @@ fn read_wallet(answer: &HttpAnswer) -> Result<Result<Option<Balance>, SmolStr>> 
         serde_json::from_slice(&answer.body)?;
     let (r#final, reserved, pending) = (amount(r#final)?, amount(reserved)?, amount(pending)?);
     Ok(Ok(Some(Balance { r#final, reserved, pending, depends_on, closed, ..Balance::default() })))
-}
-
-/// Learns a transfer's end from its leader, so that the gateways see one request a transfer.
-async fn follow_up(
-    client: &Client,
-    id: TransferId,
-    ticket: Option<Ticket>,
-) -> Result<client::Outcome, client::Error> {
-    loop {
-        let error = match client.lookup(id.clone(), ticket.clone(), Tier::Safe).await {
-            Ok(outcome) => return Ok(outcome),
-            Err(error) => error,
-        };
-        match error.retry_after() {
-            Some(wait) => sleep(wait).await,
-            None => return Err(client::Error { effect: Effect::Unknown, ..error }),
-        }
-    }
 }

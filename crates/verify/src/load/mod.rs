@@ -8,6 +8,7 @@
 mod accounts;
 mod bounds;
 mod context;
+mod follow_ups;
 mod gateways;
 mod grid;
 mod http;

@@ -1,13 +1,15 @@
 //! Requests to one gateway, over a pool of keep-alive connections.
 //!
-//! A connection of HTTP/2 is in the pool many times, once for each request that it may carry.
+//! A connection of HTTP/2 is in the pool many times, once for each request that it may carry. A few
+//! requests in a row take the same one, so that they share a write and a read.
 //!
 //! Both the pool and the queue for it are bounded. A gateway that is given more connections than it
 //! allows closes some, and spends its time on their next handshakes. A queue without a bound keeps
 //! every request late for long after a burst has ended.
 
 use std::{
-    sync::{Arc, Mutex},
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -17,7 +19,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
-use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer};
+use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion};
 
 use super::LoadContext;
 
@@ -28,10 +30,14 @@ const CONNECTIONS_MAX: usize = 4_096;
 /// A handshake takes two round trips, so a request that waits for one is late. This many are
 /// opened before the load starts, and more whenever fewer than `IDLE_MIN` are idle.
 const CONNECTIONS_AT_START: usize = 6;
+/// With HTTP/2 it takes only enough to reach each of a gateway's threads.
+const SHARED_CONNECTIONS_AT_START: usize = 3;
 const IDLE_MIN: usize = 2;
 
 /// How many requests share a connection of HTTP/2. A gateway takes twice as many.
 const STREAMS_PER_CONNECTION: usize = 128;
+/// So many requests in a row take one of them, and then the least busy has its turn.
+const REQUESTS_PER_TURN: usize = 16;
 
 /// The most connections being made at once.
 const DIALS_MAX: usize = 4;
@@ -59,17 +65,48 @@ impl Unanswered {
     }
 }
 
-/// With its place among the [`CONNECTIONS_MAX`].
-type Connection = (GatewayConnection, OwnedSemaphorePermit);
+struct Connection {
+    sender: GatewayConnection,
+    /// Handles that share a socket have its number, and all others have 0.
+    group: u64,
+    /// Among the [`CONNECTIONS_MAX`].
+    _place: OwnedSemaphorePermit,
+}
+
+/// The connections that carry no request.
+#[derive(Default)]
+struct Idle {
+    /// None is empty. The last one used is used next, so that few stay warm.
+    groups: BTreeMap<u64, Vec<Connection>>,
+    last_group: u64,
+    /// The group whose turn it is, and how many more requests it gets.
+    turn: (u64, usize),
+}
+
+impl Idle {
+    fn take(&mut self) -> Option<Connection> {
+        if self.turn.1 == 0 || !self.groups.contains_key(&self.turn.0) {
+            let (&fullest, _) = self.groups.iter().max_by_key(|(_, group)| group.len())?;
+            self.turn = (fullest, REQUESTS_PER_TURN);
+        }
+        self.turn.1 -= 1;
+        let group = self.groups.get_mut(&self.turn.0)?;
+        let connection = group.pop();
+        if group.is_empty() {
+            self.groups.remove(&self.turn.0);
+        }
+        connection
+    }
+}
 
 pub struct Pool {
     /// As a hint would name it.
     pub address: String,
     url: Arc<GatewayUrl>,
     deadline: Duration,
-    /// The last one used is used next, so that few stay warm. None is a dial that failed.
-    idle: Mutex<Vec<Option<Connection>>>,
-    /// A permit for each of `idle`.
+    connections_at_start: usize,
+    idle: Mutex<Idle>,
+    /// A permit for each of `idle`, and for each dial that has failed.
     free: Semaphore,
     room: Arc<Semaphore>,
     dials: Arc<Semaphore>,
@@ -85,6 +122,10 @@ impl Pool {
             address: url.address(),
             url: url.into(),
             deadline: context.options.deadline + GRACE,
+            connections_at_start: match context.http_version {
+                HttpVersion::Http1 => CONNECTIONS_AT_START,
+                HttpVersion::Http2 => SHARED_CONNECTIONS_AT_START,
+            },
             idle: Mutex::default(),
             free: Semaphore::new(0),
             room: Semaphore::new(connections).into(),
@@ -96,7 +137,7 @@ impl Pool {
     /// Opens the first connections.
     pub async fn fill(self: &Arc<Self>) {
         let places = std::iter::from_fn(|| self.room.clone().try_acquire_owned().ok());
-        join_all(places.take(CONNECTIONS_AT_START).map(|place| self.dial(place))).await;
+        join_all(places.take(self.connections_at_start).map(|place| self.dial(place))).await;
     }
 
     /// Sends a POST of `json`, or else a GET, and gives the answer.
@@ -110,7 +151,7 @@ impl Pool {
         let exchange = async {
             let mut connection = self.connection().await?;
             why = Unanswered::Lost;
-            let answer = connection.0.ask(&self.url, path, json).await.ok()?;
+            let answer = connection.sender.ask(&self.url, path, json).await.ok()?;
             self.put(Some(connection));
             Some(answer)
         };
@@ -129,11 +170,16 @@ impl Pool {
                 tokio::spawn(async move { (pool.dial(place).await, dial) });
             }
             // If all dials are taken and none leaves a connection over, somebody must dial again.
-            let Ok(free) = timeout(REDIAL_GAP, self.free.acquire()).await else { continue };
-            free.expect("it is never closed").forget();
-            let idle = self.idle.lock().expect("nothing panics with it").pop();
-            let mut connection = idle.expect("there is one for each permit")?;
-            if connection.0.is_usable().await {
+            let free = match self.free.try_acquire() {
+                Ok(free) => free,
+                Err(_) => match Box::pin(timeout(REDIAL_GAP, self.free.acquire())).await {
+                    Ok(free) => free.expect("it is never closed"),
+                    Err(_) => continue,
+                },
+            };
+            free.forget();
+            let mut connection = self.idle().take()?;
+            if connection.sender.is_usable().await {
                 return Some(connection);
             }
         }
@@ -141,19 +187,33 @@ impl Pool {
 
     async fn dial(&self, place: OwnedSemaphorePermit) {
         let dialled = timeout(self.deadline, self.url.connect()).await;
-        let Ok(Ok(connection)) = dialled else { return self.put(None) };
-        let share = || Some((connection.share()?, self.room.clone().try_acquire_owned().ok()?));
-        for shared in std::iter::from_fn(share).take(STREAMS_PER_CONNECTION - 1) {
-            self.put(Some(shared));
+        let Ok(Ok(sender)) = dialled else { return self.put(None) };
+        let share = || Some((sender.share()?, self.room.clone().try_acquire_owned().ok()?));
+        let mut handles =
+            Vec::from_iter(std::iter::from_fn(share).take(STREAMS_PER_CONNECTION - 1));
+        let mut group = 0;
+        if !handles.is_empty() {
+            let mut idle = self.idle();
+            idle.last_group += 1;
+            group = idle.last_group;
         }
-        self.put(Some((connection, place)));
+        handles.push((sender, place));
+        for (sender, _place) in handles {
+            self.put(Some(Connection { sender, group, _place }));
+        }
     }
 
-    /// A dial that failed is put among the idle too, if there is nothing better, and fails one request.
+    /// A dial that failed counts as idle too, if there is nothing better, and fails one request.
     fn put(&self, connection: Option<Connection>) {
-        if connection.is_some() || self.free.available_permits() == 0 {
-            self.idle.lock().expect("nothing panics with it").push(connection);
-            self.free.add_permits(1);
+        match connection {
+            Some(it) => self.idle().groups.entry(it.group).or_default().push(it),
+            None if self.free.available_permits() > 0 => return,
+            None => {}
         }
+        self.free.add_permits(1);
+    }
+
+    fn idle(&self) -> MutexGuard<'_, Idle> {
+        self.idle.lock().expect("nothing panics with it")
     }
 }

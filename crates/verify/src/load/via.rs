@@ -81,8 +81,9 @@ impl Via {
 
     /// Writes out what was sent in this turn. What has failed at once is added to `news`.
     pub fn flush(&mut self, cx: &mut Context<'_>, news: &mut Vec<LoadEvent>) {
-        if let Self::Native(native) = self {
-            native.flush(cx, news);
+        match self {
+            Self::Native(native) => native.flush(cx, news),
+            Self::Http(http, _) => http.flush(),
         }
     }
 }
