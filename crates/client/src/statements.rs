@@ -6,8 +6,8 @@ use std::{
 };
 
 use futures::{Stream, stream};
-use tollgate_ledger::{Fact, Period, Reference, ShardId, Span, Version, WalletId};
-use tollgate_wire::{Order, Refusal, Reply, Request, Statement, StatementLine, StatementQuery};
+use tollgate_ledger::{Period, Reference, ShardId, Signed, Span, Version, WalletId};
+use tollgate_wire::{Order, Refusal, Reply, Request, Statement, StatementQuery};
 
 use crate::{Client, Error};
 
@@ -33,21 +33,17 @@ fn check_period(Period { from_ms, to_ms }: Period) -> Result<(), Error> {
     from_ms.into_iter().chain(to_ms).try_for_each(check_time)
 }
 
-/// Keeps only the first `room` lines of a page that have this reference. If it has more, it ends before the next.
-fn sift(page: &mut Statement, order: Order, reference: &Reference, room: usize) {
-    let has_it = |line: &StatementLine| matches!(&line.event.fact, Fact::Transfer { transfer, .. } if transfer.reference() == Some(reference));
-    let surplus = page.lines.iter().enumerate().filter(|(_, line)| has_it(line)).nth(room);
-    if let Some((end, line)) = surplus {
-        page.next = Some(line.number);
-        match order {
-            Order::Newest => page.opening = line.balance_after,
-            Order::Oldest => {
-                page.closing = page.lines[..end].last().map_or(page.opening, |it| it.balance_after)
-            }
+/// If a page of a search has more lines than there is `room` for, ends it before the first of those.
+fn shorten(page: &mut Statement, query: StatementQuery, room: usize) {
+    let Some(line) = page.lines.get(room) else { return };
+    page.next = Some(line.number);
+    match query.order {
+        Order::Newest => page.opening = line.balance_after,
+        Order::Oldest => {
+            page.closing = Signed(line.balance_after.0 - line.event.change_of(query.wallet))
         }
-        page.lines.truncate(end);
     }
-    page.lines.retain(has_it);
+    page.lines.truncate(room);
 }
 
 impl Client {
@@ -58,7 +54,8 @@ impl Client {
         self.unpack_statement(reply)
     }
 
-    /// One page of a statement, with only the events that have this `reference`, if one is given.
+    /// One page of a statement, with only the events that have this `reference`, if one is given. That
+    /// needs version 19.
     ///
     /// It reads the history for about a second, so a page may be empty and still have a `next`. Its `opening`
     /// and `closing` are the balances at the ends of what it has read.
@@ -71,15 +68,22 @@ impl Client {
         if reference.as_str().is_empty() {
             return Err(Error::refused(Refusal::Invalid("a reference cannot be empty".into())));
         }
+        check_period(query.period)?;
+        let read = async |from, limit, room| {
+            let request =
+                Request::Search(StatementQuery { from, limit, ..query }.into(), reference.clone());
+            let mut page =
+                self.unpack_statement(self.ask(self.shard_of(query.wallet), request).await?)?;
+            shorten(&mut page, query, room);
+            Ok::<_, Error>(page)
+        };
         let (end, limit) = (Instant::now() + SEARCH_TIME, usize::from(query.limit));
-        let mut found =
-            self.statement(StatementQuery { limit: SEARCH_FIRST_PAGE, ..query }).await?;
-        sift(&mut found, query.order, reference, limit);
+        let mut found = read(query.from, SEARCH_FIRST_PAGE, limit).await?;
         while found.next.is_some() && found.lines.len() < limit && Instant::now() < end {
-            let further = StatementQuery { from: found.next, limit: u16::MAX, ..query };
             // What has been found is still true, and the next page will meet the trouble if that lasts.
-            let Ok(mut page) = self.statement(further).await else { break };
-            sift(&mut page, query.order, reference, limit - found.lines.len());
+            let Ok(mut page) = read(found.next, u16::MAX, limit - found.lines.len()).await else {
+                break;
+            };
             match query.order {
                 Order::Newest => found.opening = page.opening,
                 Order::Oldest => found.closing = page.closing,

@@ -210,6 +210,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::History { .. }
         | Request::Statement(_)
         | Request::Span(_)
+        | Request::Search(..)
         | Request::Holds { .. }
         | Request::Feed { .. }
         | Request::Checkpoint(_)
@@ -265,6 +266,10 @@ fn requests() -> Vec<Request> {
         Request::History { wallet: wallet(1), from: None, limit: 10 },
         Request::Statement(
             StatementQuery::new(wallet(1), Default::default(), Order::Oldest).into(),
+        ),
+        Request::Search(
+            StatementQuery::new(wallet(1), Default::default(), Order::Oldest).into(),
+            "order".parse().unwrap(),
         ),
         Request::Span(Default::default()),
         Request::Holds { wallet: wallet(1), after: None, limit: 10 },

@@ -368,6 +368,7 @@ impl Leader {
             | Request::History { .. }
             | Request::Holds { .. }
             | Request::Statement(_)
+            | Request::Search(..)
             | Request::Feed { after: None, .. }
             | Request::Lots
             | Request::Wallets(_)

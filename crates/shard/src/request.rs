@@ -53,7 +53,7 @@ pub fn needs_to_wait(gate: Gate) -> (Class, usize) {
 pub fn fit_page(budgets: &mut Budgets, mut request: Request) -> Request {
     let limit = match &mut request {
         Request::History { limit, .. } | Request::Holds { limit, .. } => limit,
-        Request::Statement(query) => &mut query.limit,
+        Request::Statement(query) | Request::Search(query, _) => &mut query.limit,
         _ => return request,
     };
     if *limit > SHORT_PAGE_EVENTS && !budgets.is_ample(Class::History, HistoryRead::bytes(*limit)) {

@@ -145,9 +145,11 @@ impl Request {
                 let needs = read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit)));
                 Needs { version: tollgate_ledger::VERSION_19, ..needs.traffic() }
             }
-            Self::Statement(query) => {
+            Self::Statement(query) | Self::Search(query, _) => {
                 let gate = ReadIndex(Budget::History(query.limit));
-                read(Reach::read(from_ref(&query.wallet)), gate).traffic()
+                let needs = read(Reach::read(from_ref(&query.wallet)), gate).traffic();
+                let is_search = matches!(self, Self::Search(..));
+                Needs { version: if is_search { tollgate_ledger::VERSION_19 } else { 0 }, ..needs }
             }
             Self::Feed { wallet: Some(wallet), .. } => {
                 read(Reach::read(from_ref(wallet)), Confirmed(Budget::Feed)).light()

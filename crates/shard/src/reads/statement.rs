@@ -4,7 +4,9 @@
 //! [seek](super::seek) finds the page's start and the balance there. A page that goes upward comes from the seek
 //! too. For one that goes downward, the chain leads on from that place.
 
-use tollgate_ledger::{Archive, Asset, Books, Event, Period, Query, Signed, Span, SpanSearch};
+use tollgate_ledger::{
+    Archive, Asset, Books, Event, Fact, Period, Query, Reference, Signed, Span, SpanSearch,
+};
 use tollgate_wire::{Order, Refusal, Reply, Statement, StatementLine, StatementQuery};
 
 use super::{
@@ -46,6 +48,8 @@ pub(crate) struct StatementRead {
     /// The wallet after the read index.
     newest: Place,
     asset: Asset,
+    /// If given, the page has only the lines with this reference.
+    only: Option<Reference>,
     stage: Stage,
 }
 
@@ -65,12 +69,18 @@ impl StatementRead {
             asked: StatementQuery { limit: asked.limit.min(PAGE_EVENTS_MAX), ..asked },
             newest: Place::newest(books, asked.wallet, wallet),
             asset: wallet.asset,
+            only: None,
             stage: Stage::Dating(SpanRead::new(books, asked.period)?),
         };
         if read.query(books).is_none() {
             read.date(&[], &mut 0)?;
         }
         Ok(read)
+    }
+
+    /// Leaves out the lines that lack this reference. The page still spans as many events.
+    pub fn only(self, reference: Reference) -> Self {
+        Self { only: Some(reference), ..self }
     }
 
     /// What its next step needs.
@@ -161,10 +171,15 @@ impl StatementRead {
         &self,
         books: &Books,
         Span { is_complete, .. }: Span,
-        lines: Vec<StatementLine>,
+        mut lines: Vec<StatementLine>,
         [opening, closing]: [Signed; 2],
         next: Option<u64>,
     ) -> Reply {
+        if let Some(wanted) = &self.only {
+            lines.retain(|line| {
+                matches!(&line.event.fact, Fact::Transfer { transfer, .. } if transfer.reference() == Some(wanted))
+            });
+        }
         let (asset, names) = (self.asset, books.token_names(lines.iter().map(|it| it.event.by)));
         Reply::Statement(
             Statement { lines, opening, closing, asset, next, is_complete, names }.into(),

@@ -55,6 +55,9 @@ impl Reads {
                 Task::History(HistoryRead::new(books, wallet, from, limit)?)
             }
             Request::Statement(query) => Task::Statement(StatementRead::new(books, *query)?.into()),
+            Request::Search(query, reference) => {
+                Task::Statement(StatementRead::new(books, *query)?.only(reference).into())
+            }
             Request::Span(period) => Task::Span(SpanRead::new(books, period)?.into()),
             other => unreachable!("{other:?} is not a read"),
         };
