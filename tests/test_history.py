@@ -100,6 +100,7 @@ class Shop:
             ids += [f"wallets/{wallet}?at_ms={at}" for at in (began, (began + ended) // 2)]
             ids += [f"wallets/{wallet}/history?{period}&order={it}" for it in ("oldest", "newest")]
             ids += [f"wallets/{wallet}/history?to_ms={ended}"]
+        ids += [f"wallets/{SELLER}/history?{period}&reference=Order+1"]
         ids += [f"export --since={began} --until={ended}", f"statement {SELLER} --until={ended}"]
         self.told |= {it: self.answer(it) for it in ids}
 
@@ -115,6 +116,11 @@ class Shop:
         pages = [self.get(f"{question}&limit=700")]
         while pages[-1]["next"]:
             pages.append(self.get(f"{question}&limit=700&cursor={pages[-1]['next']}"))
+        if "reference=" in question:
+            # The pages of a search end with its time.
+            found = [event for page in pages for event in page["events"]]
+            assert len({it["id"] for it in found}) == len(BUYERS)
+            return found
         # A restored cluster has cursors of its own.
         return [page | {"next": bool(page["next"])} for page in pages]
 
