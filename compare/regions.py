@@ -8,6 +8,7 @@ and so is the whole history of the loads in which a region is cut off and comes 
 
 import argparse
 import json
+import shlex
 import subprocess
 import time
 
@@ -54,10 +55,11 @@ def measure(args: argparse.Namespace, network: Network) -> None:
     bench += ["--rate", args.rate, "--network", "far"]
     run(*bench, "--setup-only", env=env)
     time.sleep(2)
-    for percent in args.losses:
-        network.lose(percent)
-        report = json.loads(run(*bench, "--skip-setup", "--duration", args.seconds, env=env))
-        print(f"{percent}% lost: {summary(report)}", flush=True)
+    for steady in args.loads:
+        percent, *more = shlex.split(steady)
+        network.lose(float(percent))
+        report = json.loads(run(*bench, "--skip-setup", "--duration", args.seconds, *more, env=env))
+        print(f"{steady}: {summary(report)}", flush=True)
 
     # A history begins with its own wallets.
     for turn, (name, cut_off, seconds) in enumerate(CHANGES, start=2):
@@ -83,8 +85,8 @@ def main() -> None:
     parser.add_argument("--rtt", type=float, default=30, help="between regions, in ms")
     parser.add_argument("--shards", type=int, default=12, help="of five replicas")
     parser.add_argument("--rate", type=int, default=50_000, help="transfers a second")
-    losses = "each a percentage of the packets between regions to lose"
-    parser.add_argument("losses", nargs="*", type=float, default=[0, 0.1], help=losses)
+    loads = "each a percentage of packets to lose between regions, and then any flags for `bench`"
+    parser.add_argument("loads", nargs="*", default=["0", "0 --onward 0", "0.1"], help=loads)
     args = parser.parse_args()
     for _ in range(args.runs):
         with Network(args.dir, REGIONS) as network:
