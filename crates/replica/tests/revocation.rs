@@ -106,6 +106,7 @@ impl Shard {
                 let digest = file.digest();
                 replica.adopt_cluster(self.now, &file.into(), digest);
             }
+            out.snapshot.iter().for_each(|it| replica.handle_snapshot_saved(self.now, it.position));
             out.books_to_sum.iter().for_each(|books| replica.handle_summed(books.cut()));
             self.answers.extend(out.clients.into_iter().map(|(_, it, _)| (it.request, it.result)));
             let from = replica.node();
