@@ -64,7 +64,7 @@ class Cluster(Stage):
         if args.populate:
             run(self.binary.parent / "examples/populate", self.data, args.populate)
         self.start_all(float("inf"))
-        self.bench("--setup-only")
+        self.bench("--setup-only", "--rate", args.rate, "--duration", args.seconds)
 
     def start(self, number: int) -> None:
         cores = sorted(os.sched_getaffinity(0)) * self.args.replicas
@@ -177,8 +177,8 @@ class Cluster(Stage):
         return {"restart_s": time.monotonic() - began, "restarted_mib": resident >> 10}
 
 
-def main() -> None:
-    parser = arguments(__doc__, seconds=130)
+def size_arguments(doc: str, seconds: int) -> argparse.ArgumentParser:
+    parser = arguments(doc, seconds)
     parser.set_defaults(accounts=62_000_000)
     parser.add_argument("--populate", type=int, help="begin with so many funded wallets")
     parser.add_argument("--shards", type=int, default=8, help="of the cluster")
@@ -186,9 +186,14 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4, help="of each server")
     parser.add_argument("--memory", default="6GiB", help="of each server")
     parser.add_argument("--rate", type=int, default=12_500, help="of the national mix")
-    parser.add_argument("--disk-mib-s", type=float, default=125, help="after a power cut")
     parser.add_argument("--keep", type=Path, help="a folder that keeps the cluster for next time")
     parser.add_argument("--timeline", action="store_true", help="print the p99 of each second")
+    return parser
+
+
+def main() -> None:
+    parser = size_arguments(__doc__, seconds=130)
+    parser.add_argument("--disk-mib-s", type=float, default=125, help="after a power cut")
     args, table = parser.parse_args(), Table()
     with Cluster(args) as cluster:
         if not cluster.data.exists():

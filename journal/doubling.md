@@ -31,7 +31,6 @@ Before anything pauses, every replica checks its trouble, version, memory and di
 - The protocol has no optional fields, so `doublings` shares a byte with `dev`. It is in the upper bits of the epoch, which every greeting has.
 - A server believes a doubled file at once. New seats have a checksum as their seal, so a file that was doubled with an editor is refused.
 - History and snapshots are hard links. An appender copies a linked table first, which is 3 MB at most, and a linked snapshot gets no increment. The halves share those blocks, so damage there hits both, as damage to the log does.
-- A server starts again by `exec`. Nothing in it has to be able to stop and start, and its supervisor sees nothing.
 
 ## What was run
 
@@ -49,15 +48,46 @@ A sixth, a copy that forgets its vote, was not caught in the time allowed. The s
 
 On real processes, five servers with a million wallets went from 5 shards to 10 and 20 under 1,000 transfers a second. One was frozen from the second decision on and killed 10 s later, one then lost its disk, and then all were killed. The history checker found no violation in 88,430 transfers. Five were reverted, all at that last kill.
 
-## The pause is too long for large books
+## A short pause
 
-The goal is 2 s with 40 million wallets, and it is not met. These times are from a development build with five servers on four crowded cores, so they only show the order.
+The goal is 2 s with 40 million wallets under 50,000 transfers a second, whatever the history. At first a server ran its program anew, decoded each snapshot twice, replayed each log twice, and halved the books on its loop.
 
-| | |
+**The limit.** Draining, deciding, electing and reconciling are about 20 round trips, and a copy's folder takes about ten syncs. That is 0.1 s. Any pass over a server's 2 GB of wallets takes about a second of CPU, mostly in page faults, so the pause may make none.
+
+| design | why not, or why |
 |---|---|
-| the command with 100,000 wallets, at first | 3.7 s. The server that decided took 1.0 s to stop |
-| with a million wallets, once a server waits 10 ms for its sockets, frees nothing, and links its snapshots | 2.0 s. It stops in 3 ms |
+| Decode each snapshot once, and halve on the loaders | It leaves two passes over the wallets. Not built |
+| Halve a frozen copy before the pause, and catch up from the journal | It always needs twice the memory, and a replica that restarts gains nothing. Not built |
+| Hand the books across `exec` in shared memory | The tables would have to be copied there, or live there all day. Not built |
+| Hand over the live books | They may be ahead of the replica's own log and archive, so a start would need new rules. Not built |
+| **Save a snapshot first, keep its books, and start again within the process** | Chosen. The start is an ordinary one with a cache |
 
-Those three changes were not timed apart. What remains is a start in which every snapshot is decoded twice and every log replayed twice, and a halving on the event loop. So the pause grows with the wallets, and a server must hold its books twice for a moment. Making the links also takes one call for each 3 MB of history.
+- **Preparing.** A replica answers shard 0's question only once it has saved a new snapshot, usually an increment. A round that took over 0.5 s is made again, up to four in all, so the log to copy and replay is short.
+- **The kept books** are used only if the file passes its checksum, and has their position and their first page. They serve one opening, since a later one may follow a fault of the memory.
+- **Starting again** drops every loop, and waits until the folder's lock is free. If a thread holds it for 2 s, the server runs its program anew, as before.
+- **Halving reads no wallet.** The lowest bits of a number tell the halves apart, so each half hides the other's wallets behind a mask, and the count comes from a census of those bits. The halves share their tables, and each drops the other's wallets from one bucket every 50 ms.
+- **Sealed tables are linked before the pause**, with a note of how far. The pause links only later ones.
 
-The next steps, by their likely gain, are to decode a shared snapshot once and clone the books, to halve on the loaders' threads, and to link the sealed tables before the pause. To stop growing with the wallets, the books would have to stay in memory across the start.
+`compare/doubling.py` ran five servers of five cores, each with all 40 million wallets of five shards, under the `national` mix at 50,000/s. They shared one disk, and had no TLS or added delay. The builds took turns.
+
+| | before | after |
+|---|---|---|
+| longest wait, s | 6.23, 3.51, 4.20 | 0.35, 0.35, 0.57 |
+| seconds until 99% were on time again | 9, 6, 8 | 1, 1, 2 |
+| transfers that failed | 94,590, 25,579, 27,792 | 0, 0, 0 |
+| that were reverted | 0, 104, 2 | 0, 0, 0 |
+| a server's peak memory, MiB | 4,162, 4,327, 4,186 | 2,607, 2,625, 2,603 |
+
+The changes were not timed apart, but the servers' logs show each step, in ms:
+
+| step | before | after | by |
+|---|---|---|---|
+| from the decision until the last server has copied its replicas | 500, 600, 1,650 | 76, 85, 380 | no `exec`, a short log, and the links |
+| until all are loaded | 4,000, 1,490, 1,420 | 230, 225, 150 | the kept books and the short log |
+| a turn that halves | 180 to 565 | under 25 | the mask |
+
+**A wrong guess.** In the third run each replica had 10,000 more tables, as for 30 GB of history. That build linked them before the pause, but listed both folders in it to compare their inodes. We took that for free, and it doubled the time of the copying, to about 120 ms. Hence the note. That run also had one server that took 240 ms to stop, which is not explained.
+
+**What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots, decodes both, so a doubling still demands the memory for twice the wallets.
+
+**The check of the disk** left out the table of events that is not full, which one half must copy, and the runs of the index. With hundreds of small shards those were most of the need, so a doubling could fill the disk.

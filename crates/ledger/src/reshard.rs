@@ -145,6 +145,17 @@ impl Books {
         self.shard() == shard % self.shards()
     }
 
+    /// Whether they have let go of the memory of the wallets that a doubling has given to the other half.
+    #[inline]
+    pub fn is_tidy(&self) -> bool {
+        self.wallets.is_tidy()
+    }
+
+    /// Lets go of about a thousandth of that memory. Nothing that they say changes.
+    pub fn tidy(&mut self) {
+        self.wallets.tidy();
+    }
+
     /// Ends any pause, for a new cluster. Its backup may have caught only some shards in one.
     pub fn forget_reshard_attempts(&mut self) {
         let forks = mem::take(&mut self.front.resharding.forks);
@@ -189,7 +200,7 @@ impl Books {
         self.count_credit_as_issued(1);
         let Self { wallets, restraints, front } = self;
         let is_ours = |id: WalletId| map.shard_of(id) == own;
-        *wallets = wallets.only(is_ours);
+        wallets.halve(map.half(own));
         *restraints = restraints.only(is_ours);
         front.halve(own, map.shard_count());
         self.count_credit_as_issued(-1);

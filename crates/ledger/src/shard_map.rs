@@ -13,6 +13,21 @@ pub struct ShardMap {
     shards: u16,
 }
 
+/// Tells the wallets of a shard from those of its other half, by the lowest bits of their numbers.
+/// The default has all wallets.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Half {
+    pub mask: u64,
+    bits: u64,
+}
+
+impl Half {
+    #[inline(always)]
+    pub fn has(self, number: u64) -> bool {
+        number & self.mask == self.bits
+    }
+}
+
 impl ShardMap {
     /// The map of a cluster that was founded with this many shards, of which there is at least one.
     #[inline(always)]
@@ -34,6 +49,12 @@ impl ShardMap {
             return wallet.get() as ShardId & (self.shards - 1);
         }
         (wallet.get() % u64::from(self.shards)) as ShardId
+    }
+
+    /// Which wallets `shard` has of those that it shared a shard with before this map was doubled.
+    pub(crate) fn half(self, shard: ShardId) -> Half {
+        let mask = (1 << self.shards.trailing_zeros()) - 1;
+        Half { mask, bits: u64::from(shard) & mask }
     }
 
     /// The wallet of `shard` in this row, if there is such a number. A row has one wallet of each shard,

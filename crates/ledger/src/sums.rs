@@ -68,7 +68,7 @@ impl WalletSums {
         self.stripes[self.next_stripe] = Balances::default();
         for bucket in (self.next_stripe..BUCKETS).step_by(STRIPES) {
             self.hashes[bucket] = 0;
-            wallets.bucket(bucket).iter().for_each(|(id, it)| self.count(bucket, id, it, 1));
+            wallets.bucket(bucket).for_each(|(id, it)| self.count(bucket, id, it, 1));
         }
         self.next_stripe = (self.next_stripe + 1) % STRIPES;
     }

@@ -22,8 +22,8 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// After so many sweeps the operator is told of a folder that stays. Most go in the first or second.
 const SWEEPS_BEFORE_WARNING: u64 = 5;
 /// The only folders that a sound replica makes in its own.
-const ARCHIVE_FOLDERS: [&str; 7] =
-    ["archive", "markers", "events", "index", "undated", "tables", "settled"];
+const ARCHIVE_FOLDERS: [&str; 8] =
+    ["staged", "archive", "markers", "events", "index", "undated", "tables", "settled"];
 
 /// Keeps removing the leftovers among the replicas' folders in `data`.
 pub(crate) async fn sweep(data: PathBuf, client: Client) {
@@ -100,13 +100,13 @@ fn check_names(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
 /// An archive names each of its tables by up to three numbers.
 fn is_of_archive(name: &str) -> bool {
     let is_table = name.splitn(3, '-').all(|number| number.parse::<u64>().is_ok());
-    is_table || name == "current" || ARCHIVE_FOLDERS.contains(&name)
+    is_table || name == "current" || name == "linked" || ARCHIVE_FOLDERS.contains(&name)
 }
 
 /// Whether a sound replica, or its own server, writes a file of this name. Lost events and files that
 /// were set aside do not count. Nor do an operator's, since the folder may be a volume with other uses.
 fn is_of_sound_replica(name: &str) -> bool {
-    const OF_REPLICA: [&str; 4] = ["identity", "snapshot", "archive", REPLACED_MARK];
+    const OF_REPLICA: [&str; 5] = ["identity", "snapshot", "archive", "staged", REPLACED_MARK];
     const OF_SERVER: [&str; 6] =
         ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
     let is_segment = (name.strip_prefix("log-"))

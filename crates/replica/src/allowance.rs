@@ -39,7 +39,7 @@ pub struct Allowance {
     pub request_bytes: usize,
     /// What its books may grow by.
     pub room: Room,
-    /// Whether its server could hold all its books twice, as it does for a moment when the shards double.
+    /// Whether its server could hold all its books twice, as it may have to for a while when the shards double.
     pub may_double: bool,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,

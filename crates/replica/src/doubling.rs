@@ -1,6 +1,6 @@
 //! Doubling the shards, up to the decision, which the leader of shard 0 takes for all.
 //!
-//! 1. It asks every replica of the cluster whether anything is in the way. Nothing is paused yet.
+//! 1. It asks every replica of the cluster whether anything is in the way, and each prepares. Nothing is paused yet.
 //! 2. It logs its own pause, with the new cluster file, and then has every other shard log one.
 //! 3. Each reports once its escrow has drained.
 //! 4. It logs `Double` if all have in time, and otherwise `Resume`. A successor does the same, or finds it done.
@@ -9,8 +9,10 @@
 //! never resumes by itself: it keeps reporting until a replica of shard 0 says that the attempt is over.
 //! A doubling reaches it as the new cluster file, with which its server starts again (see `storage`'s `fork`).
 
+mod asking;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     mem,
     sync::Arc,
     time::{Duration, Instant},
@@ -23,6 +25,7 @@ use tollgate_wire::{
     Cluster, Node, Refusal, Reply, Request, ReshardOrder, Resharding, Settings, Trouble,
 };
 
+use self::asking::{Asking, Preparing};
 use crate::{Output, local::Local, message::Body};
 
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
@@ -30,8 +33,11 @@ const REPEAT_AFTER: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// Any more who ask for the same doubling are told to ask again.
 const CALLERS_MAX: usize = 8;
+/// Halved books are tidied in about a minute, so that no turn is long and the loop has time to catch up.
+const TIDY_GAP: Duration = Duration::from_millis(50);
 
 /// Says why a server could not run the copy of a replica at this port, in words that follow the replica's name.
+/// If it could, it prepares with each snapshot of the near future.
 pub type DoublingCheck = Box<dyn Fn(u16) -> Option<String> + Send>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +45,8 @@ pub(crate) enum Message {
     /// To every replica, under a number that its answer repeats: is anything in the way of a copy at this port?
     Ask(u64, u16),
     Answer(u64, Option<String>),
+    /// In place of an answer, from a replica that is still preparing.
+    Preparing(u64),
     Pause(ReshardAttempt),
     /// From a leader that pauses, to shard 0.
     Report(ReshardAttempt, Progress),
@@ -62,12 +70,15 @@ pub(crate) struct Fitness {
     /// Whether its server could hold its wallets twice.
     pub has_memory: bool,
     pub has_unsaved_move: bool,
+    pub has_snapshot_under_way: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Doubling {
     pub check: Option<DoublingCheck>,
     has_announced: bool,
+    preparing: Preparing,
+    tidied_at: Option<Instant>,
     /// The rest lasts for one term of its own.
     callers: Vec<Caller>,
     stage: Stage,
@@ -80,12 +91,7 @@ pub(crate) struct Doubling {
 enum Stage {
     #[default]
     Idle,
-    Asking {
-        number: u64,
-        plan: Box<Cluster>,
-        unheard: BTreeSet<Node>,
-        until: Instant,
-    },
+    Asking(Asking),
     Draining {
         reports: BTreeMap<ShardId, Progress>,
         until: Instant,
@@ -99,7 +105,6 @@ impl Doubling {
     pub fn order(
         &mut self,
         own: &mut Local<impl Archive>,
-        fitness: &Fitness,
         caller: Caller,
         order: ReshardOrder,
     ) -> Result<Option<Reply>, Refusal> {
@@ -112,16 +117,12 @@ impl Doubling {
         } else if self.callers.len() == CALLERS_MAX {
             return Err(Refusal::Undecided);
         }
-        let until = now + patience(own.cluster());
         let leader = own.leader.as_mut().expect("followers were turned away");
         if matches!(self.stage, Stage::Idle) && !leader.is_pausing() {
             let plan = cluster.doubled(&order.ports).map_err(|flaw| Refusal::Invalid(flaw.0))?;
             leader.admit_change(caller, Request::Reshard(order))?;
-            let obstacle = self.obstacle(own, fitness, port_of_copy(&plan, own.node));
-            obstacle.map_or(Ok(()), |why| Err(refusal(own.node, &why)))?;
             let number = own.consensus.nonce() ^ caller.request ^ own.applied.index << 32;
-            let unheard = cluster.nodes().filter(|&node| node != own.node).collect();
-            self.stage = Stage::Asking { number, plan: plan.into(), unheard, until };
+            self.stage = Stage::Asking(Asking::new(now, number, cluster, plan.into()));
         }
         self.callers.push(caller);
         self.repeat_at = Some(now);
@@ -138,13 +139,14 @@ impl Doubling {
         let (now, books) = (own.now, own.books);
         match (message, &mut *own.leader, &mut self.stage) {
             (Message::Ask(number, port), ..) if from.shard == 0 => {
-                let answer = Message::Answer(number, self.obstacle(own, fitness, port));
+                let answer = self.answer(own, fitness, number, port);
                 tell(own.out, [from], &answer)
             }
-            (Message::Answer(answered, why), _, Stage::Asking { number, unheard, .. })
-                if answered == *number =>
-            {
-                unheard.remove(&from);
+            (Message::Preparing(number), _, Stage::Asking(asking)) if number == asking.number => {
+                asking.unheard.entry(from).and_modify(|at| *at = now);
+            }
+            (Message::Answer(number, why), _, Stage::Asking(asking)) if number == asking.number => {
+                asking.unheard.remove(&from);
                 why.into_iter().for_each(|why| self.conclude(own.out, Err(refusal(from, &why))));
             }
             (Message::Pause(attempt), Some(leader), _) if from.shard == 0 => {
@@ -168,6 +170,40 @@ impl Doubling {
         }
     }
 
+    /// It looks for obstacles before it prepares, and again afterwards.
+    fn answer(
+        &mut self,
+        own: &Local<impl Archive>,
+        fitness: &Fitness,
+        number: u64,
+        port: u16,
+    ) -> Message {
+        let is_new = !self.preparing.is_for(number);
+        if !is_new && !self.preparing.is_over(own.now, fitness.has_snapshot_under_way) {
+            return Message::Preparing(number);
+        }
+        let obstacle = self.obstacle(own, fitness, port);
+        if is_new && obstacle.is_none() {
+            self.preparing.begin(own.now, number);
+            return Message::Preparing(number);
+        }
+        Message::Answer(number, obstacle)
+    }
+
+    /// Whether a doubling has asked for a new snapshot since the last call.
+    pub fn take_wish_for_snapshot(&mut self) -> bool {
+        mem::take(&mut self.preparing.wants_snapshot)
+    }
+
+    /// Takes a step of [tidying](Books::tidy), if one is due.
+    #[inline]
+    pub fn tidy(&mut self, now: Instant, books: &mut Books) {
+        if !books.is_tidy() && now >= *self.tidied_at.get_or_insert(now) + TIDY_GAP {
+            self.tidied_at = Some(now);
+            books.tidy();
+        }
+    }
+
     /// Whether a doubling is under way, so that it needs [polling](Self::poll).
     pub fn is_active(&self, leader: Option<&Leader>) -> bool {
         leader.is_some_and(Leader::is_pausing) || self.repeat_at.is_some()
@@ -188,22 +224,25 @@ impl Doubling {
 
     fn coordinate(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness, is_due: bool) {
         let (now, patience) = (own.now, patience(own.cluster()));
+        if is_due {
+            self.ask(own, fitness);
+        }
+        let is_ready = match &mut self.stage {
+            Stage::Asking(asking) => asking.poll(now, own.cluster()),
+            _ => false,
+        };
         let (books, leader) = (own.books, own.leader.as_mut().expect("its term goes on"));
         match &mut self.stage {
-            Stage::Asking { plan, unheard, .. } if unheard.is_empty() => {
+            Stage::Asking(Asking { plan, .. }) if is_ready => {
                 let what = format!("double the shards to {}", plan.shard_count());
                 leader.record(now, self.callers[0], what);
                 leader.pause(now, books, books.reshard_attempt() + 1, plan.to_stored());
                 self.stage = Stage::Idle;
             }
-            Stage::Asking { unheard, until, .. } if now >= *until => {
-                let silent = *unheard.first().expect("it is not empty");
-                self.conclude(own.out, Err(refusal(silent, "does not answer")));
-            }
-            Stage::Asking { number, unheard, plan, .. } => {
-                let ask = |to| Body::Doubling(Message::Ask(*number, port_of_copy(plan, to)).into());
-                let due = unheard.iter().filter(|_| is_due);
-                own.out.peers.extend(due.map(|&to| (to, ask(to).into())));
+            Stage::Asking(asking) => {
+                if is_due && let Some(silent) = asking.silent(now, patience) {
+                    self.conclude(own.out, Err(refusal(silent, "does not answer")));
+                }
             }
             Stage::CalledOff(why) if !leader.is_pausing() => {
                 let why = format!("the doubling was called off, and nothing has changed: {why}");
@@ -216,6 +255,19 @@ impl Doubling {
             }
             Stage::Draining { .. } => self.decide(own, fitness, is_due),
             Stage::Idle | Stage::CalledOff(_) => {}
+        }
+    }
+
+    /// Asks the replicas that have yet to answer, itself among them.
+    fn ask(&mut self, own: &mut Local<impl Archive>, fitness: &Fitness) {
+        let Stage::Asking(Asking { number, plan, unheard, .. }) = &self.stage else { return };
+        let (number, own_port) = (*number, port_of_copy(plan, own.node));
+        for &to in unheard.keys().filter(|&&to| to != own.node) {
+            tell(own.out, [to], &Message::Ask(number, port_of_copy(plan, to)));
+        }
+        if unheard.contains_key(&own.node) {
+            let answer = self.answer(own, fitness, number, own_port);
+            self.handle(own, fitness, own.node, answer);
         }
     }
 
@@ -311,14 +363,15 @@ impl Doubling {
         let halted = own.leader.as_ref().and_then(|leader| leader.peers().halted().next());
         let is_unsteady =
             fitness.is_starting_or_stopping || awaits_halving(own.cluster(), own.books);
-        Some(if let Some(obstacle) = self.check.as_ref().and_then(|check| check(port)) {
+        // Its server's check comes second, since it begins to keep books in memory.
+        Some(if !fitness.has_memory {
+            "is on a server that cannot hold its wallets twice; raise its --memory".into()
+        } else if let Some(obstacle) = self.check.as_ref().and_then(|check| check(port)) {
             obstacle
         } else if let Some(trouble) = &fitness.trouble {
             format!("is in trouble: {trouble}")
         } else if is_unsteady || !own.consensus.would_outlast_a_restart() {
             "is starting or stopping".into()
-        } else if !fitness.has_memory {
-            "is on a server that cannot hold its wallets twice; raise its --memory".into()
         } else if let Some(peer) = halted {
             format!("has halted its channel with shard {peer}")
         } else {

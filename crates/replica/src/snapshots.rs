@@ -27,7 +27,7 @@ pub(crate) struct Snapshots {
     schedule: Schedule,
     /// Our own books, frozen until consensus releases them for saving.
     own: Option<Snapshot>,
-    /// Whether those were let go unsaved, so that another snapshot is due.
+    /// Whether a snapshot is due at once, as when those were let go unsaved.
     is_overdue: bool,
     saving_since: Option<Instant>,
     pub turn: FetchTurn,
@@ -153,6 +153,16 @@ impl Snapshots {
 
     pub fn is_frozen(&self) -> bool {
         self.own.is_some() || (self.saving_since.is_some() && self.fetched.is_none())
+    }
+
+    /// Makes a snapshot due, whatever the schedule says.
+    pub fn ask_for_one(&mut self) {
+        self.is_overdue = true;
+    }
+
+    /// Whether one has been asked for or begun, and is not yet on disk.
+    pub fn is_under_way(&self) -> bool {
+        self.is_overdue || self.own.is_some() || self.saving_since.is_some()
     }
 
     /// Whether it would freeze its books now, if it were allowed to.

@@ -99,17 +99,8 @@ impl Clock for SystemClock {
 impl EventLoop {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
-        if exit == Exit::Doubled {
-            self.finish_within(DOUBLED_FINISH_MAX)?;
-            // Payments are waiting for the next start, and nothing needs closing, as after a kill.
-            mem::forget(self);
-            return Ok(exit);
-        }
-        self.finish().map(|()| exit)
-    }
-
-    fn finish(&mut self) -> Result<()> {
-        self.finish_within(FINISH_MAX)
+        let patience = if exit == Exit::Doubled { DOUBLED_FINISH_MAX } else { FINISH_MAX };
+        self.finish_within(patience).map(|()| exit)
     }
 
     fn finish_within(&mut self, patience: Duration) -> Result<()> {
@@ -160,6 +151,7 @@ impl EventLoop {
                 self.store.renew_mark()?;
                 if self.is_shared {
                     self.store.retire_deleted(self.host.cluster());
+                    self.store.expire_preparation(now);
                 }
                 check_mark_at = now + MARK_CHECK_INTERVAL;
             }
@@ -168,6 +160,9 @@ impl EventLoop {
             }
             if let Some(doubled) = self.host.doubled_cluster() {
                 self.cluster_writer.file.add(doubled);
+                // The server starts again only once all its loops have ended.
+                let news = || Event::Cluster(Box::new((**doubled).clone()));
+                self.loops.iter().for_each(|it| _ = it.send(news()));
                 return Ok(if stop_by.is_some() { Exit::Drained } else { Exit::Doubled });
             }
             match stop_by {
@@ -283,7 +278,8 @@ impl EventLoop {
             loaded.replica.note_no_mark();
         }
         let (dir, host) = (self.lifecycle.dir().into(), self.machine.host.clone());
-        loaded.replica.set_doubling_check(doubling::check(self.is_shared, dir, host));
+        let preparation = self.is_shared.then(|| self.store.preparation().clone());
+        loaded.replica.set_doubling_check(doubling::check(preparation, dir, host));
         loaded.replica.set_disk_full(self.is_disk_full);
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));
@@ -383,7 +379,12 @@ mod tests {
     use tollgate_wire::{Cluster, ServerId};
 
     use super::*;
-    use crate::{MEMORY_BYTES_MIN, Options, boot::boot, net, pool::Pool};
+    use crate::{
+        MEMORY_BYTES_MIN, Options,
+        boot::{Process, boot},
+        net,
+        pool::Pool,
+    };
 
     fn free_ports(cluster: &mut Cluster) {
         let free = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
@@ -409,7 +410,7 @@ mod tests {
             memory_bytes: MEMORY_BYTES_MIN,
             loops: Some(loops),
         };
-        boot(&options).unwrap().unwrap()
+        boot(&options, &mut Process::new().unwrap()).unwrap().unwrap()
     }
 
     #[test]
@@ -509,7 +510,7 @@ mod tests {
         moved.machine_versions.insert("m0".into(), 1);
         server.host.handle_cluster(&moved);
         assert!(server.is_machine_elsewhere());
-        server.finish().unwrap();
+        server.finish_within(FINISH_MAX).unwrap();
         remove_mark(&moved);
         assert_eq!(Cluster::read_sealed(&dir.path().join("cluster.toml")).unwrap(), Some(moved));
     }

@@ -10,10 +10,14 @@ const ROOM_BYTES_MIN: u64 = 16 << 20;
 const ROOM_FILES_MIN: u64 = 64;
 
 /// Tells every loop when the volume of `dir` fills up or gets room, from a thread of its own.
-pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
+pub fn watch(
+    dir: &Path,
+    loops: Vec<Notifier>,
+    goes_on: impl Fn() -> bool + Send + 'static,
+) -> io::Result<()> {
     let (dir, mut was_full) = (dir.to_owned(), false);
     let watch = move || {
-        loop {
+        while goes_on() {
             if is_full(&dir) != was_full {
                 was_full = !was_full;
                 loops.iter().for_each(|it| _ = it.send(Event::DiskFull(was_full)));

@@ -81,14 +81,26 @@ pub enum Exit {
     /// Its one seat, or its whole machine, is now elsewhere or out of the cluster. It must not be
     /// started again.
     Moved,
-    /// The shards have been doubled, and it has saved the new cluster file. Run it again at once, in a new process.
+    /// The shards have been doubled, and it has saved the new cluster file, but some thread is stuck in the
+    /// data folder. Run it again at once, in a new process.
     Doubled,
 }
 
 /// Runs a server until it stops. The process should end when this returns.
 pub fn run(options: Options) -> anyhow::Result<Exit> {
-    match boot::boot(&options)? {
-        Some(loops) => loops::run(loops).inspect(|exit| tracing::info!(?exit, "stopped")),
-        None => Ok(Exit::Moved),
+    let mut process = boot::Process::new()?;
+    while let Some(loops) = boot::boot(&options, &mut process)? {
+        let exit = loops::run(loops)?;
+        tracing::info!(?exit, "stopped");
+        if exit != Exit::Doubled {
+            return Ok(exit);
+        }
+        let is_closed = doubling::await_closing(&options.dir);
+        if process.is_stopping() {
+            return Ok(Exit::Drained);
+        } else if !is_closed {
+            return Ok(exit);
+        }
     }
+    Ok(Exit::Moved)
 }

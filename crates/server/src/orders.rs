@@ -149,7 +149,11 @@ impl Drop for GivenOrder {
 }
 
 /// Reports each later order in `dir` from a thread of its own, and writes the server's answer.
-pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
+pub fn watch(
+    dir: &Path,
+    loops: Vec<Notifier>,
+    goes_on: impl Fn() -> bool + Send + 'static,
+) -> io::Result<()> {
     let (order, answer) = (dir.join(ORDER), dir.join(ANSWER));
     let files = [order.clone(), answer.clone()];
     let clear_both = move || files.iter().try_for_each(|path| clear(path));
@@ -163,7 +167,7 @@ pub fn watch(dir: &Path, loops: Vec<Notifier>) -> io::Result<()> {
         write(&answer, number, &carry_out(&Order::parse(&text)?, &loops)?.to_string()).ok()
     };
     let watch = move || {
-        loop {
+        while goes_on() {
             is_ready = is_ready || clear_both().is_ok();
             is_ready.then(&mut take);
             thread::sleep(WATCH_INTERVAL);

@@ -117,7 +117,11 @@ impl ClusterWriter {
 
 /// Reports the cluster file at `path`, each later revision of it, and each newcomer that `up` leaves
 /// beside it from now on. It does so from a thread of its own.
-pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
+pub fn watch(
+    path: PathBuf,
+    loops: Vec<Notifier>,
+    goes_on: impl Fn() -> bool + Send + 'static,
+) -> io::Result<()> {
     let newcomer_path = Introduction::path_beside(&path);
     let (mut cluster_seen, mut newcomer_seen) = (None, modified(&newcomer_path));
     let read = Cluster::reader_for(&path);
@@ -135,7 +139,7 @@ pub fn watch(path: PathBuf, loops: Vec<Notifier>) -> io::Result<()> {
         })
     };
     let watch = move || {
-        while look() {
+        while goes_on() && look() {
             thread::sleep(WATCH_INTERVAL);
         }
     };

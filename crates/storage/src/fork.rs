@@ -7,8 +7,12 @@
 //!
 //! The originals do not change until every copy is whole, so an interrupted fork is simply made again.
 
+mod preparation;
+
 use tollgate_wire::{Cluster, Node, ServerId};
 
+pub use self::preparation::Preparation;
+pub(crate) use self::preparation::{Kept, STAGED};
 use crate::{
     Error,
     error::Result,

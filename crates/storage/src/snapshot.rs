@@ -12,12 +12,15 @@ use tollgate_wire::Cluster;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ArchiveHandle, Error,
+    ArchiveHandle, Error, Preparation,
+    archive::SEALED_TABLES,
     background::Pace,
     error::{Result, damaged},
     extensible::{self, BLANK_HEAD, Contents, Extent},
     files::{Files, Stamp},
+    fork::Kept,
     log::{GroupId, SharedLog},
+    recovery::ARCHIVE,
     whole::Draft,
 };
 
@@ -42,6 +45,8 @@ pub struct Pages {
     rest: Option<Books>,
     /// Set if they hold only the wallets that have changed since the snapshot at this position.
     since: Option<Position>,
+    /// Set if a doubling is expected.
+    kept: Option<Books>,
 }
 
 impl Pages {
@@ -57,7 +62,8 @@ impl Pages {
 
     fn new(books: Books, encoded: Vec<Vec<u8>>, since: Option<Position>) -> Self {
         let (last_event, horizon) = (books.last_event(), books.horizon().clone());
-        Self { last_event, horizon, rest: (encoded.len() < PAGES).then_some(books), encoded, since }
+        let rest = (encoded.len() < PAGES).then_some(books);
+        Self { last_event, horizon, rest, encoded, since, kept: None }
     }
 
     pub fn is_increment(&self) -> bool {
@@ -101,6 +107,7 @@ pub struct Snapshots {
     /// None unless the file can be added to.
     saved: Option<Saved>,
     pub(crate) archive: Option<ArchiveHandle>,
+    pub(crate) preparation: Preparation,
 }
 
 /// The file as it was last read or written.
@@ -119,7 +126,8 @@ impl Snapshots {
     ) -> io::Result<Self> {
         let stamp = files.stamp(SNAPSHOT)?;
         let saved = extent.map(|extent| Saved { position, extent, stamp });
-        Ok(Self { files, log, group, cluster, begun_at: Instant::now(), saved, archive: None })
+        let (begun_at, preparation) = (Instant::now(), Preparation::default());
+        Ok(Self { files, log, group, cluster, begun_at, saved, archive: None, preparation })
     }
 
     /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
@@ -136,10 +144,12 @@ impl Snapshots {
 
     /// Encodes the changes to the books if the file can take them, and otherwise all of the books.
     pub fn encode(&self, books: Books) -> Pages {
-        match self.increment(&books) {
+        let kept = self.preparation.is_wanted().then(|| books.clone());
+        let pages = match self.increment(&books) {
             Some((since, encoded)) => Pages::new(books, encoded, Some(since)),
             None => Pages::of(books),
-        }
+        };
+        Pages { kept, ..pages }
     }
 
     fn increment(&self, books: &Books) -> Option<(Position, Vec<Vec<u8>>)> {
@@ -158,6 +168,9 @@ impl Snapshots {
 
     /// Saves the pages that were last [encoded](Self::encode), for a caller that has let go of the books.
     pub fn save_pages(&mut self, position: Position, pages: &Pages) -> io::Result<()> {
+        if pages.kept.is_some() {
+            self.stop_resting();
+        }
         let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
         let mut last_event = None;
         if let Some(archive) = &self.archive {
@@ -177,8 +190,20 @@ impl Snapshots {
             archive.forget(&pages.horizon);
             archive.note_snapshot(pages.last_event);
         }
+        if let Some(books) = &pages.kept {
+            self.preparation.keep(self.group.node, (position, books.clone()), || self.stage());
+        }
         self.log.note_snapshot(self.group, position.index);
         self.log.remove_dead_segments()
+    }
+
+    fn stage(&self) {
+        let ends = self.archive.iter().flat_map(ArchiveHandle::sealed_ends);
+        for (tables, end) in SEALED_TABLES.into_iter().zip(ends) {
+            if let Err(error) = self.files.stage(&format!("{ARCHIVE}/{tables}"), end) {
+                tracing::warn!(%error, "cannot link the history before a doubling, so its pause is longer");
+            }
+        }
     }
 
     fn add(&mut self, increment: Increment, pages: &Pages, pace: Pace) -> io::Result<()> {
@@ -246,14 +271,22 @@ pub(crate) struct Decoded {
 }
 
 pub(crate) fn decode(file: &[u8]) -> Result<Decoded> {
+    decode_unless_kept(file, None)
+}
+
+/// Checks the file in any case, but gives the `kept` books if they are those of its latest snapshot.
+pub(crate) fn decode_unless_kept(file: &[u8], kept: Option<Kept>) -> Result<Decoded> {
     let Some(contents) = extensible::read(file) else {
         return damaged("the snapshot fails its checksum");
     };
-    decode_contents(contents)
+    decode_contents(contents, kept)
         .map_err(|why| Error::Undecodable(format!("the snapshot cannot be decoded ({why})")))
 }
 
-fn decode_contents(contents: Contents) -> Result<Decoded, Box<dyn std::error::Error>> {
+fn decode_contents(
+    contents: Contents,
+    kept: Option<Kept>,
+) -> Result<Decoded, Box<dyn std::error::Error>> {
     let Contents { base, mut added, extent } = contents;
     let (mut header, pages, rest): (Header, _, _) = take_pages(base)?;
     let seam =
@@ -263,6 +296,10 @@ fn decode_contents(contents: Contents) -> Result<Decoded, Box<dyn std::error::Er
         let (increment, pages, rest): (Increment, _, _) = take_pages(added)?;
         (header.position, seam, added) = (increment.position, increment.seam, rest);
         layers.push(pages);
+    }
+    let front = layers.last().expect("there is a base")[0];
+    if let Some((_, books)) = kept.filter(|it| it.0 == header.position && it.1.page(0) == front) {
+        return Ok(Decoded { header, books, seam, extent });
     }
     let mut binder = Binder::default();
     for number in 0..PAGES {

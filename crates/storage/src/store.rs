@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, Mutex, Weak},
+    time::Instant,
 };
 
 use tollgate_consensus::{Disk, Entry, Position, Read};
@@ -15,7 +16,7 @@ use tollgate_ledger::{Archive, Books, Event, VERSION_18, Version, Versions};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
-    ArchiveHandle, DiskArchive, Error, Folder, Log, Opened,
+    ArchiveHandle, DiskArchive, Error, Folder, Log, Opened, Preparation,
     error::{Result, damaged},
     files::{ASIDE, Files, Stamp},
     identity::{IDENTITY, Identity, SERVER},
@@ -50,6 +51,7 @@ struct Shared<A> {
     wait_until_closed: Box<WaitUntilClosed>,
     /// The replicas' folders that have been handed out.
     folders: Mutex<BTreeMap<GroupId, Weak<dyn Files>>>,
+    preparation: Preparation,
 }
 
 impl<A> Clone for Store<A> {
@@ -100,6 +102,7 @@ impl<A: Archive> Store<A> {
             open_archive,
             wait_until_closed,
             folders,
+            preparation: Preparation::default(),
         };
         Ok((Self(Arc::new(shared)), appender))
     }
@@ -127,7 +130,8 @@ impl<A: Archive> Store<A> {
         let id = GroupId::new(cluster, node)?;
         let name = folder_name(server, id);
         let folder = self.claim_folder(id, &name)?;
-        let recovery = Recovery { folder: &folder, log, id, cluster };
+        let recovery =
+            Recovery { folder: &folder, log, id, cluster, preparation: self.preparation() };
         let opened = recovery.open(log_damage.as_deref(), || open_archive(&name, &folder))?;
         if opened.disk != Disk::Intact {
             // It gets its mark back once it has caught up and is reconciled.
@@ -184,6 +188,24 @@ impl<A: Archive> Store<A> {
         if let Ok(id) = GroupId::new(cluster, node) {
             self.0.log.retire(id);
         }
+    }
+
+    /// What it does ahead of a doubling of the shards.
+    pub fn preparation(&self) -> &Preparation {
+        &self.0.preparation
+    }
+
+    /// Undoes that, if no doubling has come in time. This never waits for the disk.
+    pub fn expire_preparation(&self, now: Instant) {
+        let Some(books) = self.0.preparation.expire(now) else { return };
+        let folders = self.0.folders.lock().expect("no holder panics").clone();
+        let preparation = self.0.preparation.clone();
+        let undo = move || {
+            drop(books);
+            let open = folders.values().filter_map(Weak::upgrade);
+            preparation.remove_links(|| open.for_each(|folder| _ = folder.unstage()));
+        };
+        self.0.files.spawn(Box::new(undo)).ok();
     }
 
     /// Whether the mark will outlive this process. If not, its next start counts as a reboot.

@@ -117,7 +117,7 @@ impl Books {
     pub fn page(&self, number: usize) -> Vec<u8> {
         let Some(bucket) = number.checked_sub(1) else { return write_front(&self.front) };
         // The order of the table differs from one process to the next.
-        self.page_with(bucket, &self.wallets.bucket(bucket).sorted())
+        self.page_with(bucket, &self.wallets.sorted_bucket(bucket))
     }
 
     /// All the pages, but without the wallets that are as they were in the [last snapshot](Self::changed_since).

@@ -262,8 +262,7 @@ impl<A: Archive> Replica<A> {
                 Reply::Done
             }
             Request::Reshard(order) => {
-                let fitness = self.fitness();
-                return self.doubling.order(local!(self, now), &fitness, caller, order);
+                return self.doubling.order(local!(self, now), caller, order);
             }
             Request::Grant(grant) => return self.grant(now, caller, (*grant, None)),
             Request::GrantWithin(both) => return self.grant(now, caller, (both.0, Some(both.1))),

@@ -82,6 +82,13 @@ pub(super) struct Origins {
     pub settled: Lives,
 }
 
+/// The number and the size of the table that is not full, in the archive in `dir`.
+pub(super) fn open_table(dir: &std::path::Path) -> Option<(u64, u64)> {
+    let file = fs::read(dir.join(crate::recovery::EVENTS_HEAD)).ok()?;
+    let (head, _): (Head, _) = postcard::take_from_bytes(&file).ok()?;
+    Some((head.table(), head.offsets.last().copied().map_or(0, u64::from)))
+}
+
 pub(super) struct Events {
     disk: Disk,
     pacing: Pacing,
@@ -341,7 +348,7 @@ impl Head {
     }
 
     /// The table of the next event.
-    fn table(&self) -> u64 {
+    pub fn table(&self) -> u64 {
         self.last / TABLE_EVENTS
     }
 

@@ -4,6 +4,7 @@
 //! synced, any of its written sectors may be lost, in any combination. Until the names are synced,
 //! each name may lead to what it led to before.
 
+mod links;
 mod memory;
 mod real;
 mod tripwire;
@@ -58,6 +59,17 @@ pub(crate) trait Files: Send + Sync {
     /// Makes the folder `to` anew, durably, with copies of these `names` in the folder `from`. They may
     /// be [linked](Self::is_linked) instead.
     fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()>;
+
+    /// Makes now the links that [`copy_folder`](Self::copy_folder) would make to the numbered files in this
+    /// folder's `tables` that are below `end`.
+    fn stage(&self, _tables: &str, _end: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Removes those links.
+    fn unstage(&self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Whether another folder may have this very file, which must then not be written to.
     fn is_linked(&self, _name: &str) -> bool {

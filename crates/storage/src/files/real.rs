@@ -11,8 +11,17 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{ASIDE, File, Files, Reader, Stamp, tripwire};
-use crate::{Error, background::Pace, disposal, error::Result, unreadable::Source};
+use super::{ASIDE, File, Files, Reader, Stamp, links, tripwire};
+use crate::{
+    Error,
+    archive::{self, SEALED_TABLES},
+    background::Pace,
+    disposal,
+    error::Result,
+    fork::STAGED,
+    recovery::ARCHIVE,
+    unreadable::Source,
+};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
 const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
@@ -70,22 +79,6 @@ fn create_durably(dir: &Path) -> io::Result<()> {
 /// Copies a file, and syncs the copy.
 pub(crate) fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).and_then(|_| fs::File::open(to)?.sync_all())
-}
-
-/// Links a file, or all that is in a folder but for drafts, which are written over in place.
-fn link(from: &Path, to: &Path) -> io::Result<()> {
-    if !from.is_dir() {
-        // Some file systems have no links.
-        return fs::hard_link(from, to).or_else(|_| copy_file(from, to));
-    }
-    fs::create_dir(to)?;
-    for entry in fs::read_dir(from)? {
-        let name = PathBuf::from(entry?.file_name());
-        if name.extension().is_none_or(|it| it != "draft") {
-            link(&from.join(&name), &to.join(&name))?;
-        }
-    }
-    fs::File::open(to)?.sync_all()
 }
 
 pub(crate) fn is_in_memory(path: &Path) -> bool {
@@ -171,10 +164,32 @@ impl Files for RealFiles {
 
     fn copy_folder(&self, from: &str, to: &str, names: &[String]) -> io::Result<()> {
         let (from, to) = (self.path.join(from), self.path.join(to));
-        unless_absent(fs::remove_dir_all(&to))?;
-        create_durably(&to)?;
-        names.iter().try_for_each(|name| link(&from.join(name), &to.join(name)))?;
-        fs::File::open(to)?.sync_all()
+        links::remove(&to)?;
+        unless_absent(fs::rename(from.join(STAGED), &to))?;
+        let mirror =
+            || links::mirror(&from, &to, &|name| names.iter().any(|it| name == Path::new(it)));
+        mirror()?;
+        // A replica that has just copied a peer's history may have skipped some tables.
+        let is_missed = |table: PathBuf| {
+            from.join(ARCHIVE).join(&table).exists() && !to.join(ARCHIVE).join(&table).exists()
+        };
+        if archive::last_event_tables(&from.join(ARCHIVE)).any(is_missed) {
+            mirror()?;
+        }
+        self.sync_names()
+    }
+
+    fn stage(&self, tables: &str, end: u64) -> io::Result<()> {
+        let (from, to) = (self.path.join(tables), self.path.join(STAGED).join(tables));
+        unless_absent(links::add_sealed(&from, &to, end)).map(drop)
+    }
+
+    fn unstage(&self) -> io::Result<()> {
+        let archive = self.path.join(STAGED).join(ARCHIVE);
+        for tables in SEALED_TABLES {
+            unless_absent(links::disown(&archive.join(tables)))?;
+        }
+        links::remove(&self.path.join(STAGED))
     }
 
     fn is_linked(&self, name: &str) -> bool {

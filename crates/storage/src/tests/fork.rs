@@ -1,9 +1,13 @@
 //! The copies that a doubling of the shards makes of a server's replicas.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    time::{Duration, Instant},
+};
 
 use tempfile::TempDir;
-use tollgate_ledger::Mark;
+use tollgate_ledger::{Mark, Op, WalletId};
 
 use super::{
     shared::{machine, node, shared_cluster, write_of},
@@ -180,4 +184,105 @@ fn the_history_is_linked_and_each_half_then_writes_its_own() {
     let first = fs::metadata(dir.path().join("2.0/archive/events/tables/0")).unwrap();
     assert_eq!(first.nlink(), 2);
     fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+}
+
+/// Opens wallet `number`, with a history that has grown by 2,500 events, and saves a snapshot.
+fn advance(opened: &mut Opened<DiskArchive>, number: u64) {
+    let open = Op::Open(vec![WalletId::new(number).unwrap()]);
+    opened.books.apply(&open, 0, &mut MemoryArchive::default()).unwrap();
+    let last = opened.archive.last() + 2_500;
+    (last - 2_499..=last).for_each(|it| opened.archive.append(super::archive::event(it)));
+    opened.archive.handle().make_durable(last).unwrap();
+    opened.snapshots.save(position(number), &opened.books).unwrap();
+}
+
+#[test]
+fn a_prepared_doubling_takes_the_books_and_the_links_that_are_current_and_no_others() {
+    for is_stale in [false, true] {
+        let (dir, [old, new]) = real_folder(&format!("prepared-{is_stale}"));
+        let open = |cluster| crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap().0;
+        let store = open(&old);
+        let (preparation, mut whole) =
+            (store.preparation().clone(), store.open_replica(&old, node(0)).unwrap());
+        preparation.expect_doubling(Instant::now());
+        // Only books that have stayed in memory can know of this.
+        whole.books.note_snapshot(position(1));
+        advance(&mut whole, 2);
+        if is_stale {
+            whole.snapshots.preparation = Default::default();
+            advance(&mut whole, 4);
+        }
+        let (books, events) = (whole.books.clone(), whole.archive.read(1, usize::MAX));
+        drop((whole, store));
+        let tables = |folder: &str| dir.path().join(folder).join("archive/events/tables");
+        let staged = fs::metadata(tables("0.0/staged")).unwrap().ino();
+        // It is copied only if the folder is listed, which would take longer with each table.
+        fs::write(tables("0.0").join("99"), "x").unwrap();
+
+        let store = open(&new);
+        store.preparation().inherit(&preparation, (0..4).map(node));
+        for (shard, is_first_opening) in [(0, true), (2, true), (2, false)] {
+            let half = store.open_replica(&new, node(shard)).unwrap();
+            assert!(half.books == books && half.archive.read(1, usize::MAX) == events);
+            assert_eq!(half.books.changed_since().is_some(), is_first_opening && !is_stale);
+        }
+        assert_eq!(fs::metadata(tables("2.0")).unwrap().ino(), staged);
+        assert!(!tables("2.0").join("99").exists() && !dir.path().join("0.0/staged").exists());
+        fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+    }
+}
+
+#[test]
+fn a_prepared_doubling_links_the_tables_that_follow_a_later_skip() {
+    let (dir, [old, new]) = real_folder("skipped");
+    let open = |cluster| crate::open(dir.path(), cluster, &machine(), u64::MAX).unwrap().0;
+    let store = open(&old);
+    store.preparation().expect_doubling(Instant::now());
+    let mut whole = store.open_replica(&old, node(0)).unwrap();
+    advance(&mut whole, 2);
+    whole.snapshots.preparation = Default::default();
+    whole.archive.skip_to(50_000);
+    advance(&mut whole, 4);
+    let events = whole.archive.read(50_000, usize::MAX);
+    drop((whole, store));
+    let half = open(&new).open_replica(&new, node(2)).unwrap();
+    assert!(events.len() == 2_500 && half.archive.read(50_000, usize::MAX) == events);
+    fs::remove_file(crate::mark_path(&new, &machine()).unwrap()).ok();
+}
+
+#[test]
+fn links_for_a_doubling_that_does_not_come_are_removed() {
+    let (dir, [old, _]) = real_folder("unprepared");
+    let staged = dir.path().join("0.0/staged");
+    let (store, _log) = crate::open(dir.path(), &old, &machine(), u64::MAX).unwrap();
+    store.preparation().expect_doubling(Instant::now());
+    advance(&mut store.open_replica(&old, node(0)).unwrap(), 2);
+    assert!(staged.exists());
+    let mut opened = store.open_replica(&old, node(0)).unwrap();
+    assert!(!staged.exists());
+
+    advance(&mut opened, 4);
+    store.expire_preparation(Instant::now() + Duration::from_secs(600));
+    let is_gone = |_| {
+        std::thread::sleep(Duration::from_millis(10));
+        !staged.exists()
+    };
+    assert!((0..3_000).any(is_gone));
+    advance(&mut opened, 6);
+    assert!(!staged.exists());
+    fs::remove_file(crate::mark_path(&old, &machine()).unwrap()).ok();
+}
+
+#[test]
+fn the_room_that_a_doubling_needs_includes_the_table_that_each_half_copies() {
+    let (dir, [old, _]) = real_folder("room");
+    let (store, _log) = crate::open(dir.path(), &old, &machine(), u64::MAX).unwrap();
+    let mut archive = store.open_replica(&old, node(0)).unwrap().archive;
+    (1..=2_500).for_each(|number| archive.append(super::archive::event(number)));
+    archive.handle().make_durable(2_500).unwrap();
+    let open_table = fs::metadata(dir.path().join("0.0/archive/events/tables/2")).unwrap().len();
+    let with_history = crate::bytes_to_double(dir.path());
+    fs::remove_dir_all(dir.path().join("0.0/archive/events")).unwrap();
+    assert!(open_table > 0 && with_history >= crate::bytes_to_double(dir.path()) + open_table);
+    fs::remove_file(crate::mark_path(&old, &machine()).unwrap()).ok();
 }

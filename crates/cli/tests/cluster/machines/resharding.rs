@@ -1,11 +1,15 @@
 //! `tollgate reshard` on a cluster as it is deployed, under a load whose every answer is checked.
 
+use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
+
 use rustix::process::Signal;
+use tokio::time::sleep;
 use tollgate_client::ErrorKind;
 use tollgate_ledger::WalletId;
+use tollgate_local::placement::nodes_on;
 
-use super::{ALL, NONE, Site};
-use crate::harness::{Daemon, PATIENCE, until};
+use super::{ALL, MACHINES, NONE, SETTINGS, Shared, Site};
+use crate::harness::{Daemon, Load, PATIENCE, processes_in, until};
 
 #[tokio::test]
 async fn a_cluster_doubles_twice_and_grows_while_no_payment_fails() {
@@ -66,4 +70,113 @@ async fn a_doubling_that_cannot_work_is_refused() {
     site.run("reshard --shards 512").await.says(3, "3840 families");
     site.run("reshard").await.says(3, "still has 2 shards");
     assert_eq!(load.finish().await.errors, []);
+}
+
+/// A server that ran its program anew would lose its books, and also the threads that outlive its loops.
+#[tokio::test]
+async fn a_server_doubles_within_its_process_and_leaves_no_thread_behind() {
+    let mut site = Site::init_with(ALL, 2).await;
+    for name in MACHINES {
+        let mut up = site.up_command(name, "--found");
+        up.env("TOLLGATE_LOOPS", if name == "a" { "1" } else { "2" });
+        site.machines.insert(name, Daemon::start(up));
+    }
+    site.healthy().await;
+    let threads = |name: &str| {
+        let mut servers = processes_in(site.scratch.path());
+        servers.retain(|(_, line)| line.contains("tollgate server "));
+        let tasks = servers.iter().flat_map(|it| fs::read_dir(format!("/proc/{}/task", it.0)));
+        let is_named = |task: &PathBuf| {
+            fs::read_to_string(task.join("comm")).is_ok_and(|it| it.trim() == name)
+        };
+        BTreeSet::from_iter(tasks.flatten().flatten().map(|it| it.path()).filter(is_named))
+    };
+    let lasting = threads("purge");
+    site.run("reshard --shards 8").await.says(0, "has 8 shards");
+    assert_eq!((lasting.len(), threads("purge")), (3, lasting));
+    for name in ["log", "orders", "watch", "disk room", "certificates"] {
+        until(async || (name, threads(name).len()), |it| it.1 == 3).await;
+    }
+}
+
+const TEN: Shared = &["a", "b", "c", "d", "e", "f", "g", "h", "i", "j"];
+const BENCH: &str = "bench -q --rate 150 --wallets 400 --warmup 0 --deadline 80s";
+
+/// Runs `stage` beside a load whose clients write down all that they send and hear, and checks that record.
+async fn on_record(site: &mut Site, seconds: u32, stage: impl AsyncFnOnce(&mut Site)) {
+    site.run(&format!("{BENCH} --setup-only --duration {seconds}s")).await.says(0, "");
+    let bench = format!("{BENCH} --skip-setup --duration {seconds}s --history history");
+    let mut bench = Daemon::start(site.command(&bench));
+    sleep(Duration::from_secs(1)).await;
+    stage(site).await;
+    site.healthy().await;
+    assert_eq!(bench.ended().await, Some(0));
+    site.run("check history").await.says(0, "No violation");
+    fs::remove_file(site.scratch.path().join("history")).unwrap();
+}
+
+#[tokio::test]
+async fn five_shards_on_five_machines_become_twenty_on_ten_under_load_and_faults() {
+    let (mut site, (old, new)) = (Site::new(TEN).await, TEN.split_at(5));
+    let specs = |site: &Site, names: &[&str]| Vec::from_iter(names.iter().map(|it| site.spec(it)));
+    let init = format!("init {} --shards 5 --base-port 12401", specs(&site, old).join(" "));
+    site.run(&format!("{init} {SETTINGS}")).await.says(0, "--found");
+    old.iter().for_each(|name| site.up(name, "--found"));
+    site.healthy().await;
+    let load = Load::start(&site.client()).await;
+
+    // The command and the machine of shard 0's leader die at any step of the first doubling.
+    on_record(&mut site, 8, async |site| {
+        let deciding = site.cluster().shards[0].seats[0].machine.clone();
+        let deciding = old.iter().find(|&&name| name == deciding).unwrap();
+        let mut first = Daemon::start(site.command("reshard"));
+        first.prints("Doubling 5 shards").await;
+        sleep(Duration::from_millis(rand::random_range(0..600))).await;
+        drop(first);
+        site.stop(deciding, Signal::KILL).await;
+        load.advance(50).await;
+        site.up(deciding, "");
+        site.healthy().await;
+        site.run("reshard").await.says(0, "has 10 shards");
+    })
+    .await;
+
+    // Just after the second, one machine loses its disk and another is killed.
+    on_record(&mut site, 8, async |site| {
+        site.run("reshard --shards 20").await.says(0, "has 20 shards");
+        site.stop("b", Signal::KILL).await;
+        site.stop("c", Signal::KILL).await;
+        fs::remove_dir_all(site.scratch.path().join("b/server")).unwrap();
+        load.advance(50).await;
+        ["b", "c"].into_iter().for_each(|name| site.up(name, ""));
+    })
+    .await;
+
+    // The command, an old machine and a new one die while seats are moving.
+    on_record(&mut site, 15, async |site| {
+        let expand = format!("expand {}", specs(site, new).join(" "));
+        let mut expanding = Daemon::start(site.command(&expand));
+        expanding.prints("tollgate up --machine j").await;
+        new.iter().for_each(|name| site.up(name, ""));
+        expanding.prints("[10/").await;
+        drop(expanding);
+        for name in ["d", "g"] {
+            site.stop(name, Signal::KILL).await;
+            load.advance(50).await;
+            site.up(name, "");
+        }
+        site.run(&expand).await.says(0, "Done");
+    })
+    .await;
+
+    let cluster = site.cluster();
+    assert_eq!(cluster.shard_count(), 20);
+    assert!(TEN.iter().all(|name| nodes_on(&cluster, name).len() == 10));
+    let told = load.finish().await;
+    for name in TEN {
+        site.stop(name, Signal::KILL).await;
+    }
+    TEN.iter().for_each(|name| site.up(name, ""));
+    site.healthy().await;
+    told.check(&site.client()).await;
 }
