@@ -324,11 +324,20 @@ def stranded():
     with dev_cluster(*flags) as dev, dev.client() as ledger:
         payer, payee = dev.wallet(1, funds=1), dev.wallet(1)
         dev.wait_until_whole()
-        dev.fault("slow-disk", 1, hold_ms=4000)
-        with running(dev, "reshard", stderr=subprocess.PIPE) as command:
-            assert b"Doubling" in command.stderr.readline()
-            time.sleep(2)
-            dev.fault("lose-majority", 0)
+        # A much slower disk would have the doubling refused. So may a handover.
+        dev.fault("slow-disk", 1, hold_ms=900)
+        logs = lambda: "".join(it.read_text() for it in dev.dir.rglob("server-*.log"))  # noqa: E731
+        has_paused = lambda: "pausing for a doubling" in logs()  # noqa: E731
+
+        def strand():
+            with running(dev, "reshard") as command:
+                until(lambda: has_paused() or command.poll() is not None)
+                if has_paused():
+                    time.sleep(0.3)
+                    dev.fault("lose-majority", 0)
+                    return True
+
+        until(strand)
         dev.fault("heal", 1)
         time.sleep(4)
         body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": "fast"}

@@ -234,6 +234,7 @@ impl Doubling {
         let (books, leader) = (own.books, own.leader.as_mut().expect("its term goes on"));
         match &mut self.stage {
             Stage::Asking(Asking { plan, .. }) if is_ready => {
+                tracing::info!("every replica is ready; pausing for a doubling");
                 let what = format!("double the shards to {}", plan.shard_count());
                 leader.record(now, self.callers[0], what);
                 leader.pause(now, books, books.reshard_attempt() + 1, plan.to_stored());
