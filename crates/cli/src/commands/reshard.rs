@@ -84,8 +84,8 @@ pub async fn run(Args { shards, format, remote }: Args) -> Result<Exit> {
     let after = client.current().shard_count();
     let text = match after > before {
         true => format!(
-            "The cluster has {after} shards. Take a full backup now, since no earlier one takes later \
-             events.\n`tollgate expand` spreads them over more machines."
+            "The cluster has {after} shards. Take a full backup now, since no earlier one can be a \
+             --base.\n`tollgate expand` spreads them over more machines."
         ),
         false => format!(
             "The cluster has {} already. To double them, pass --shards {}.",
