@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import httpx
+import pytest
 from conftest import dev_cluster
 
 from tollgate import Payment, TollgateError, new_key
@@ -19,10 +20,15 @@ FAULTS = ["kill-leader", "pause-leader", "isolate-leader", "wipe-follower"]
 FLAGS = ["--shards=2", "--replicas=3", "--set=retention_hours=0.002"]
 
 
-def test_refunds_stay_within_their_payments_while_leaders_fail_and_history_is_forgotten():
-    with dev_cluster(*FLAGS, "--set=election_timeout_ms=500") as dev:
+@pytest.mark.parametrize("has_store", [False, True])
+def test_refunds_stay_within_their_payments_while_leaders_fail_and_history_is_forgotten(
+    has_store, tmp_path
+):
+    store = [f"--store=file://{tmp_path}"] * has_store
+    with dev_cluster(*FLAGS, *store, "--set=election_timeout_ms=500") as dev:
         end, ledger = time.monotonic() + SECONDS, dev.client()
         sellers, buyers, endings = [dev.wallet(shard, FUNDS) for shard in (0, 1)], [], []
+        everyones = []
 
         def trade(_):
             """Each buyer pays all that it has, so its balance is the sum of its refunds."""
@@ -46,6 +52,7 @@ def test_refunds_stay_within_their_payments_while_leaders_fail_and_history_is_fo
                 ]
                 for it in hasty.batch(refunds):
                     endings.append(it.code if isinstance(it, TollgateError) else it.reason)
+            everyones.extend(orders)
 
         with ThreadPoolExecutor() as pool:
             traders = pool.map(trade, range(4))
@@ -61,4 +68,13 @@ def test_refunds_stay_within_their_payments_while_leaders_fail_and_history_is_fo
         dev.wait_until_whole()
         print(len(buyers), "payments;", Counter(endings))
         assert max(wallet.final for wallet in ledger.wallets(buyers)) == PRICE
-        assert {None, "exceeds_payment", "payment_expired"} <= set(endings)
+        assert {None, "exceeds_payment"} <= set(endings)
+        assert ("payment_expired" in endings) != has_store
+        # With a store, each payment can still be refunded by just what is left of it.
+        for seller, id in random.sample(everyones, min(len(everyones), 100) * has_store):
+            if httpx.get(f"{dev.url}/v1/transfers/{id}").json()["status"] == "completed":
+                left = PRICE - ledger.wallet(int(id.split(":")[0])).final
+                refund = {"payer": seller, "refund_of": id, "tier": "safe"}
+                too_much = ledger.transfer(key=new_key(), amount=left + 1, **refund)
+                assert too_much.reason == "exceeds_payment"
+                assert not left or not ledger.transfer(key=new_key(), amount=left, **refund).reason
