@@ -41,8 +41,31 @@ A refund waits for its payment in its wallet's line, where a hung store would ha
 
 **Wrong guesses.** The last tally seemed to be all that a refund needs. But `recover` numbers a tally by the archive, and so calls each recovered refund of a shelved payment the first. Tallies are now added up back to one with a higher number. A restored cluster without a store was to forget as if detached, which would have ended its access to all old history within a retention. Only `store detach` does that now.
 
+## What it costs
+
+All figures are of a debug build, which is optimised at level 1, on four cores of a crowded machine.
+
+One shard took 4,000 payments a second for a minute, with a volume every 2 s. So 30 volumes stood for a month. They were in SeaweedFS, behind a proxy that delayed each read by 20 ms. The server was restarted before each read, so it had nothing in memory.
+
+| ms, in three runs | | reads of the store |
+|---|---|---|
+| a statement of 1,450 rows, with the command's start | 308, 467, 457 | 97 to 104 |
+| the same over HTTP, newest first | 317, 378, 400 | 82 to 104 |
+| a statement of 40,343 rows | 568, 633, 850 | 105 to 113 |
+| the same over HTTP, newest first | 878, 721, 995 | 90 |
+| a past balance | 121, 122, 129 | 5 |
+| a lookup | 123, 121, 126 | 5 |
+| a refund, with one more volume of tallies in each run | 132, 250, 256 | 5 to 13 |
+
+A volume takes three reads whatever its size, so a day's should cost the same, which was not measured. At the target a shard fills three volumes a day, so its month should take three times as long.
+
+A volume of 2.85 million events, each with two entries, took 27 s of one thread, or 9.5 µs an event, and 100 MB of memory. It had 35 bytes an event by number, 204 in entries, and 10 in keys. zstd would leave less than Snappy does, but needs a C library.
+
+`tests/test_refunds_under_faults.py` raced 325,000 refunds of 8,345 payments for 90 s, under a retention of 7 s, while leaders were killed, paused and cut off. No buyer got back more than it had paid, and 100 payments could then be refunded by exactly what was left.
+
 ## What is left
 
 - A history with a gap is given up, although the volumes are still there.
 - A key that was dated over a day ahead, before the retention was set, is `expired` until its date has passed.
+- No alert fires if only the history cannot be written. `store status` and `store_failing` show it.
 - The simulator has no store, so it never has a shelf.

@@ -3,6 +3,7 @@
 import json
 import re
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -199,9 +200,8 @@ class Shop:
 
 
 def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_path):
-    store = tmp_path / "store"
-    url = f"file://{store}"
-    with dev_cluster(*SHAPE, f"--store={url}") as dev:
+    store, restored = tmp_path / "store", tmp_path / "restored"
+    with dev_cluster(*SHAPE, f"--store=file://{store}") as dev:
         shop = Shop(dev)
         shop.open()
         for _ in range(2):
@@ -218,11 +218,12 @@ def test_answers_stay_the_same_through_forgetting_a_doubling_and_a_restore(tmp_p
         shop.query_as_the_guide_says(store)
         shop.refund_an_old_order()
         time.sleep(3)
-        restored = tmp_path / "restored"
-        dev.run(BINARY, "restore", url, "--dev", *SHAPE[:2], f"--dir={restored}")
-    with dev_cluster(RETENTION, f"--store={url}", kept=restored) as dev:
+    # Bug 508. Only a copy of the store is left, and the new cluster ships to a third.
+    copy, store = f"file://{store.rename(tmp_path / 'copy')}", tmp_path / "new"
+    Dev("", tmp_path).run(BINARY, "restore", copy, "--dev", *SHAPE[:2], f"--dir={restored}")
+    with dev_cluster(RETENTION, f"--store=file://{store}", kept=restored) as dev:
         shop.dev = dev
-        dev.run(BINARY, "recover", url)
+        dev.run(BINARY, "recover", copy)
         dev.run(BINARY, "set", "--reset", "recovering")
         shop.compare()
         shop.refund_an_old_order()
@@ -257,8 +258,12 @@ def test_an_object_that_is_missing_or_damaged_is_named(tmp_path):
                 assert answer.status_code == 503
                 assert re.search(rf"history/\S+parquet is {how}", answer.json()["detail"])
         assert "is damaged" in shop.ask("transfers", refund | {"key": new_key()}).json()["detail"]
+        fetch = [BINARY, "store", "fetch", f"file://{store}", tmp_path / "fetched"]
+        checked = subprocess.run(fetch, capture_output=True, text=True)
+        assert checked.returncode == 1 and "parquet is damaged" in checked.stderr
         for path, content in objects.items():
             path.write_bytes(content)
+        shop.dev.run(*fetch[:-1], tmp_path / "whole")
         shop.compare()
         assert shop.refund(order, 90) is None
 

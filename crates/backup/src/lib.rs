@@ -112,7 +112,7 @@ impl Backup {
         Ok((Checkpoint { number: self.manifest.checkpoint, cuts, backing: None }, misfit))
     }
 
-    fn books(&self, shard: ShardId) -> Result<Books> {
+    pub fn books(&self, shard: ShardId) -> Result<Books> {
         bind(&self.dir, shard, &self.manifest.shards[usize::from(shard)], Binder::finish)
     }
 }

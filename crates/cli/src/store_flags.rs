@@ -54,6 +54,12 @@ pub fn as_url(path: &Path) -> Result<Option<Url>> {
     path.to_str().filter(|it| Url::is_meant(it)).map(str::parse).transpose()
 }
 
+/// The setting of that name, for a cluster that is restored from `source`. Its books name the store that their
+/// history was written to, of which this may be the only copy.
+pub fn store_copy(source: Option<&Path>) -> Result<Option<String>> {
+    Ok(source.map(as_url).transpose()?.flatten().map(|url| url.to_string()))
+}
+
 /// Prepares a store and its key for a cluster to ship to.
 pub fn target(url: &Url, key_file: Option<&Path>, is_dev: bool) -> Result<StoreTarget> {
     let read = |path: &Path| {

@@ -25,7 +25,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub use self::{
     bucket::Url,
-    history::Shelves,
+    history::{Shelves, check_shelf},
     key::Key,
     read::{Choice, Moment, Replayed, Source},
     ship::Shipments,

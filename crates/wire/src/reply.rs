@@ -322,8 +322,8 @@ pub enum Refusal {
     #[error("the token lacks the {} scope", .0.name())]
     Forbidden(Scope),
     #[error(
-        "that ID is older than the cluster's retention: whether it was paid is no longer known, \
-         and it will not be paid now"
+        "that ID is older than the cluster's retention, and will not be paid now; only a lookup \
+         on a cluster with a store, or an export, can tell whether it was paid before"
     )]
     Expired,
     #[error(

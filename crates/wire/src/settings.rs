@@ -84,6 +84,9 @@ pub struct Settings {
     /// The object store that leaders ship to, until `tollgate store` attaches another or detaches it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub store: Option<crate::StoreTarget>,
+    /// The URL of another store that may have old history, such as the one that the cluster was restored from.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub store_copy: Option<String>,
 }
 
 impl Default for Settings {
@@ -121,6 +124,7 @@ impl Default for Settings {
             caps: Caps::default(),
             cap_weights: Weights::default(),
             store: None,
+            store_copy: None,
         }
     }
 }
@@ -226,6 +230,7 @@ impl Settings {
             caps: other.caps,
             cap_weights: other.cap_weights,
             store: other.store,
+            store_copy: other.store_copy,
             homes: self.homes.clone(),
             ..*self
         }
@@ -338,6 +343,10 @@ impl Settings {
                 self.retention_hours
                     .is_none_or(|hours| hours > 0.0 && hours <= Self::RETENTION_HOURS_MAX),
                 "retention_hours must be above 0, and at most 1000000",
+            ),
+            (
+                self.store_copy.as_deref().is_none_or(crate::store::is_url),
+                "store_copy is s3://bucket/prefix or file:///folder, in at most 1024 bytes",
             ),
             (self.homes.is_within_bounds(), "homes may list 16 zones, each of 1 to 64 bytes"),
             (self.turn_gap_us <= 5_000, "turn_gap_us must be at most 5000"),

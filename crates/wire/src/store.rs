@@ -4,6 +4,11 @@ use serde::{Deserialize, Serialize};
 
 const URL_BYTES_MAX: usize = 1_024;
 
+pub(crate) fn is_url(text: &str) -> bool {
+    let has_scheme = ["s3://", "file:///"].iter().any(|it| text.starts_with(it));
+    has_scheme && text.len() <= URL_BYTES_MAX && !text.contains(char::is_control)
+}
+
 /// Where to ship, and for whom to encrypt. It holds no secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -18,8 +23,7 @@ pub struct StoreTarget {
 impl StoreTarget {
     /// What keeps a cluster from shipping there.
     pub fn flaw(&self, is_dev: bool) -> Option<&'static str> {
-        let has_scheme = ["s3://", "file:///"].iter().any(|it| self.url.starts_with(it));
-        if !has_scheme || self.url.len() > URL_BYTES_MAX || self.url.contains(char::is_control) {
+        if !is_url(&self.url) {
             return Some("a store is s3://bucket/prefix or file:///folder, in at most 1024 bytes");
         }
         match (&self.public_key, self.key_bytes()) {

@@ -20,7 +20,7 @@ fn every_setting_is_documented_with_its_default() {
     let mut defaults = BTreeMap::new();
     flatten("", &serde_json::to_value(Settings::default()).unwrap(), &mut defaults);
     // These are not written while they are unset.
-    for name in ["families", "homes"] {
+    for name in ["families", "homes", "store_copy"] {
         defaults.entry(name.into()).or_insert("unset".into());
     }
 

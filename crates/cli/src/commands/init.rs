@@ -117,7 +117,8 @@ pub fn run(args: Args) -> Result<Exit> {
     sizing::check_cores(Some(args.shards), args.cores)?;
     let cores = args.cores.map_or_else(loops::cores, usize::from);
     let homes = args.homes.unwrap_or_default();
-    let settings = Settings { families: args.families, homes, store, ..Settings::default() };
+    let (families, store_copy) = (args.families, store_flags::store_copy(source)?);
+    let settings = Settings { families, homes, store, store_copy, ..Settings::default() };
     let settings = args.overrides.apply(settings)?;
     let shards = match (&backup, args.shards) {
         (Some(backup), _) => backup.shard_count(),

@@ -12,7 +12,7 @@ use super::dev::{paced, processes};
 use crate::{
     exit::Exit,
     output::{counted, note, println, rfc3339, warn},
-    store_flags::StoreMomentFlags,
+    store_flags::{StoreMomentFlags, store_copy},
 };
 
 /// This file says that the data beside it is from a restore that has not finished.
@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<Exit> {
             (cluster, machine, folder.layout(args.process_per_replica)?, next)
         }
         None => {
-            let cluster = dev_cluster(&backup, args.replicas, args.machines)?;
+            let mut cluster = dev_cluster(&backup, args.replicas, args.machines)?;
+            cluster.settings.store_copy = store_copy(Some(&args.backup))?;
             let (machine, layout) = (cluster.machines[0].name.clone(), Layout::of_dev(&cluster));
             (cluster, machine, layout, format!("dev --dir {dir}"))
         }

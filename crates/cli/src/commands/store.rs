@@ -89,6 +89,12 @@ pub fn run(command: Command) -> Result<Exit> {
         Command::Fetch { url, dir, moment, format } => {
             let backup = moment.fetch(&url, &dir)?;
             backup.verify()?;
+            for shard in 0..backup.shard_count() {
+                let books = backup.books(shard)?;
+                books.shelf().map(|it| tollgate_store::check_shelf(it, &url)).transpose().context(
+                    "the backup is whole, and can be restored, but some older history is lost",
+                )?;
+            }
             let (manifest, id) = (backup.manifest(), backup.manifest().id());
             let (at_ms, flaw) = (manifest.at_ms, manifest.flaw.as_deref());
             let text = format!(

@@ -3,6 +3,7 @@
 
 mod catalogue;
 mod late;
+mod list;
 mod pieces;
 mod read;
 mod reader;
@@ -29,6 +30,7 @@ use tollgate_storage::{DiskArchive, EventReader};
 use tollgate_wire::Node;
 
 use self::reader::Reader;
+pub use self::reader::check_shelf;
 use crate::{bucket::Bucket, layout};
 
 const DAY_MS: u64 = 86_400_000;
@@ -40,6 +42,7 @@ const DEADLINE: Duration = Duration::from_secs(3);
 const VOLUME_EVENTS_MAX: u64 = 1 << 25;
 /// So many are sorted without any.
 const VOLUME_EVENTS_MIN: u64 = 1 << 14;
+const LIST_PAUSE: Duration = Duration::from_secs(600);
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const PAUSE_MAX: Duration = Duration::from_secs(16);
 
@@ -126,8 +129,13 @@ struct Keeper {
     error: Option<String>,
 }
 
-/// The folder that has a [`LIST`], and the last event in that.
-type Listed = (Home, u64);
+/// A [`LIST`] that has been written.
+struct Listed {
+    home: Home,
+    through: u64,
+    /// When to write it again, if it is not whole.
+    again_at: Option<Instant>,
+}
 
 /// The URL of a store, and a shard's folder of history there.
 #[derive(Clone, PartialEq, Eq)]
@@ -176,7 +184,8 @@ impl Keeper {
 
     fn poll(&mut self, now: Instant, replica: &mut Replica<DiskArchive>) {
         let home = Home::of(replica);
-        self.reader.set_url(home.as_ref().map(|it| it.url.clone()));
+        let copy = &replica.cluster().settings.store_copy;
+        self.reader.set_copies(home.iter().map(|it| &it.url).chain(copy).cloned().collect());
         self.end_task(now);
         let step = self.next_step(replica.books(), home.is_some());
         let is_idle = step.is_none() && self.task.is_none() && now >= self.next_at;
@@ -257,11 +266,16 @@ impl Keeper {
                 job.run(books, log).map(|()| None)
             };
             self.task = Some(crate::bulk_runtime().spawn_blocking(write));
-        } else if let Some(listed) = home.map(|it| (it, shelf.through))
-            && self.listed.as_ref() != Some(&listed)
-            && shelf.through > shelf.after
+        } else if let Some(home) = home.filter(|_| shelf.through > shelf.after)
+            && self.listed.as_ref().is_none_or(|it| {
+                (&it.home, it.through) != (&home, shelf.through)
+                    || it.again_at.is_some_and(|at| at <= now)
+            })
         {
-            let list = move || reader.write_list(&shelf, &listed.0).map(|()| Some(listed));
+            let list = move || {
+                let again_at = (!reader.write_list(&shelf, &home)?).then_some(now + LIST_PAUSE);
+                Ok(Some(Listed { home, through: shelf.through, again_at }))
+            };
             self.task = Some(crate::bulk_runtime().spawn_blocking(list));
         } else if !is_due && books.horizon().forgotten() > 0 {
             reader.keep_up(shelf);

@@ -1,13 +1,17 @@
 //! Fetches the pieces of the stored history, checks each against its hash, and keeps the latest in memory.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{Arc, LazyLock},
 };
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture, future::try_join_all};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, try_join_all},
+    stream::FuturesUnordered,
+};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -23,6 +27,8 @@ use crate::{bucket::Bucket, object::Unsound};
 
 /// It holds a month of one wallet's row groups, with room to spare.
 const CACHE_BYTES: u64 = 32 << 20;
+/// Few enough that each arrives in time over a slow link.
+const CHECKED_AT_ONCE: usize = 8;
 static FETCHES: Semaphore = Semaphore::const_new(128);
 static CACHE: LazyLock<Cache<[u8; 16], (Piece, usize), ByBytes>> =
     LazyLock::new(|| Cache::with_weighter(256, CACHE_BYTES, ByBytes));
@@ -45,8 +51,8 @@ pub type Group = (Arc<Vec<Row>>, Option<Key>);
 
 /// The way to a shelf's pieces.
 pub struct Pieces {
-    /// The store that is attached. It is asked first, since it may be a copy of the one that a node names.
-    pub url: Option<String>,
+    /// Of the stores that may be copies of the one that a node names.
+    pub copies: Vec<String>,
 }
 
 impl Pieces {
@@ -97,6 +103,39 @@ impl Pieces {
         Ok(Some((rows, next.or(next_file))))
     }
 
+    /// Asks all stores that may have a piece at once, since any may hang. Gives the URL of the first that has.
+    pub async fn find(&self, node: &Node, name: &str, extent: Extent) -> Result<(String, Bytes)> {
+        let name = &format!("{}{name}", node.folder);
+        let urls = BTreeSet::from_iter(self.copies.iter().chain([&node.url]).cloned());
+        let ask = async |url: String| (fetch(&url, name, extent).await, url);
+        let mut answers = FuturesUnordered::from_iter(urls.into_iter().map(ask));
+        let mut errors = Vec::new();
+        while let Some((result, url)) = answers.next().await {
+            match result {
+                Ok(bytes) => return Ok((url, bytes)),
+                Err(error) => errors.push((url != node.url, format!("{error:#}"))),
+            }
+        }
+        errors.sort_unstable();
+        errors.dedup_by(|one, other| one.1 == other.1);
+        bail!(Vec::from_iter(errors.into_iter().map(|it| it.1)).join("; in another store: "))
+    }
+
+    /// Reads all that a volume has, and fails if any of it is missing or damaged.
+    pub async fn check(&self, volume: &Node) -> Result<()> {
+        let tables = [Table::Events, Table::Entries, Table::Keys];
+        for (table, files) in tables.into_iter().zip(&*self.files(volume).await?) {
+            for (number, file) in files.iter().enumerate() {
+                let (groups, name) =
+                    (self.listed::<Vec<Part>>(volume, file.extent).await?, table.file(number));
+                for some in groups.chunks(CHECKED_AT_ONCE) {
+                    try_join_all(some.iter().map(|it| self.find(volume, &name, it.extent))).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Pieces with the same bytes are of the same kind, since each has keys or hashes of its own.
     async fn piece<T: Send + Sync + 'static>(
         &self,
@@ -106,15 +145,8 @@ impl Pieces {
         decode: impl FnOnce(Bytes) -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
         let load = async {
+            let (_, bytes) = self.find(node, name, extent).await?;
             let name = format!("{}{name}", node.folder);
-            let moved = match self.url.as_ref().filter(|it| **it != node.url) {
-                Some(url) => fetch(url, &name, extent).await.ok(),
-                None => None,
-            };
-            let bytes = match moved {
-                Some(bytes) => bytes,
-                None => fetch(&node.url, &name, extent).await?,
-            };
             let (piece, bytes) = decode(bytes).with_context(|| format!("cannot decode {name}"))?;
             anyhow::Ok((Arc::new(piece) as Piece, bytes))
         };

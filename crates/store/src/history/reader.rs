@@ -1,8 +1,8 @@
 //! Runs a leader's reads of its shelf on the threads for those, each within a deadline.
 
 use std::{
-    fmt::Write,
     sync::{Arc, Mutex, OnceLock, mpsc},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -11,19 +11,13 @@ use tollgate_ledger::{Query, Shelf};
 use tollgate_replica::{Fetched, ShelfReader};
 
 use super::{
-    Archive, DEADLINE, Home, LIST,
-    catalogue::{self, Table},
-    late::Late,
-    lock,
-    pieces::Pieces,
-    read::Volumes,
+    Archive, DEADLINE, Home, LIST, catalogue, late::Late, list, lock, pieces::Pieces, read::Volumes,
 };
 use crate::Url;
 
 pub struct Reader {
     archive: Archive,
-    /// Of the store that is attached.
-    url: Mutex<Option<String>>,
+    copies: Mutex<Vec<String>>,
     late: Arc<tokio::sync::Mutex<Late>>,
 }
 
@@ -36,15 +30,15 @@ fn runtime() -> &'static Runtime {
 
 impl Reader {
     pub(super) fn new(archive: Archive) -> Self {
-        Self { archive, url: Mutex::default(), late: Arc::default() }
+        Self { archive, copies: Mutex::default(), late: Arc::default() }
     }
 
     pub(super) fn archive(&self) -> &Archive {
         &self.archive
     }
 
-    pub fn set_url(&self, url: Option<String>) {
-        *lock(&self.url) = url;
+    pub fn set_copies(&self, urls: Vec<String>) {
+        *lock(&self.copies) = urls;
     }
 
     /// Indexes the latest events in the background, so that a lookup finds few left to read.
@@ -55,21 +49,16 @@ impl Reader {
         }
     }
 
-    /// Writes the list of the shelf's files of entries, and waits for that.
-    pub(super) fn write_list(&self, shelf: &Shelf, home: &Home) -> Result<()> {
+    /// Writes the shelf's [list](list::files), and waits for that. Says whether it is whole.
+    pub(super) fn write_list(&self, shelf: &Shelf, home: &Home) -> Result<bool> {
         let (pieces, nodes) = (self.pieces(), catalogue::decode(&shelf.catalogue)?);
-        let mut list = String::from("file\n");
-        for volume in runtime().block_on(pieces.volumes(&nodes, &|_| true))? {
-            let root = volume.url.parse::<Url>()?.root().replace('"', "\"\"");
-            for name in (0..volume.entry_files).map(|it| Table::Entries.file(it)) {
-                writeln!(list, "\"{root}/{}{name}\"", volume.folder)?;
-            }
-        }
-        crate::bulk_runtime().block_on(home.open()?.put(LIST, list.into()))
+        let (list, is_whole) = runtime().block_on(list::files(&pieces, nodes))?;
+        crate::bulk_runtime().block_on(home.open()?.put(LIST, list.into()))?;
+        Ok(is_whole)
     }
 
     fn pieces(&self) -> Pieces {
-        Pieces { url: lock(&self.url).clone() }
+        Pieces { copies: lock(&self.copies).clone() }
     }
 }
 
@@ -80,12 +69,36 @@ impl ShelfReader for Reader {
         runtime().spawn(async move {
             let late = || format!("no answer in {} s", DEADLINE.as_secs());
             let answer = timeout(DEADLINE, work).await.ok().with_context(late).flatten();
-            if result.send(answer.map_err(|it| format!("{it:#}"))).is_ok() {
+            if result.send(answer.map_err(|it| note_failure(&it))).is_ok() {
                 archive.events.wake();
             }
         });
         pending
     }
+}
+
+/// A stream says only that it has stalled, so the log names the object too.
+fn note_failure(error: &anyhow::Error) -> String {
+    const GAP: Duration = Duration::from_secs(10);
+    static NOTED_AT: Mutex<Option<Instant>> = Mutex::new(None);
+    let (error, mut noted_at) = (format!("{error:#}"), lock(&NOTED_AT));
+    if noted_at.is_none_or(|at| at.elapsed() > GAP) {
+        *noted_at = Some(Instant::now());
+        tracing::warn!(error, "cannot read the history in the store");
+    }
+    error
+}
+
+/// Reads all of a shelf, which is in the store at `url` unless it names another.
+pub fn check_shelf(shelf: &Shelf, url: &Url) -> Result<()> {
+    let (pieces, nodes) =
+        (Pieces { copies: vec![url.to_string()] }, catalogue::decode(&shelf.catalogue)?);
+    runtime().block_on(async {
+        for volume in pieces.volumes(&nodes, &|_| true).await? {
+            pieces.check(&volume).await?;
+        }
+        Ok(())
+    })
 }
 
 async fn answer(

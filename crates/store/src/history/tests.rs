@@ -85,7 +85,10 @@ fn shelve(books: &mut Books, archive: &mut MemoryArchive, folder: &std::path::Pa
     steps.into_iter().for_each(|it| books.apply(&Op::Shelf(it.into()), at_ms, archive).unwrap());
     let shelf = books.shelf().unwrap();
     assert_eq!((shelf.through, shelf.until_ms), (books.last_event(), now_ms));
-    Volumes { pieces: Pieces { url: None }, nodes: catalogue::decode(&shelf.catalogue).unwrap() }
+    Volumes {
+        pieces: Pieces { copies: Vec::new() },
+        nodes: catalogue::decode(&shelf.catalogue).unwrap(),
+    }
 }
 
 #[test]
@@ -145,4 +148,18 @@ fn volumes_answer_as_the_archive_did() {
     }
     assert_eq!(answer(&Query::Transfer("1:a".parse().unwrap())).len(), 1);
     assert_eq!(answer(&Query::Transfer("1:b".parse().unwrap())), []);
+}
+
+/// Bug 507.
+#[test]
+fn a_list_of_files_goes_on_past_a_lost_node_and_names_it() {
+    let (folder, dice) = (tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(2));
+    let (mut books, mut archive, _) = history(&[5; 20], dice);
+    let Volumes { pieces, nodes } = shelve(&mut books, &mut archive, folder.path());
+    let lost = folder.path().join(&nodes[0].folder).join("index");
+    std::fs::remove_file(&lost).unwrap();
+    let (list, is_whole) = crate::block_on(super::list::files(&pieces, nodes)).unwrap();
+    let files = Vec::from_iter(list.lines().skip(1).map(|it| it.trim_matches('"')));
+    assert_eq!((files[0], files.len(), is_whole), (lost.to_str().unwrap(), 5, false));
+    assert!(files[1..].iter().all(|it| std::fs::exists(it).unwrap()));
 }
