@@ -671,3 +671,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [505](bugs/bug-505-cancelled-member-lacked-its-group.md) | A cancelled member lacked `group` in its event |
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
 | [507, 508](bugs/bug-507-508-history-in-a-lost-or-moved-store.md) | One lost object ended the list of history, and a restore from a copy could not read it |
+| [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |

@@ -284,6 +284,9 @@ def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile
             assert recent["status"] == "completed" and not any(it.done() for it in old)
             for answer in (it.result() for it in old):
                 assert answer.status_code == 503 and "object store" in answer.json()["detail"]
+        # Bug 509. This payee's events are all in the store.
+        (dev.dir / "payroll.csv").write_text(f"to,amount\n{LATE},5\n")
+        dev.run(BINARY, "transfer", "--csv=payroll.csv", f"--from={SELLER}", f"--key={new_key()}")
         for _ in range(8):
             shop.pay(SELLER, to=10, amount=1)
             time.sleep(1)

@@ -151,7 +151,15 @@ impl Client {
         from: Option<u64>,
         limit: u16,
     ) -> Result<History, Error> {
-        match self.ask(self.shard_of(wallet), Request::History { wallet, from, limit }).await? {
+        self.page_of_history(wallet, Request::History { wallet, from, limit }).await
+    }
+
+    pub(crate) async fn page_of_history(
+        &self,
+        wallet: WalletId,
+        request: Request,
+    ) -> Result<History, Error> {
+        match self.ask(self.shard_of(wallet), request).await? {
             Reply::History { events, next, names } => {
                 Ok(History { events, next, names: names.with_root(self.cluster().root_token()) })
             }

@@ -213,6 +213,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::Span(_)
         | Request::Search(..)
         | Request::Holds { .. }
+        | Request::RecentHistory { .. }
         | Request::Feed { .. }
         | Request::Checkpoint(_)
         | Request::CutFrom { .. }
@@ -274,6 +275,7 @@ fn requests() -> Vec<Request> {
         ),
         Request::Span(Default::default()),
         Request::Holds { wallet: wallet(1), after: None, limit: 10 },
+        Request::RecentHistory { wallet: wallet(1), from: None, limit: 10 },
         Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },
         Request::Checkpoint(1),
         Request::Checkpoint(2),

@@ -367,6 +367,7 @@ impl Leader {
             Request::Balances(_)
             | Request::History { .. }
             | Request::Holds { .. }
+            | Request::RecentHistory { .. }
             | Request::Statement(_)
             | Request::Search(..)
             | Request::Feed { after: None, .. }

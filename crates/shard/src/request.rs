@@ -52,7 +52,9 @@ pub fn needs_to_wait(gate: Gate) -> (Class, usize) {
 #[expect(clippy::wildcard_enum_match_arm, reason = "the rest have no pages")]
 pub fn fit_page(budgets: &mut Budgets, mut request: Request) -> Request {
     let limit = match &mut request {
-        Request::History { limit, .. } | Request::Holds { limit, .. } => limit,
+        Request::History { limit, .. }
+        | Request::RecentHistory { limit, .. }
+        | Request::Holds { limit, .. } => limit,
         Request::Statement(query) | Request::Search(query, _) => &mut query.limit,
         _ => return request,
     };

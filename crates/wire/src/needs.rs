@@ -141,7 +141,7 @@ impl Request {
             Self::History { wallet, limit, .. } => {
                 read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit))).traffic()
             }
-            Self::Holds { wallet, limit, .. } => {
+            Self::Holds { wallet, limit, .. } | Self::RecentHistory { wallet, limit, .. } => {
                 let needs = read(Reach::read(from_ref(wallet)), ReadIndex(Budget::History(*limit)));
                 Needs { version: tollgate_ledger::VERSION_19, ..needs.traffic() }
             }

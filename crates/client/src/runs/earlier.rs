@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use tollgate_ledger::{Fact, Key, RunRow, Transfer, TransferId, WalletId};
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, Request};
 
 use super::{
     Payment, Run, Stop,
@@ -168,7 +168,10 @@ async fn paid_under_keys<'a>(
     let (mut found, mut from) = (Vec::new(), None);
     while events > 0 {
         let limit = events.min(PAGE_EVENTS);
-        let page = requests.patiently(|| requests.client.history(payee, from, limit as u16)).await;
+        // A payroll must not wait for the store, and the keys of forgotten events can no longer be paid.
+        let request = Request::RecentHistory { wallet: payee, from, limit: limit as u16 };
+        let page =
+            requests.patiently(|| requests.client.page_of_history(payee, request.clone())).await;
         let page = match page {
             Ok(page) => page,
             Err(error) => match error.refusal() {

@@ -31,6 +31,8 @@ pub(crate) struct HistoryRead {
     next: u64,
     /// It goes no further back than to the event after this one.
     floor: u64,
+    /// Whether it keeps off the shelf.
+    is_only_recent: bool,
     passed: usize,
     events: Vec<(u64, Event)>,
 }
@@ -65,13 +67,18 @@ impl HistoryRead {
             limit: limit.min(PAGE_EVENTS_MAX).into(),
             next,
             floor,
+            is_only_recent: false,
             passed: 0,
             events: Vec::new(),
         }
     }
 
+    pub fn only_recent(self) -> Self {
+        Self { is_only_recent: true, ..self }
+    }
+
     fn floor(&self, books: &Books) -> u64 {
-        self.floor.max(books.gone())
+        self.floor.max(if self.is_only_recent { books.horizon().forgotten() } else { books.gone() })
     }
 
     /// The events that its next step needs, unless the page is complete.

@@ -54,6 +54,9 @@ impl Reads {
             Request::History { wallet, from, limit } => {
                 Task::History(HistoryRead::new(books, wallet, from, limit)?)
             }
+            Request::RecentHistory { wallet, from, limit } => {
+                Task::History(HistoryRead::new(books, wallet, from, limit)?.only_recent())
+            }
             Request::Statement(query) => Task::Statement(StatementRead::new(books, *query)?.into()),
             Request::Search(query, reference) => {
                 Task::Statement(StatementRead::new(books, *query)?.only(reference).into())
