@@ -1,1 +1,1 @@
-"""What earlier releases stored, and the means to make and check it. See docs/formats.md."""
+"""What earlier releases stored, and the means to make and check it. See CONTRIBUTING.md."""

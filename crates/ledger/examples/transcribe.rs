@@ -1,5 +1,5 @@
 //! Applies the `entry` lines of a transcript to empty books, and prints the transcript of this
-//! version: each entry with the events, pages and digest that it leads to. See `docs/formats.md`.
+//! version: each entry with the events, pages and digest that it leads to. See `CONTRIBUTING.md`.
 
 use tollgate_ledger::{Archive, Batch, Books, MemoryArchive, PAGES};
 

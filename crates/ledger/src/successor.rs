@@ -1,6 +1,6 @@
 //! A made-up next version, so that `tests/test_upgrade.py` has two real releases to run side by side.
 //!
-//! Only `tests/released/build successor` turns this feature on. It follows `docs/formats.md`, and adds:
+//! Only `tests/released/build successor` turns this feature on. It follows `CONTRIBUTING.md`, and adds:
 //!
 //! - a form of op: a transfer that is not instant is posted as [`Acceptance::Awaited`];
 //! - a form of receipt, which says when it was written;

@@ -1,4 +1,4 @@
-//! The version of the forms and rules that a cluster goes by. `docs/formats.md` says how to add one.
+//! The version of the forms and rules that a cluster goes by. `CONTRIBUTING.md` says how to add one.
 //!
 //! A program speaks a range of versions, and each shard's books say which is in force. An upgrade
 //! takes two ops on each shard, because receipts cross shards: all shards *accept* the new version

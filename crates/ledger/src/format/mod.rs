@@ -7,7 +7,7 @@
 //!
 //! A released form never changes. It can only gain variants at its end, and what a released variant
 //! can say is always stored as that variant. `tests/golden` holds the bytes of each, and
-//! `docs/formats.md` has the steps for adding one.
+//! `CONTRIBUTING.md` has the steps for adding one.
 
 /// Encodes each type as its form, which names that type with `#[serde(remote)]`. Nothing is copied.
 macro_rules! stored_as {

@@ -2,7 +2,7 @@
 //!
 //! The types here are encoded by position, so they never change. The settings are kept by name, as
 //! in the file itself, so a setting can be added or [retired](crate::Settings::RETIRED) freely. Any
-//! other new field of a [`Cluster`] needs a new version. See `docs/formats.md`.
+//! other new field of a [`Cluster`] needs a new version. See `CONTRIBUTING.md`.
 
 mod released;
 #[cfg(test)]
