@@ -11,8 +11,9 @@ from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
 from . import (  # noqa: F401
-    access, assets, backups, boots, certificates, client, disks, histories, holds, inputs, limits, losses, machines,
-    overload, payments, payrolls, readme, releases, restraints, retention, statements, strays, tokens, webhooks,
+    access, assets, backups, banking, boots, certificates, client, disks, histories, holds, inputs, limits, losses,
+    machines, overload, payments, payrolls, readme, releases, restraints, retention, statements, strays, tokens,
+    webhooks,
 )  # fmt: skip
 from .caller import LONE_PROBES, Caller
 

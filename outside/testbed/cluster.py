@@ -127,7 +127,7 @@ class Cluster:
         (blank / server.folder.relative_to(self.folder / server.machine)).rename(server.folder)
         shutil.rmtree(blank)
 
-    def restore(self, backup, is_split=False):
+    def restore(self, backup, *options, is_split=False):
         """Makes a new cluster at the same addresses. The old one must be stopped.
 
         With `is_split`, each machine is given only the manifest and the files of its own shards.
@@ -136,10 +136,10 @@ class Cluster:
         for name in ["secrets", *names]:
             shutil.rmtree(self.folder / name, ignore_errors=True)
         (self.folder / "cluster.toml").unlink()
-        self._init(f"--restore={backup}")
+        self._init(f"--restore={backup}", *options)
         for name in names:
             part = self._part_of(backup, name) if is_split else backup
-            self._on_machine(name, self.folder / name, "restore", part)
+            self._on_machine(name, self.folder / name, "restore", part, *options)
 
     def end_recovery(self) -> None:
         """Lets a restored cluster reject transfers again, as soon as all its shards have leaders."""
