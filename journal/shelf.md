@@ -59,7 +59,9 @@ One shard took 4,000 payments a second for a minute, with a volume every 2 s. So
 
 A volume takes three reads whatever its size, so a day's should cost the same, which was not measured. At the target a shard fills three volumes a day, so its month should take three times as long.
 
-A volume of 2.85 million events, each with two entries, took 27 s of one thread, or 9.5 µs an event, and 100 MB of memory. It had 35 bytes an event by number, 204 in entries, and 10 in keys. zstd would leave less than Snappy does, but needs a C library.
+A volume of 3.2 million events with 6.0 million entries took 27 s of one thread in each of two runs, or 8.5 µs an event, and 100 and 111 MB of memory. It had 33 bytes an event by number, 190 in entries, and 9 in keys. zstd would leave less than Snappy does, but needs a C library. DuckDB added up its entries in 0.24 s, and `export` wrote 7.2 million rows in 19 s. What a volume does to the latency of payments was not measured.
+
+A restore reads only the events that its base remembers. In one run it took 9.5 s and wrote 186 MB before that volume's events were forgotten, and 3.7 s and 44 MB afterwards, with more history. It still lists all of `events/`.
 
 `tests/test_refunds_under_faults.py` raced 325,000 refunds of 8,345 payments for 90 s, under a retention of 7 s, while leaders were killed, paused and cut off. No buyer got back more than it had paid, and 100 payments could then be refunded by exactly what was left.
 
