@@ -296,3 +296,37 @@ def test_a_store_that_hangs_delays_no_payment_and_nothing_is_forgotten_meanwhile
         assert shop.get(f"transfers/{recent['id']}")["status"] == "completed"
         assert [shop.refund(order, 100), shop.refund(order, 1)] == [None, "exceeds_payment"]
         shop.compare()
+
+
+def test_a_store_that_is_attached_late_serves_all_that_was_not_forgotten_before(tmp_path):
+    with dev_cluster(*SHAPE) as dev:
+        shop, began = Shop(dev), now_ms()
+        shop.open()
+        lost = shop.pay(10, to=SELLER, amount=100)["id"]
+        shop.await_forgetting()
+        dev.run(BINARY, "store", "attach", f"file://{tmp_path}")
+        shop.trade()
+        shop.await_forgetting()
+        for question, answer in shop.told.items():
+            assert shop.answer(question) == answer, question
+        assert shop.refund(lost, 1) == "payment_expired"
+        assert [shop.refund(shop.orders[0], it) for it in (91, 90)] == ["exceeds_payment", None]
+        for path in [f"transfers/{lost}", f"wallets/{SELLER}?at_ms={began}"]:
+            assert shop.ask(path).json()["code"] == "expired"
+        rows = [it.split(",") for it in shop.answer("export") if it.startswith(f"{SELLER},")]
+        assert "brought_forward" in [row[2] for row in rows]
+        assert sum(int(row[1]) for row in rows) == shop.get(f"wallets/{SELLER}")["final"]
+
+
+def test_keys_from_before_the_retention_are_looked_up_and_refunded(tmp_path):
+    with dev_cluster(*SHAPE[:3], f"--store=file://{tmp_path}/store", kept=tmp_path / "dev") as dev:
+        shop = Shop(dev)
+        shop.open()
+        order = shop.pay(10, key="undated", to=SELLER, amount=100)
+        assert shop.refund(order["id"], 30) is None
+    with dev_cluster(RETENTION, kept=tmp_path / "dev") as shop.dev:
+        assert shop.refund(order["id"], 30) is None
+        shop.await_forgetting()
+        assert shop.get("transfers/10:undated")["amount"] == 100
+        assert shop.ask("transfers/10:unused").status_code == 404
+        assert [shop.refund(order["id"], it) for it in (41, 40)] == ["exceeds_payment", None]
