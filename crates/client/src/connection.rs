@@ -242,6 +242,7 @@ impl Connection {
         // The two share a path, and each sees only some of its losses.
         let is_spare_lossy = self.spare.as_mut().is_some_and(|it| it.socket.watch_losses(now));
         self.turns.is_lossy = self.main.watch_losses(now) || is_spare_lossy;
+        self.spacing.watch_queues(now, || self.main.queueing());
         if self.spacing.note_written(now) || self.turns.is_lossy {
             self.try_for_spare(cx, now);
         }

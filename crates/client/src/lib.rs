@@ -59,6 +59,7 @@ mod payees;
 mod pending;
 mod pipeline;
 mod pool;
+mod queueing;
 pub mod router;
 pub mod runs;
 mod shard;

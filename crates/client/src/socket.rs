@@ -5,7 +5,7 @@ use std::{
     mem::MaybeUninit,
     pin::Pin,
     task::{Context, Poll, ready},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use futures::{FutureExt, future::BoxFuture};
@@ -52,6 +52,12 @@ impl Socket {
             self.losses.poll(now, stream.tcp());
         }
         self.losses.is_lossy()
+    }
+
+    /// For how long its packets have lately waited in queues.
+    pub fn queueing(&self) -> Duration {
+        let SocketIo::Open(stream) = &self.socket else { return Duration::ZERO };
+        tollgate_wire::tcp::queueing(stream.tcp())
     }
 
     /// Reads once.

@@ -2,11 +2,14 @@
 //!
 //! A call leaves at once, unless the connection is crowded: several writes are under way, and the
 //! server has answered none of them. Then writes are spaced, which costs each call a fraction of
-//! the round trip, and saves both machines most of their packets.
+//! the round trip, and saves both machines most of their packets. The gap grows while packets
+//! [wait in queues](crate::queueing).
 
 use std::time::{Duration, Instant};
 
 use tollgate_wire::tcp;
+
+use crate::queueing::QueueWatch;
 
 /// How many unanswered writes are a crowd, and the least time between two writes then. A distant server gets more.
 const CROWD: usize = 3;
@@ -35,6 +38,7 @@ pub(crate) struct Spacing {
     timed: Option<(u64, Instant)>,
     /// About the least time in which the server has lately answered.
     quickest: Duration,
+    queues: QueueWatch,
 }
 
 /// The last writes that one stream had a part in, oldest first, each with the stream's first request
@@ -58,6 +62,7 @@ impl Spacing {
             count: None,
             timed: None,
             quickest: Duration::ZERO,
+            queues: QueueWatch::default(),
         }
     }
 
@@ -86,6 +91,13 @@ impl Spacing {
         }
     }
 
+    /// To be called before each write is noted.
+    pub fn watch_queues(&mut self, now: Instant, queueing: impl FnOnce() -> Duration) {
+        if self.is_queued {
+            self.queues.note_write(now, queueing);
+        }
+    }
+
     /// Returns whether this write has made the connection busy.
     pub fn note_written(&mut self, now: Instant) -> bool {
         if !std::mem::take(&mut self.is_queued) {
@@ -110,7 +122,7 @@ impl Spacing {
     pub fn held_until(&self, now: Instant) -> Option<Instant> {
         let is_crowded = self.written - self.answered >= CROWD as u64;
         // Every second write goes by the spare.
-        let crowded_gap = CROWDED_GAP.max(tcp::write_gap(self.quickest) / 2);
+        let crowded_gap = CROWDED_GAP.max(tcp::write_gap(self.quickest) / 2).max(self.queues.gap());
         let gap = if is_crowded { self.gap_min.max(crowded_gap) } else { self.gap_min };
         self.written_at.map(|at| at + gap).filter(|&due| self.is_queued && now < due)
     }
@@ -168,6 +180,22 @@ mod tests {
             (spacing.held_until(now).unwrap() - now).as_micros()
         };
         assert_eq!([gap_us(&[30; 20]), gap_us(&[2, 2, 900])], [1_000, 500]);
+    }
+
+    #[test]
+    fn queues_lengthen_the_gap_only_while_the_connection_is_crowded() {
+        let (mut now, mut spacing) = (Instant::now(), Spacing::new(Duration::ZERO));
+        let mut stream = RecentWrites::default();
+        for request in 0..100 {
+            now += CROWDED_GAP;
+            spacing.note_queued(&mut stream, request);
+            spacing.watch_queues(now, || Duration::from_micros(2_500));
+            spacing.note_written(now);
+        }
+        spacing.note_queued(&mut stream, 100);
+        assert_eq!(spacing.held_until(now), Some(now + Duration::from_micros(1_500)));
+        spacing.note_answered(&stream, 99);
+        assert_eq!(spacing.held_until(now), None);
     }
 
     #[test]

@@ -88,6 +88,15 @@ pub fn round_trip(socket: &impl AsFd) -> Option<Duration> {
     None
 }
 
+/// By how much a connection's round trip has lately exceeded [its shortest](round_trip). Only Linux is asked.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn queueing(socket: &impl AsFd) -> Duration {
+    #[cfg(target_os = "linux")]
+    return linux::queueing(&SockRef::from(socket));
+    #[cfg(not(target_os = "linux"))]
+    Duration::ZERO
+}
+
 /// Makes each peek at a socket begin where the last one ended, and says whether this kernel can.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn skip_peeked(socket: impl AsFd) -> bool {
@@ -179,6 +188,11 @@ mod linux {
     pub(super) fn round_trip(socket: &Socket) -> Option<Duration> {
         let least_us = info(socket).tcpi_min_rtt;
         (1..u32::MAX).contains(&least_us).then(|| Duration::from_micros(least_us.into()))
+    }
+
+    pub(super) fn queueing(socket: &Socket) -> Duration {
+        let info = info(socket);
+        Duration::from_micros(info.tcpi_rtt.saturating_sub(info.tcpi_min_rtt).into())
     }
 
     /// A segment that the other end got twice was not lost. One that came out of order follows a loss.
