@@ -130,6 +130,8 @@ impl Oracle {
         member: &Transfer,
         reason: Reason,
     ) -> Check {
+        let is_blamed = (reason == Reason::GroupFailed) == member.culprit().is_some();
+        ensure!(is_blamed, "group", "{member:?} was rejected for {reason:?}");
         // A cancel ends one member by itself, and may name a group only if that was sent with this member.
         if reason == Reason::Cancelled {
             let is_sent =
@@ -145,8 +147,6 @@ impl Oracle {
             self.judge_rejected_group()?;
         }
         let own = alone(member);
-        let is_blamed = (reason == Reason::GroupFailed) == member.culprit().is_some();
-        ensure!(is_blamed, "group", "{member:?} was rejected for {reason:?}");
         match reason {
             Reason::GroupFailed => {}
             Reason::HoldLimit if own.is_hold() => {}

@@ -12,7 +12,9 @@ use crate::{
 
 impl Run {
     pub(super) fn live_with_lost_machines(&mut self, plan: &Plan, dice: &mut Dice) {
-        self.world.store = plan.shape.settings.lost_after_ms.map(|_| Default::default());
+        let has_store =
+            plan.shape.settings.lost_after_ms.is_some() && plan.shape.shards.is_multiple_of(2);
+        self.world.store = has_store.then(Default::default);
         self.start();
         self.workload.begin(&mut self.world);
         let suspects = self.choose_lost(plan, dice);
