@@ -183,7 +183,8 @@ impl Request {
             Self::HandOver(_) => admin(Confirmed(Budget::Admin)),
             Self::Reconfigure(_) => admin(AnyReplicaOrConfirmed(Budget::ClusterFile)),
             Self::Authorize(scope) => {
-                Needs::new(Some(*scope), Reach::Nothing, Confirmed(Budget::Small(0))).light()
+                let needs = Needs::new(Some(*scope), Reach::Nothing, Confirmed(Budget::Small(0)));
+                Needs { version: scope.version(), ..needs.light() }
             }
             // These two are for a replica that has no leader. Only a dev cluster takes faults.
             Self::Fault(_) => admin(AnyReplica),

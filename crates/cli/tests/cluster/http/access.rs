@@ -144,6 +144,24 @@ async fn only_a_token_that_may_ask_takes_a_place_to_wait_for_a_dead_shard() {
 }
 
 #[tokio::test]
+async fn a_reader_gets_no_audit_even_beside_an_auditor() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let mut callers = Vec::new();
+    for (scope, status) in [(Scope::Audit, 200), (Scope::Read, 403)] {
+        let token = Token::from(scope.name());
+        let grant = Grant { token: token.hash(), name: scope.name().into(), scopes: vec![scope] };
+        dev.client.grant(grant).await.unwrap();
+        let http = Http::new(&dev).with("authorization", format!("Bearer {}", token.expose()));
+        callers.push(async move {
+            for _ in 0..200 {
+                assert_eq!(http.send("POST /v1/checkpoints", "").await.status, status);
+            }
+        });
+    }
+    tokio::join!(callers.remove(0), callers.remove(0));
+}
+
+#[tokio::test]
 async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
     let (nobody, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
