@@ -13,6 +13,9 @@ const SPIN_MAX: Duration = Duration::from_micros(100);
 const WORK_PER_WAIT: u32 = 4;
 /// How much work is remembered. It spins while half of that is left.
 const CREDIT_MAX: Duration = Duration::from_millis(8);
+/// A busy loop is seldom idle, for it spends any spare time on more turns, each with its own writes. So work
+/// for idle moments may go on for this long after a wait. A burst's turns are longer, and get none of it.
+const TURN_MIN: Duration = Duration::from_micros(250);
 
 #[derive(Default)]
 pub struct Spin {
@@ -32,6 +35,11 @@ impl Spin {
         self.credit >= CREDIT_MAX / 2
     }
 
+    /// Whether it is too soon for a busy loop to leave such work for its sockets.
+    pub fn is_early(&self, now: Instant) -> bool {
+        self.is_busy() && self.woke_at.is_some_and(|at| now < at + TURN_MIN)
+    }
+
     pub fn time(&self) -> Duration {
         if self.is_allowed && self.is_busy() { SPIN_MAX } else { Duration::ZERO }
     }
@@ -40,6 +48,16 @@ impl Spin {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_busy_loop_puts_its_sockets_off_and_only_after_a_short_turn() {
+        let (mut spin, now) = (Spin::default(), tollgate_wire::clock::now());
+        spin.note_wait(now..now);
+        assert!(!spin.is_early(now));
+        let now = now + CREDIT_MAX;
+        spin.note_wait(now..now);
+        assert_eq!([now, now + TURN_MIN].map(|at| spin.is_early(at)), [true, false]);
+    }
 
     #[test]
     fn a_loop_spins_only_while_it_is_nearly_always_at_work() {
