@@ -109,7 +109,7 @@ fn is_of_sound_replica(name: &str) -> bool {
     const OF_REPLICA: [&str; 5] = ["identity", "snapshot", "archive", "staged", REPLACED_MARK];
     const OF_SERVER: [&str; 6] =
         ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
-    let is_segment = (name.strip_prefix("log-"))
+    let is_segment = (name.trim_start_matches("spare-").strip_prefix("log-"))
         .is_some_and(|number| number.len() >= 8 && number.parse::<u64>().is_ok());
     is_segment || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
 }

@@ -1,7 +1,7 @@
 //! Keeping background writes out of the way of those that clients wait for.
 //!
 //! A disk that is handed megabytes at once holds up every log on it, and on a virtual machine the
-//! network too. So background work writes a write chunk, syncs it, and rests for as long as it can afford.
+//! network too. So background work writes a write chunk, waits for the disk, and rests for as long as it can afford.
 
 use std::time::{Duration, Instant};
 

@@ -92,7 +92,7 @@ impl Doomed {
 /// Linux grants a write lease only on a file that nobody else has open, in any process.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no library takes leases")]
-fn is_open_only_as(file: &File) -> bool {
+pub(crate) fn is_open_only_as(file: &File) -> bool {
     /// Linux's `F_SETSIG`, which `libc` does not have for every target.
     const SET_SIGNAL: libc::c_int = 10;
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
@@ -105,7 +105,7 @@ fn is_open_only_as(file: &File) -> bool {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn is_open_only_as(_: &File) -> bool {
+pub(crate) fn is_open_only_as(_: &File) -> bool {
     false
 }
 

@@ -37,6 +37,7 @@ impl<'a> Draft<'a> {
         self.write_chunk.extend_from_slice(bytes);
         if self.write_chunk.len() >= WRITE_CHUNK_BYTES {
             self.flush()?;
+            self.file.write_out()?;
             self.files.rest(self.pace);
         }
         Ok(())
@@ -54,6 +55,7 @@ impl<'a> Draft<'a> {
     /// Replaces any file of that name, durably.
     pub fn publish(mut self) -> io::Result<()> {
         self.flush()?;
+        self.file.sync()?;
         self.files.rename(&draft_name(self.name), self.name)?;
         self.files.sync_names()
     }
@@ -62,7 +64,7 @@ impl<'a> Draft<'a> {
         self.file.write_at(self.written, &self.write_chunk)?;
         self.written += self.write_chunk.len() as u64;
         self.write_chunk.clear();
-        self.file.sync()
+        Ok(())
     }
 }
 

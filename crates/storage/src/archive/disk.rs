@@ -182,7 +182,7 @@ pub(super) fn checksum(name: Name, piece: u64, bytes: &[u8]) -> Checksum {
     xxh3_64_with_seed(bytes, xxh3_64(place.map(u64::to_le_bytes).as_flattened())).to_le_bytes()
 }
 
-/// Adds pieces to a file, and syncs them a write chunk at a time.
+/// Adds pieces to a file, and hands them to the disk a write chunk at a time.
 pub(super) struct Appender {
     file: File,
     path: PathBuf,
@@ -218,7 +218,8 @@ impl Appender {
             self.flush()?;
         }
         if rests.take(bytes.len())? {
-            self.sync()?;
+            self.flush()?;
+            crate::files::write_out(&self.file)?;
         }
         Ok(checksum)
     }

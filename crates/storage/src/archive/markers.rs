@@ -228,9 +228,9 @@ impl Markers {
                 [wallet.get(), event, balance.0, check].map(u64::to_le_bytes).as_flattened(),
             )?;
             count += 1;
-            // These syncs only keep a large file from reaching the disk all at once, ahead of the log.
+            // A large file must not reach the disk all at once, ahead of the log.
             if rests.take(RECORD_BYTES as usize)? {
-                file.get_ref().sync_data()?;
+                crate::files::write_out(file.get_ref())?;
             }
         }
         file.flush()?;

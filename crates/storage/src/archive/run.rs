@@ -349,7 +349,7 @@ impl Draft {
             }
             (self.buckets, self.entries) = (buckets.end, self.entries + chunk.len() as u64);
             if self.rests.take(records.len() + bytes.len())? {
-                self.file.sync_data()?;
+                crate::files::write_out(&self.file)?;
             }
         }
         Ok(false)

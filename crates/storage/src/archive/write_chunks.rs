@@ -26,8 +26,6 @@ pub(super) const COMPACTION_LEISURE: u32 = 8;
 /// A pool is busy while its batches fill more often than this, which takes about 300,000 events a second.
 /// The disk's throughput then counts for more than its latency.
 const BUSY_PERIOD: Duration = Duration::from_millis(125);
-/// A busy pool syncs only after this many write chunks.
-const BUSY_CHUNKS: usize = 16;
 /// A pool that is not busy rests so many times as long as its usual period would have it.
 const CALM_LEISURE: u32 = 2;
 /// About so many batches count toward the usual period.
@@ -101,14 +99,7 @@ impl Pacing {
     /// For one job, whose rests are `leisure` times the usual.
     pub fn rests(&self, leisure: u32) -> Rests {
         let first_batch = self.pool.tempo.lock().batches;
-        Rests {
-            pacing: self.clone(),
-            bytes: 0,
-            unsynced: 0,
-            leisure,
-            first_batch,
-            owed: Duration::ZERO,
-        }
+        Rests { pacing: self.clone(), bytes: 0, leisure, first_batch, owed: Duration::ZERO }
     }
 }
 
@@ -116,15 +107,13 @@ pub(super) struct Rests {
     pacing: Pacing,
     /// Since the last write chunk ended.
     bytes: usize,
-    /// The write chunks since the last sync.
-    unsynced: usize,
     leisure: u32,
     first_batch: u32,
     owed: Duration,
 }
 
 impl Rests {
-    /// So many bytes are being written. Says whether the caller must now sync.
+    /// So many bytes are being written. Says whether the caller must now wait for the disk to take them.
     pub fn take(&mut self, bytes: usize) -> io::Result<bool> {
         let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
         self.bytes += bytes;
@@ -137,10 +126,8 @@ impl Rests {
         if self.pacing.is_stopped.load(Relaxed) {
             return Err(io::Error::other(JOB_CANCELLED));
         }
-        let is_due = self.unsynced + 1 >= BUSY_CHUNKS || !self.pacing.pool.tempo.is_busy();
         self.bytes = 0;
-        self.unsynced = if is_due { 0 } else { self.unsynced + 1 };
-        Ok(is_due)
+        Ok(true)
     }
 
     fn nap(&mut self, sips: u32) {

@@ -286,6 +286,10 @@ impl Files for MemoryDisk {
         Ok(())
     }
 
+    fn unshared_length(&self, name: &str) -> Option<u64> {
+        self.read(name).ok()?.map(|file| file.len() as u64)
+    }
+
     fn set_aside(&self, names: &[String]) -> io::Result<()> {
         names.iter().try_for_each(|name| self.rename(name, &format!("{ASIDE}/{name}")))
     }

@@ -12,7 +12,7 @@ mod tripwire;
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
-pub(crate) use real::{RealFiles, copy_file, is_in_memory};
+pub(crate) use real::{RealFiles, copy_file, is_in_memory, write_out};
 use serde::{Deserialize, Serialize};
 pub(crate) use tollgate_wire::ASIDE;
 
@@ -20,7 +20,7 @@ use crate::background::Pace;
 
 pub(crate) const SECTOR_BYTES: usize = 512;
 
-/// The most that background work writes between two syncs. Every log on the same disk may have to
+/// The most that background work hands the disk at once. Every log on the same disk may have to
 /// wait behind that much.
 pub(crate) const WRITE_CHUNK_BYTES: usize = 256 << 10;
 
@@ -76,6 +76,9 @@ pub(crate) trait Files: Send + Sync {
         false
     }
 
+    /// The length of a file that has no other name, and that nobody has open.
+    fn unshared_length(&self, name: &str) -> Option<u64>;
+
     /// Makes every creation, renaming and removal durable, but not those in subfolders.
     fn sync_names(&self) -> io::Result<()>;
 
@@ -94,6 +97,11 @@ pub(crate) trait File: Send {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+
+    /// Waits until the disk has taken what was written. Only a sync makes that durable.
+    fn write_out(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Gives it something that a copy would lose, if the file system can. Growing loses it too.
     fn set_tripwire(&mut self) {}

@@ -81,6 +81,29 @@ pub(crate) fn copy_file(from: &Path, to: &Path) -> io::Result<()> {
     fs::copy(from, to).and_then(|_| fs::File::open(to)?.sync_all())
 }
 
+/// Waits until the disk has taken what was written to a file. Unlike a sync, that is one request, with
+/// none for the inode and no flush, and it makes nothing durable.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "no library that we use has this call")]
+pub(crate) fn write_out(file: &fs::File) -> io::Result<()> {
+    use libc::{SYNC_FILE_RANGE_WAIT_AFTER, SYNC_FILE_RANGE_WRITE};
+    let flags = SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the descriptor is open, and the call is given no memory.
+    match unsafe { libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, flags) } {
+        0 => Ok(()),
+        // A later sync would not repeat a failure to write.
+        _ => match io::Error::last_os_error() {
+            error if error.kind() == ErrorKind::Unsupported => file.sync_data(),
+            error => Err(error),
+        },
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn write_out(file: &fs::File) -> io::Result<()> {
+    file.sync_data()
+}
+
 pub(crate) fn is_in_memory(path: &Path) -> bool {
     const TMPFS_MAGIC: u64 = 0x0102_1994;
     rustix::fs::statfs(path).is_ok_and(|system| u64::try_from(system.f_type) == Ok(TMPFS_MAGIC))
@@ -196,6 +219,12 @@ impl Files for RealFiles {
         fs::metadata(self.path.join(name)).ok().is_none_or(|file| file.nlink() > 1)
     }
 
+    fn unshared_length(&self, name: &str) -> Option<u64> {
+        let file = fs::File::options().write(true).open(self.path.join(name)).ok()?;
+        let meta = file.metadata().ok()?;
+        (meta.nlink() == 1 && disposal::is_open_only_as(&file)).then_some(meta.len())
+    }
+
     fn sync_names(&self) -> io::Result<()> {
         fs::File::open(&self.path)?.sync_all()
     }
@@ -236,6 +265,10 @@ impl File for fs::File {
 
     fn sync(&mut self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    fn write_out(&mut self) -> io::Result<()> {
+        write_out(self)
     }
 
     fn set_tripwire(&mut self) {

@@ -106,8 +106,8 @@ impl SharedLog {
             let turn = self.removal.write().expect("no holder panics");
             let Some(segment) = self.removable() else { break };
             // One at a time, or a power cut could leave a gap.
-            self.files.remove(&segment_name(segment))?;
-            self.files.sync_names()?;
+            let others = self.index().usage.count() - 1;
+            self.spares.retire(&*self.files, segment, others)?;
             self.index().usage.note_removed();
             drop(turn);
             self.files.rest(Pace::default());

@@ -5,6 +5,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::spares::Spares;
 use crate::{
     background::Pace,
     files::{File, Files, SECTOR_BYTES, Stamp, WRITE_CHUNK_BYTES},
@@ -65,11 +66,21 @@ impl Segment {
     ///
     /// It also creates the next one, empty. The last file of a log therefore never holds a frame,
     /// and a log that has lost its last files cannot pass for a shorter one.
-    pub fn prepare(files: &dyn Files, number: u64, bytes: u64, pace: Pace) -> io::Result<Self> {
-        let name = segment_name(number);
-        let mut file = files.open(&name)?;
+    pub fn prepare(
+        files: &dyn Files,
+        spares: &Spares,
+        number: u64,
+        bytes: u64,
+        pace: Pace,
+    ) -> io::Result<Self> {
+        let (name, spare) = (segment_name(number), spares.take(files, bytes)?);
+        let mut file = files.open(spare.as_ref().unwrap_or(&name))?;
         files.sync_names()?;
         write_zeros(files, &mut *file, bytes, pace)?;
+        if let Some(spare) = spare {
+            files.rename(&spare, &name)?;
+            files.sync_names()?;
+        }
         file.set_tripwire();
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
@@ -98,7 +109,7 @@ fn write_zeros(files: &dyn Files, file: &mut dyn File, bytes: u64, pace: Pace) -
             files.rest(pace);
         }
         file.write_at(offset, &zeros[..zeros.len().min((bytes - offset) as usize)])?;
-        file.sync()?;
+        file.write_out()?;
     }
-    Ok(())
+    file.sync()
 }

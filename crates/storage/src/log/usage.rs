@@ -46,6 +46,10 @@ impl Usage {
         (usage.live_bytes > 0).then_some(usage.written_bytes)
     }
 
+    pub fn count(&self) -> usize {
+        self.segments.len()
+    }
+
     pub fn note_removed(&mut self) {
         self.segments.pop_front();
         self.first += 1;

@@ -17,6 +17,7 @@ use super::{
     read::{Active, Contents, Repair},
     seal::Seal,
     segment::{Head, Segment, segment_name},
+    spares::Spares,
 };
 use crate::{
     background::Pace,
@@ -28,6 +29,7 @@ const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
 pub(super) struct Writer {
     files: Arc<dyn Files>,
+    spares: Arc<Spares>,
     active: Segment,
     active_since: Instant,
     /// Where the active segment's frames end.
@@ -41,7 +43,12 @@ pub(super) struct Writer {
 
 impl Writer {
     /// Carries on after `contents`. If the files are copies, the next frame adopts them.
-    pub fn resume(files: Arc<dyn Files>, contents: &Contents, is_copy: bool) -> io::Result<Self> {
+    pub fn resume(
+        files: Arc<dyn Files>,
+        spares: Arc<Spares>,
+        contents: &Contents,
+        is_copy: bool,
+    ) -> io::Result<Self> {
         // The last frame is written again, because it may have been read from memory: a process
         // can die before its sync, and a failed sync leaves pages that only look clean.
         for Repair { number, offset, bytes } in &contents.repairs {
@@ -63,12 +70,21 @@ impl Writer {
             } else {
                 let number = contents.unused.first().copied().unwrap_or(1);
                 let bytes = Segment::bytes_after(&*files, None);
-                let first = Segment::prepare(&*files, number, bytes, Pace::default())?;
+                let first = Segment::prepare(&*files, &spares, number, bytes, Pace::default())?;
                 let head = first.head(0);
                 (first, 0, Some(head))
             };
         let active_since = Instant::now();
-        Ok(Self { files, active, active_since, end, head, next_segment: None, frame: Vec::new() })
+        Ok(Self {
+            files,
+            spares,
+            active,
+            active_since,
+            end,
+            head,
+            next_segment: None,
+            frame: Vec::new(),
+        })
     }
 
     /// The most payload that still fits in the active segment, before the sector of zeros that ends it.
@@ -107,13 +123,14 @@ impl Writer {
         if self.next_segment.is_some() || self.end as u64 <= self.active.order_next_at() {
             return Ok(());
         }
-        let (files, number) = (self.files.clone(), self.active.number + 1);
+        let (files, spares, number) =
+            (self.files.clone(), self.spares.clone(), self.active.number + 1);
         let bytes = Segment::bytes_after(&*files, Some(self.active.bytes));
         let pace = Pace::since(self.active_since);
         let (sender, receiver) = mpsc::channel();
         self.next_segment = Some(receiver);
         self.files.spawn(Box::new(move || {
-            let segment = Segment::prepare(&*files, number, bytes, pace);
+            let segment = Segment::prepare(&*files, &spares, number, bytes, pace);
             // Whoever has waited for this chore may expect the folder to be unlocked.
             drop(files);
             let _ = sender.send(segment);

@@ -1,0 +1,108 @@
+//! Dead segments that wait to be used again.
+//!
+//! Deleting one makes the disk discard its blocks, and a new one makes it find others. Both hold up every
+//! log on that disk, and writing over blocks that it has does so far less (`journal/the-disks-queue.md`).
+//!
+//! A spare is no part of the log. It takes a segment's name only once it is all zeros, durably.
+
+use std::{io, sync::Mutex};
+
+use super::segment::{segment_name, segment_number};
+use crate::files::Files;
+
+const PREFIX: &str = "spare-";
+/// A log keeps a spare for so many of its segments, up to a limit. So a short one keeps none.
+const SEGMENTS_PER_SPARE: usize = 4;
+const SPARES_MAX: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Spares(Mutex<Vec<String>>);
+
+impl Spares {
+    /// Deletes those of an earlier start. After a power cut, one may also have a segment's name.
+    pub fn clear(files: &dyn Files) -> io::Result<()> {
+        let is_spare =
+            |name: &&String| name.strip_prefix(PREFIX).and_then(segment_number).is_some();
+        files.list()?.iter().filter(is_spare).try_for_each(|name| files.remove(name))
+    }
+
+    /// Durably takes a dead segment out of a log that then has so many `others`.
+    pub fn retire(&self, files: &dyn Files, number: u64, others: usize) -> io::Result<()> {
+        let (name, wanted) = (segment_name(number), (others / SEGMENTS_PER_SPARE).min(SPARES_MAX));
+        let spare = format!("{PREFIX}{name}");
+        // A full disk may have no room for another name.
+        let is_kept = self.count() < wanted && files.rename(&name, &spare).is_ok();
+        if !is_kept {
+            files.remove(&name)?;
+        }
+        files.sync_names()?;
+        self.0.lock().expect("no holder panics").extend(is_kept.then_some(spare));
+        while self.count() > wanted
+            && let Some(needless) = self.pop()
+        {
+            files.remove(&needless)?;
+        }
+        Ok(())
+    }
+
+    /// The name of one that has this length, and that may be written over.
+    pub fn take(&self, files: &dyn Files, bytes: u64) -> io::Result<Option<String>> {
+        while let Some(name) = self.pop() {
+            if files.unshared_length(&name) == Some(bytes) {
+                return Ok(Some(name));
+            }
+            files.remove(&name)?;
+        }
+        Ok(None)
+    }
+
+    fn count(&self) -> usize {
+        self.0.lock().expect("no holder panics").len()
+    }
+
+    fn pop(&self) -> Option<String> {
+        self.0.lock().expect("no holder panics").pop()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+    use crate::{background::Pace, files::RealFiles, log::segment::Segment};
+
+    const BYTES: u64 = 128 << 10;
+
+    /// Retires a segment full of ones, lets `meanwhile` at its spare, and prepares another.
+    fn is_reused<T>(others: usize, bytes: u64, meanwhile: fn(&std::path::Path) -> T) -> bool {
+        let dir = tempfile::tempdir().unwrap();
+        let (files, spares) = (RealFiles::lock(dir.path()).unwrap(), Spares::default());
+        let mut old = Segment::prepare(&files, &spares, 1, BYTES, Pace::default()).unwrap();
+        old.file.write_at(0, &vec![1; BYTES as usize]).unwrap();
+        let Segment { stamp, .. } = { old };
+        spares.retire(&files, 1, others).unwrap();
+        let _held = meanwhile(&dir.path().join("spare-log-00000001"));
+        // The clock of birth times is coarse, and an inode's number comes again.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        let new = Segment::prepare(&files, &spares, 2, bytes, Pace::default()).unwrap();
+        assert_eq!(files.read("log-00000002").unwrap(), Some(vec![0; bytes as usize]));
+        assert!(!files.list().unwrap().iter().any(|it| it.ends_with("log-00000001")));
+        new.stamp.born_ns != 0 && new.stamp.has_inode_of(stamp)
+    }
+
+    #[test]
+    fn a_long_log_writes_over_a_dead_segment_of_the_right_length() {
+        let cases = [(4, BYTES), (3, BYTES), (4, BYTES / 2)];
+        assert_eq!(
+            cases.map(|(others, bytes)| is_reused(others, bytes, |_| ())),
+            [true, false, false]
+        );
+    }
+
+    #[test]
+    fn but_not_over_one_that_a_copy_links_to_or_is_reading() {
+        assert!(!is_reused(4, BYTES, |it| fs::hard_link(it, it.with_file_name("copy")).unwrap()));
+        assert!(!is_reused(4, BYTES, |it| fs::File::open(it).unwrap()));
+    }
+}
