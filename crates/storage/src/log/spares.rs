@@ -30,8 +30,10 @@ impl Spares {
     pub fn retire(&self, files: &dyn Files, number: u64, others: usize) -> io::Result<()> {
         let (name, wanted) = (segment_name(number), (others / SEGMENTS_PER_SPARE).min(SPARES_MAX));
         let spare = format!("{PREFIX}{name}");
+        let is_full_size = || files.unshared_length(&name) == Some(*files.segment_bytes().end());
         // A full disk may have no room for another name.
-        let is_kept = self.count() < wanted && files.rename(&name, &spare).is_ok();
+        let is_kept =
+            self.count() < wanted && is_full_size() && files.rename(&name, &spare).is_ok();
         if !is_kept {
             files.remove(&name)?;
         }
@@ -72,7 +74,7 @@ mod tests {
     use super::*;
     use crate::{background::Pace, files::RealFiles, log::segment::Segment};
 
-    const BYTES: u64 = 128 << 10;
+    const BYTES: u64 = 8 << 20;
 
     /// Retires a segment full of ones, lets `meanwhile` at its spare, and prepares another.
     fn is_reused<T>(others: usize, bytes: u64, meanwhile: fn(&std::path::Path) -> T) -> bool {
@@ -86,7 +88,7 @@ mod tests {
         // The clock of birth times is coarse, and an inode's number comes again.
         std::thread::sleep(std::time::Duration::from_millis(20));
         let new = Segment::prepare(&files, &spares, 2, bytes, Pace::default()).unwrap();
-        assert_eq!(files.read("log-00000002").unwrap(), Some(vec![0; bytes as usize]));
+        assert!(files.read("log-00000002").unwrap() == Some(vec![0; bytes as usize]));
         assert!(!files.list().unwrap().iter().any(|it| it.ends_with("log-00000001")));
         new.stamp.born_ns != 0 && new.stamp.has_inode_of(stamp)
     }
