@@ -165,7 +165,9 @@ mod tests {
         let block = std::hint::black_box(vec![1_u8; 100]);
         let address = block.as_ptr();
         drop(block);
-        assert_eq!(std::hint::black_box(Vec::<u8>::with_capacity(110)).as_ptr(), address);
+        let next = std::hint::black_box(Vec::<u8>::with_capacity(110));
+        assert_eq!(next.as_ptr(), address);
+        drop(next);
         assert_eq!(std::hint::black_box(vec![0_u8; 110]), [0; 110]);
     }
 
