@@ -11,8 +11,9 @@ use super::segment::{segment_name, segment_number};
 use crate::files::Files;
 
 const PREFIX: &str = "spare-";
-/// A log keeps a spare for so many of its segments, up to a limit. So a short one keeps none.
-const SEGMENTS_PER_SPARE: usize = 4;
+/// A log keeps two spares for each segment beyond these, up to a limit, since they die many at a time.
+/// It makes no new file while it has one, so it never takes more room than at its longest.
+const SHORT_LOG_SEGMENTS: usize = 3;
 const SPARES_MAX: usize = 16;
 
 #[derive(Default)]
@@ -28,7 +29,8 @@ impl Spares {
 
     /// Durably takes a dead segment out of a log that then has so many `others`.
     pub fn retire(&self, files: &dyn Files, number: u64, others: usize) -> io::Result<()> {
-        let (name, wanted) = (segment_name(number), (others / SEGMENTS_PER_SPARE).min(SPARES_MAX));
+        let (name, wanted) =
+            (segment_name(number), (2 * others.saturating_sub(SHORT_LOG_SEGMENTS)).min(SPARES_MAX));
         let spare = format!("{PREFIX}{name}");
         let is_full_size = || files.unshared_length(&name) == Some(*files.segment_bytes().end());
         // A full disk may have no room for another name.
