@@ -6,7 +6,7 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 |---|---|---|
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
-| [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` |
+| [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 136](bug-136-one-way-paths-to-a-witness.md) | `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` |
 | [A server starts on a slow disk](../../docs/operations.md#what-a-machine-needs) | a requirement, [bug 41](bug-41-start-on-a-slow-disk.md) | `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` |

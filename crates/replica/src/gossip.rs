@@ -13,7 +13,7 @@ use tollgate_consensus::MAX_SEATS;
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
-use crate::{Output, message::Body};
+use crate::{Output, message::Body, sponsors::Sponsors};
 
 const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(250);
@@ -28,6 +28,7 @@ const REMINDER_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Gossip {
     pub cluster: Arc<Cluster>,
+    pub sponsors: Sponsors,
     digest: u64,
     settings_digest: u64,
     epoch: u64,
@@ -53,6 +54,7 @@ impl Gossip {
             epoch: cluster.epoch(),
             cluster,
             node,
+            sponsors: Sponsors::default(),
             turns: 0,
             told_at: None,
             asked: None,

@@ -9,13 +9,15 @@
 //!
 //! A shard keeps, for each other shard, a majority of its seats where that shard knows them to be. Two
 //! shards that each knew no living replica of the other would never meet again. A replica that is down
-//! leads nobody to its shard, so it may be replaced as long as one known seat stays.
+//! leads nobody to its shard, so it may be replaced as long as one known seat stays. A shard that has
+//! enough [sponsors](crate::sponsors) need keep none.
 
 use tollgate_consensus::{Consensus, Position};
+use tollgate_ledger::ShardId;
 use tollgate_shard::{Leader, seal_key};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
 
-use crate::joiner::CopyReport;
+use crate::{gossip::Gossip, joiner::CopyReport};
 
 /// A copy that is not recent will do if it lacks no more entries than this.
 const BEHIND_ENTRIES_MAX: u64 = 500;
@@ -23,8 +25,15 @@ const BEHIND_ENTRIES_MAX: u64 = 500;
 /// How many of a shard's other seats every other shard must know, for one seat to move.
 #[derive(Clone, Copy)]
 pub(crate) enum Kept {
+    None,
     One,
     Majority,
+}
+
+impl Kept {
+    pub fn unless_sponsored(self, gossip: &Gossip, own: Node) -> Self {
+        if gossip.sponsors.are_enough((&gossip.cluster, own)) { Self::None } else { self }
+    }
 }
 
 /// What a leader makes of a joiner's report.
@@ -40,6 +49,7 @@ pub(crate) enum Verdict {
 /// short, and never two.
 pub(crate) fn judge_copy(
     report: &CopyReport,
+    kept: Kept,
     (cluster, own): (&Cluster, Node),
     (consensus, leader): (&Consensus, &Leader),
     secret: &[u8; 32],
@@ -64,8 +74,7 @@ pub(crate) fn judge_copy(
     }
     let (machine, port) = (placement.machine.clone(), placement.port);
     let order = Move { seat: node.seat, generation: placement.generation - 1, machine, port };
-    // A majority was known when the joiner was named, and any other move since would have ended that.
-    match plan(&order, Kept::One, (cluster, own), (consensus, leader), secret) {
+    match plan(&order, kept, (cluster, own), (consensus, leader), secret) {
         Ok(Some(next)) => Verdict::Move(Box::new(next)),
         Ok(None) | Err(_) => Verdict::Wait,
     }
@@ -75,6 +84,7 @@ pub(crate) fn judge_copy(
 /// nothing to change.
 pub(crate) fn plan_copy(
     order: &Move,
+    kept: Kept,
     (cluster, own): (&Cluster, Node),
     (consensus, leader): (&Consensus, &Leader),
 ) -> Result<Option<Cluster>, Refusal> {
@@ -84,7 +94,7 @@ pub(crate) fn plan_copy(
     }
     let mut next = cluster.clone();
     if !cluster.is_on(node, &order.machine) {
-        stay_findable(&mut next, node, Kept::Majority, leader)?;
+        stay_findable(&mut next, node, kept, leader)?;
         next.begin_joining(node, &order.machine, order.port);
         next.check_addresses([Node::joiner(own.shard)]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     } else if cluster.joiner_of(node).is_some() {
@@ -133,6 +143,7 @@ fn stay_findable(
     let peers = (0..next.shard_count()).filter(|&peer| peer != moving.shard);
     let seats = 0..next.seat_count();
     let least = match kept {
+        Kept::None => 0,
         Kept::One => 1,
         Kept::Majority => seats.len() / 2 + 1,
     };
@@ -140,20 +151,25 @@ fn stay_findable(
     let known_to_all =
         |seat| peers.clone().map(|it| leader.peers().generation_known_to(it, seat)).min();
     shard.note_heard_of(&Vec::from_iter(seats.clone().map_while(known_to_all)));
-    let can_find = |peer, seat| {
-        let known =
-            shard.heard_of[usize::from(seat)].max(leader.peers().generation_known_to(peer, seat));
-        seat != moving.seat && known >= shard.seats[usize::from(seat)].generation
-    };
+    let can_find =
+        |peer, seat| seat != moving.seat && knows(next, Node { seat, ..moving }, peer, leader);
     let known_count = |peer| seats.clone().filter(|&seat| can_find(peer, seat)).count();
     match peers.clone().find(|&peer| known_count(peer) < least) {
         Some(peer) => Err(Refusal::Invalid(format!(
             "without {moving}, shard {peer} may know too few replicas of shard {} to find it; \
-             bring shard {peer} back first, so that it hears of the earlier moves",
+             bring shard {peer} back first, or most of the others, so that they hear of the earlier moves",
             moving.shard
         ))),
         None => Ok(()),
     }
+}
+
+/// Whether `peer` has heard where this replica of the `leader`'s shard is.
+pub(crate) fn knows(cluster: &Cluster, node: Node, peer: ShardId, leader: &Leader) -> bool {
+    let (shard, seat) = (&cluster.shards[usize::from(node.shard)], usize::from(node.seat));
+    let known_to_all = shard.heard_of.get(seat).copied().unwrap_or(0);
+    known_to_all.max(leader.peers().generation_known_to(peer, node.seat))
+        >= shard.seats[seat].generation
 }
 
 /// The seat that `order` is about, or none if the order has been carried out.

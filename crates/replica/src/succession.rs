@@ -15,7 +15,7 @@ use crate::{
     joiner::{CopyReport, Joiner},
     local::Local,
     message::Body,
-    moves::{self, Verdict},
+    moves::{self, Kept, Verdict},
 };
 
 /// A replaced replica's folder is asked about within seconds, so few terms can have ended since.
@@ -228,7 +228,9 @@ impl Succession {
         }
         let secret = own.books.secret().expect("a leader has one");
         let place = (cluster, self.node);
-        match moves::judge_copy(report, place, (&*own.consensus, leader), secret) {
+        // A majority was known when the joiner was named, and any other move since would have ended that.
+        let kept = Kept::One.unless_sponsored(own.gossip, self.node);
+        match moves::judge_copy(report, kept, place, (&*own.consensus, leader), secret) {
             Verdict::Wait => {}
             Verdict::Move(_) if is_holder_awaited => {}
             Verdict::TooOld(copy) => {

@@ -218,17 +218,22 @@ impl<A: Archive> Replica<A> {
                 return Err(Refusal::Invalid("another move on this shard is being saved".into()));
             }
             Request::Move(order) => {
+                self.gossip.sponsors.ordered_at = Some(now);
                 let secret = self.books().secret().expect("a leader has one");
                 let timeout = Duration::from_millis(self.cluster().settings.election_timeout_ms);
                 let is_up =
                     order.seat == self.node.seat || self.gossip.has_heard(now, order.seat, timeout);
                 let kept = if is_up { Kept::Majority } else { Kept::One };
                 let place = (&**self.cluster(), self.node);
+                let kept = kept.unless_sponsored(&self.gossip, self.node);
                 let next = moves::plan(&order, kept, place, self.as_leader(), secret)?;
                 return self.propose_move(now, caller, &order, next);
             }
             Request::CopyAndMove(order) => {
-                let next = moves::plan_copy(&order, (self.cluster(), self.node), self.as_leader())?;
+                self.gossip.sponsors.ordered_at = Some(now);
+                let kept = Kept::Majority.unless_sponsored(&self.gossip, self.node);
+                let next =
+                    moves::plan_copy(&order, kept, (self.cluster(), self.node), self.as_leader())?;
                 if let (Some(_), Some(leader)) = (&next, &mut self.leader) {
                     leader.admit_change(caller, Request::CopyAndMove(order.clone()))?;
                 }

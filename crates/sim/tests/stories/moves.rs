@@ -233,6 +233,9 @@ stories! {
     a_shard_keeps_the_last_seat_that_an_absent_shard_knows: "
         fund alice 100
         fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of carol; stop shard of dave
         stop shard of alice
         move seat 1 of bob
         wait 2000ms
@@ -252,7 +255,7 @@ stories! {
         move seat 1 of bob
         wait 2000ms
         generations of bob             => 1 2 0
-        restart shard of alice
+        restart shard of alice; restart shard of carol; restart shard of dave
         wait 5000ms
         move seat 2 of bob
         wait 2000ms
@@ -263,6 +266,9 @@ stories! {
         five seats
         fund alice 100
         fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of carol; stop shard of dave
         stop shard of alice
         move seat 1 of bob
         wait 2000ms
@@ -285,6 +291,9 @@ stories! {
         wait 2000ms
         move seat 2 of bob
         wait 2000ms
+        fund carol 1
+        fund dave 1
+        stop shard of carol; stop shard of dave
         stop shard of alice
         restart shard of bob
         wait 4000ms
@@ -366,7 +375,6 @@ fn two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead()
 
 /// Bug 435. Bob's shard is healthy, and none of its seats is ever down.
 #[test]
-#[should_panic(expected = "at `move seat 2 of bob`")]
 fn a_healthy_shard_moves_most_of_its_seats_while_another_is_away() {
     tollgate_sim::tell(
         "
@@ -380,6 +388,53 @@ fn a_healthy_shard_moves_most_of_its_seats_while_another_is_away() {
         generations of bob             => 0 1 1
         ",
     );
+}
+
+/// What remains of bug 435. The shards that are away could be moving their own seats, as one another's sponsors.
+#[test]
+#[should_panic(expected = "at `move seat 2 of bob`")]
+fn a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        stop shard of alice; stop shard of carol; stop shard of dave
+        move seat 1 of bob
+        wait 2000ms
+        move seat 2 of bob
+        ",
+    );
+}
+
+/// Each moves all its seats while the other is away. Their sponsors are gone by the time that both run.
+#[test]
+fn two_shards_that_each_moved_every_seat_meet_without_their_sponsors() {
+    let moves = |name| {
+        let each = |seat| format!("copy and move seat {seat} of {name}; wait 4000ms\n");
+        [1, 2, 0].map(each).concat() + &format!("generations of {name} => 1 1 1")
+    };
+    tollgate_sim::tell(&format!(
+        "
+        set strict false
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        separate the operators
+        stop shard of alice
+        {}
+        stop shard of bob; restart shard of alice
+        wait 4000ms
+        {}
+        stop shard of carol; stop shard of dave
+        restart shard of bob
+        wait 5000ms
+        pay alice bob 10 fast          => debited
+        wait 10000ms
+        balance bob                    => final 11
+        ",
+        moves("bob"),
+        moves("alice"),
+    ));
 }
 
 /// The leader dies this long after a joiner has been given a seat.

@@ -7,7 +7,7 @@ use super::*;
 use crate::{
     PeerMessage,
     joiner::CopyReport,
-    moves::{Verdict, judge_copy},
+    moves::{Kept, Verdict, judge_copy},
 };
 
 /// The leader, whose disk will go back in time.
@@ -258,7 +258,10 @@ fn a_joiner_with_a_copy_of_a_lost_history_gets_no_seat() {
             (file.joiner_of(stale.node).unwrap().clone(), Default::default());
         let report = CopyReport { placement, progress, saved: Some(copy), is_recent: true };
         let leading = (&leader.consensus, leader.leader.as_ref().unwrap());
-        matches!(judge_copy(&report, (&file, leader.node), leading, &[0; 32]), Verdict::TooOld(_))
+        matches!(
+            judge_copy(&report, Kept::One, (&file, leader.node), leading, &[0; 32]),
+            Verdict::TooOld(_)
+        )
     };
     assert!(is_refused(stale.applied) && !is_refused(sound));
 }
