@@ -26,6 +26,8 @@ const FOLLOW_UP_PAUSE: Duration = Duration::from_millis(200);
 /// How many shards a replica asks at a time. A server has hundreds of replicas, and all their questions at once
 /// would hold up its heartbeats for longer than an election timeout.
 const QUESTIONS_IN_FLIGHT: usize = 4;
+/// With more shards than this, even those may do so on short CPU, and each new leader then adds its own.
+const CROWDED_SHARDS: usize = 64;
 /// How many more paths a repeat tries for each that has succeeded.
 const PATHS_PER_DETOUR: usize = 4;
 /// A flood takes hundreds of messages, so only one in so many repeats has one.
@@ -82,6 +84,7 @@ pub(super) struct Inquiry {
     /// The rest of its share, which it has yet to ask, and the shards whose first answers it awaits.
     pub(super) unasked: Vec<Node>,
     pub(super) in_flight: BTreeSet<ShardId>,
+    pub(super) in_flight_max: usize,
     /// When it last asked or had news. None until it has first asked.
     pub(super) active_at: Option<Instant>,
     pub(super) has_news: bool,
@@ -125,6 +128,7 @@ impl Inquiry {
             to_ask: Vec::new(),
             unasked: Vec::new(),
             in_flight: BTreeSet::new(),
+            in_flight_max: QUESTIONS_IN_FLIGHT,
             active_at: None,
             has_news: false,
             follow_ups: None,
@@ -150,9 +154,19 @@ impl Inquiry {
             round: Round { number, leaderless, asked, ..Round::default() },
             repeats: self.repeats,
             detours: self.detours,
+            in_flight_max: self.in_flight_max,
             found: std::mem::take(&mut self.found),
             ..Self::new(self.name, other_shards(cluster, own))
         };
+    }
+
+    /// Asks one shard at a time, if a change of leader has cut the `earlier` one short in a large cluster.
+    /// See `journal/many-shards-start.md`.
+    pub(super) fn slow_down_after(&mut self, earlier: &Self) {
+        let was_asking = !(earlier.unasked.is_empty() && earlier.in_flight.is_empty());
+        if was_asking && self.unheard.len() >= CROWDED_SHARDS {
+            self.in_flight_max = 1;
+        }
     }
 
     /// Answers to one round do not count for another.
@@ -245,7 +259,7 @@ impl Inquiry {
             return;
         }
         self.in_flight.retain(|shard| self.unheard.contains(shard));
-        while self.in_flight.len() < QUESTIONS_IN_FLIGHT
+        while self.in_flight.len() < self.in_flight_max
             && let Some(to) = self.unasked.pop()
         {
             if self.unheard.contains(&to.shard) {

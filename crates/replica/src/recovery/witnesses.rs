@@ -154,6 +154,7 @@ impl Witnesses {
     fn new_reconciliation(&self, name: u64, (cluster, own): (&Cluster, Node)) -> Inquiry {
         let mut reconciliation = Inquiry::new(name, other_shards(cluster, own));
         reconciliation.found.extend(self.inquiry.iter().flat_map(|it| &it.found));
+        self.reconciliation.iter().for_each(|earlier| reconciliation.slow_down_after(earlier));
         reconciliation
     }
 
@@ -499,5 +500,22 @@ mod tests {
         assert!(!is_heard(&[], None));
         assert!(is_heard(&[], Some(0)));
         assert!(is_heard(&[Source::end(0)], None));
+    }
+
+    #[test]
+    fn a_large_cluster_asks_one_shard_at_a_time_after_a_reconciliation_was_cut_short() {
+        let asked_at_once = |shards| {
+            let (cluster, mut witnesses) = (cluster(shards), Witnesses::default());
+            let place = (&cluster, Node { shard: 0, seat: 0 });
+            [1, 2].map(|name| {
+                let (mut inquiry, mut out) =
+                    (witnesses.new_reconciliation(name, place), Output::default());
+                inquiry.ask(Instant::now(), place, None, &witnesses.lost, &mut out);
+                inquiry.ask_on(place.1, None, &mut out);
+                witnesses.reconciliation = Some(inquiry);
+                out.peers.len()
+            })
+        };
+        assert_eq!([64, 100].map(asked_at_once), [[4, 4], [4, 1]]);
     }
 }
