@@ -30,6 +30,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const LINGER: Duration = Duration::from_secs(30);
 /// A leader that finds a later term in the store takes itself for deposed, unless it leads for this many pauses more.
 const PAUSES_IN_DOUBT: u32 = 10;
+/// For how long a half waits for its parent's last objects, before it leaves a gap.
+const PARENT_WAIT: Duration = Duration::from_secs(4);
 /// An object takes no further slice beyond this size.
 const OBJECT_BYTES: usize = 8 << 20;
 /// A restore reads about this many objects of a shard's log at most.
@@ -45,6 +47,8 @@ pub struct Job {
     pub led_index: u64,
     /// Whether the leader with this term and nonce is of another history, as that of a copy is.
     pub is_stranger: Box<dyn Fn(u64, u64) -> bool + Send + Sync>,
+    /// Whether it is the first leader since a doubling, whose log tail goes back only a moment before that.
+    pub is_first_of_half: bool,
     /// A base is due after this much log, or as much as the last base had if that is more.
     pub base_after_bytes: u64,
     pub events: EventReader,
@@ -92,8 +96,15 @@ async fn salvage(job: &Job, shared: &Shared) {
 
 async fn ship(job: Arc<Job>, shared: &Arc<Shared>) {
     let bucket = insist(&job, shared, |_| job.home.open()).await;
-    let found = insist(&job, shared, |it| Chain::find(bucket.with_patience(it), &job));
-    let (mut chain, is_outranked) = found.await;
+    let find = || insist(&job, shared, |it| Chain::find(bucket.with_patience(it), &job));
+    let (began, (mut chain, mut is_outranked)) = (Instant::now(), find().await);
+    while job.is_first_of_half
+        && chain.last.is_some_and(|(_, last)| !shared.continues(last))
+        && began.elapsed() < PARENT_WAIT
+    {
+        sleep(RETRY_PAUSE / 5).await;
+        (chain, is_outranked) = find().await;
+    }
     // Only a shard that has lost commits goes on in an earlier term, and a restore takes it for that.
     for _ in (0..PAUSES_IN_DOUBT).filter(|_| is_outranked) {
         sleep(RETRY_PAUSE).await;

@@ -203,6 +203,9 @@ impl Shipment {
             led,
             is_stranger: Box::new(replica.stranger_test()),
             led_index: first_index(books, led),
+            is_first_of_half: books.forks().last().is_some_and(|fork| {
+                books.lineage().get(1).is_some_and(|before| before.term == fork.leader.0)
+            }),
             base_after_bytes: cluster.settings.snapshot_bytes,
             events: replica.archive().handle().reader(),
         };

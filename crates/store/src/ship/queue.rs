@@ -126,6 +126,11 @@ impl Shared {
         self.changed.notify_one();
     }
 
+    /// Whether some slice continues a log that ends at `last`.
+    pub fn continues(&self, last: Position) -> bool {
+        self.lock().queue.iter().any(|it| it.slice.continues(last))
+    }
+
     /// Takes the slices of the next object, and says whether they continue a log that ends at `last`.
     pub fn take(&self, last: Option<Position>, bytes_max: usize) -> (Vec<Item>, bool) {
         let mut state = self.lock();
