@@ -673,3 +673,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [506](bugs/bug-506-narrowed-cursor-skips.md) | Under a retention, a cursor that was narrowed after a doubling skipped events |
 | [507, 508](bugs/bug-507-508-history-in-a-lost-or-moved-store.md) | One lost object ended the list of history, and a restore from a copy could not read it |
 | [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |
+| [511](bugs/bug-511-gap-in-the-store-at-a-doubling.md) | A doubling left a gap in a slow store's log |

@@ -14,7 +14,7 @@ from contextlib import ExitStack, suppress
 
 import httpx
 import pytest
-from conftest import BINARY
+from conftest import BINARY, dev_cluster
 from released.cluster import wait_until
 from released.fleet import Fleet, paying_over_http
 
@@ -31,6 +31,8 @@ class Relay(socketserver.BaseRequestHandler):
                 for source in select.select([self.request, s3], [], [])[0]:
                     if not (data := source.recv(1 << 16)):
                         return
+                    if data.startswith(b"PUT "):
+                        time.sleep(self.server.put_delay_s)
                     if self.server.has_revoked_key:
                         data = data.replace(b"Credential=tester/", b"Credential=former/")
                     (self.request if source is s3 else s3).sendall(data)
@@ -43,7 +45,7 @@ class Proxy(socketserver.ThreadingTCPServer):
 
     def __init__(self, s3_port: int) -> None:
         super().__init__(("127.0.0.1", 0), Relay)
-        self.s3_port, self.has_revoked_key = s3_port, False
+        self.s3_port, self.has_revoked_key, self.put_delay_s = s3_port, False, 0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
 
@@ -183,3 +185,18 @@ def test_a_store_that_hangs_or_refuses_loses_nothing_and_a_cluster_is_restored_f
         assert "--store-key" in fleet.refusal(1, "store", "attach", s3.url)
         monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
         assert "refuses the credentials" in fleet.refusal(1, *fetch)
+
+
+def test_a_doubling_leaves_no_gap_in_a_store_that_writes_slowly(s3):
+    """Bug 511."""
+    s3.proxy.put_delay_s = 0.4
+    with dev_cluster("--shards=2", "--replicas=3", "--machines=3", f"--store={s3.url}") as dev:
+        status = [BINARY, "store", "status", f"--url={dev.url}"]
+        is_current = lambda: subprocess.run(status, capture_output=True).returncode == 0  # noqa: E731
+        wait_until("the store is current", is_current)
+        for shards in (4, 8):
+            for shard in (0, 1, 0, 1):
+                dev.wallet(shard, funds=1)
+            dev.run(BINARY, "reshard", f"--shards={shards}")
+            wait_until("the store is current", is_current)
+        assert not [it for it in dev.dir.rglob("server-*.log") if "has a gap" in it.read_text()]
