@@ -86,7 +86,7 @@ The changes were not timed apart, but the servers' logs show each step, in ms:
 | until all are loaded | 4,000, 1,490, 1,420 | 230, 225, 150 | the kept books and the short log |
 | a turn that halves | 180 to 565 | under 25 | the mask |
 
-**A wrong guess.** In the third run each replica had 10,000 more tables, as for 30 GB of history. That build linked them before the pause, but listed both folders in it to compare their inodes. We took that for free, and it doubled the time of the copying, to about 120 ms. Hence the note. That run also had one server that took 240 ms to stop, which is not explained.
+**A wrong guess.** In the third run each replica had 10,000 more tables, as for 30 GB of history. That build linked them before the pause, but listed both folders in it to compare their inodes. We took that for free, and it doubled the time of the copying, to about 120 ms. Hence the note. With the note and 20,000 tables, a single run waited for 0.72 s. Copying took 55 to 80 ms, but loading took 430. In both runs with tables, a server also took 160 to 220 ms to stop. Neither delay is explained, so the pause is not yet shown to be the same for any history.
 
 **What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots, decodes both, so a doubling still demands the memory for twice the wallets.
 

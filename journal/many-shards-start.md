@@ -71,4 +71,16 @@ With heartbeats and elections eight times slower, the same release build was rea
 
 `dev` already slowed both for many processes on few cores. It now does so for many shards too, by their square, since that is how the messages grow. 64 shards on one core, and 256 on 16, keep the defaults.
 
+**Slowing the questions down.** With four questions in flight for each replica, a server has 14,000 messages under way. A reconciliation of more than 64 shards now asks one at a time, if a change of leader has cut the last one short. These are single runs of a debug build with the default timers, on cores that other work shared.
+
+| questions in flight | cores | seconds | leaders deposed | highest term |
+|---|--:|--:|--:|--:|
+| four | 2 | 72, and over 82 | 766, 1,977 | 8, 15 |
+| always one | 2 | 47 | 20 | 2 |
+| **one after a change of leader** | 2 | 54 | 265 | 4 |
+| four | 4 | 17 | 37 | 3 |
+| always one | 4 | 27 | 0 | 3 |
+
+Always one would slow the starts that have enough CPU, or a distant network. The storm is now shorter, but heartbeats still wait behind questions. A release build on two idle cores took 20 s before this, and deposed nobody. About 3,000 repeats in each run also asked what had not been lost.
+
 **Not built.** A server that `up` runs does not know how many others share its cores, and `init` knows no machine's. An election timeout that grows with each quick change of leader would cure it there too, but would slow a failover after several faults, which is promised within 10 s.
