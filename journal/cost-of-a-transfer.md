@@ -75,7 +75,7 @@ One run of `0df91560` sent `wallet` over HTTP/2 with TLS, through five gateways 
 | 50,000/s | 4 | 47,000 | about 7 | about 9 | 10.0 |
 | 100,000/s | 0 | 71,000 | about 7 | about 11 | 4.6 |
 
-**No rate was held.** The loops take fifteen cores at any of these rates, so the machine was full from about 50,000/s, and the run says little of gateways that have their own cores. We took no profile, and changed nothing.
+**No rate was held.** The loops take fifteen cores at any of these rates, so the machine was full from about 50,000/s, and the run says little of gateways that have their own cores. [A later entry](five-gateways.md) has the profile.
 
 ## Third shards' commits once for a server: not built
 

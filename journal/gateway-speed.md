@@ -59,7 +59,7 @@ That has two costs. Batches on four threads use only about 2.1 cores, since they
 - One block of answers for a whole batch would let one waiting row of an abandoned batch keep 2 MB that no budget counts. So a block has 64.
 - Huge pages were not tried. `MIMALLOC_ALLOW_THP` changed nothing, because the allocator is built without them.
 - A row of a batch is still copied through the inbox, the router's job, an action and an outcome, and an instant one gets two answers. Reaching 2 µs probably needs blocks in the client's protocol.
-- Over HTTP/1.1 the gateway adds 7 µs or more to `hyper`. A connection's task is 9 KB, and each request reads through four layers of socket, which are the next things to shrink. Reads of one wallet still go through the router, and were not timed.
+- Over HTTP/1.1 the gateway adds 7 µs or more to `hyper`. A connection's task is 9 KB, and each request reads through four layers of socket, which are the next things to shrink. Reads of one wallet [now skip the router too](five-gateways.md).
 
 ## Answers that are written as they arrive
 
