@@ -694,10 +694,13 @@ async fn a_run_that_is_made_from_its_paid_rows_can_be_finished() {
     let mend = block(&store.folder_of(0));
     let row = format!("--to {0} --amount 10 --key jan.to{0} --keep", payees[0]);
     dev.run(&format!("hold capture {payer}:jan.hold1 {row}")).await.says(0, "completed");
+    // A recovery goes beyond the end of a busy shard's log only if that is 2 s behind the others.
+    sleep(Duration::from_millis(2_500)).await;
     dev.stop().await;
     mend();
 
     let dev = store.restore(2, "").await;
+    assert_eq!(dev.finals(payees).await, [10, 0]);
     let rows = format!("to,amount\n{},10\n{},20\n", payees[0], payees[1]);
     fs::write(store.path("jan.csv"), rows).unwrap();
     let pay = format!("transfer --csv {} --from {payer}", store.path("jan.csv").display());
