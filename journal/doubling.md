@@ -91,3 +91,9 @@ The changes were not timed apart, but the servers' logs show each step, in ms:
 **What still grows.** Each half checks its snapshot file, at 7 bytes a wallet, which is most of the loading. Holds, freezes and bounds are still halved on the loop. A server that was down at the decision, or crashes before the halves' first snapshots, decodes both, so a doubling still demands the memory for twice the wallets.
 
 **The check of the disk** left out the table of events that is not full, which one half must copy, and the runs of the index. With hundreds of small shards those were most of the need, so a doubling could fill the disk.
+
+## From 5 shards on five machines to 20 on ten
+
+`five_shards_on_five_machines_become_twenty_on_ten_under_load_and_faults` does that with kills and a lost disk, and checks the record of its clients at each stage.
+
+**The higher rate has not been measured.** `compare/growth.py` pins each machine to its own cores for it. Two runs on 32 cores were cut off after 190 s, and their output was lost. On four shared cores, with a million wallets and 3,000 transfers a second, growing took 37 s, the longest wait was 0.36 s, and nothing failed or was reverted. That rate was held neither before nor after.
