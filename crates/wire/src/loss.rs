@@ -23,7 +23,9 @@ const RESTART_INTERVAL: Duration = Duration::from_secs(2);
 /// What one socket knows of its losses.
 #[derive(Default)]
 pub struct LossWatch {
-    /// The kernel's last count, when it is next asked, and when that count last rose.
+    /// The kernel's last count.
+    unsettled: u32,
+    /// The count that has lasted for two checks, when the next check is, and when that count last rose.
     losses: u32,
     check_at: Option<Instant>,
     lost_at: Option<Instant>,
@@ -37,7 +39,7 @@ impl LossWatch {
     pub fn poll(&mut self, now: Instant, socket: &impl AsFd) {
         if self.check_at.is_none_or(|at| now >= at) {
             self.check_at = Some(now + CHECK_INTERVAL);
-            self.note_losses(now, tcp::losses(socket));
+            self.note_count(now, tcp::losses(socket));
             let is_long = || tcp::round_trip(socket) >= Some(LONG_ROUND_TRIP);
             if let Some(is_bbr) = self.next_restart(now, self.is_lossy() && is_long()) {
                 tcp::restart_congestion_control(socket, is_bbr);
@@ -50,7 +52,14 @@ impl LossWatch {
         self.lost_at.is_some()
     }
 
-    /// Takes the kernel's count of losses.
+    /// A packet that is merely late is sent again too, and counts until the other end says that it got both.
+    /// To take that for a loss would double the packets of a network that is late because it has too many.
+    fn note_count(&mut self, now: Instant, count: u32) {
+        let lasting = std::mem::replace(&mut self.unsettled, count).min(count);
+        self.note_losses(now, lasting);
+    }
+
+    /// Takes the count of real losses.
     pub fn note_losses(&mut self, now: Instant, losses: u32) {
         let lately = self.lost_at.filter(|&at| now < at + LOSSY_FOR);
         self.lost_at = if losses > self.losses { Some(now) } else { lately };
@@ -71,6 +80,16 @@ impl LossWatch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_packet_that_was_only_late_is_no_loss() {
+        let (now, mut watch) = (Instant::now(), LossWatch::default());
+        let is_lossy = [0, 1, 0, 2, 0, 1, 1].map(|count| {
+            watch.note_count(now, count);
+            watch.is_lossy()
+        });
+        assert_eq!(is_lossy, [false, false, false, false, false, false, true]);
+    }
 
     #[test]
     fn bbr_is_restarted_only_while_losses_are_recent() {
