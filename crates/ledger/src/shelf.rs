@@ -99,7 +99,10 @@ impl Books {
     /// Takes the text of an [`Op::Store`](crate::Op::Store), which is empty if the store is detached.
     pub(crate) fn set_store(&mut self, text: &str) {
         self.front.store = Some(text.into());
-        if let Some(shelf) = self.front.horizon.shelf.as_mut().filter(|_| text.is_empty()) {
+        if !text.is_empty() {
+            // Before version 19 there is no shelf to open.
+            _ = self.shelve(&ShelfStep::Open);
+        } else if let Some(shelf) = &mut self.front.horizon.shelf {
             shelf.is_growing = false;
         }
     }

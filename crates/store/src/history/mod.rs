@@ -126,6 +126,8 @@ struct Keeper {
     next_at: Instant,
     pause: Duration,
     events_max: u64,
+    /// It has stored all events before this time, or is doing so.
+    tried_until_ms: Option<u64>,
     error: Option<String>,
 }
 
@@ -178,6 +180,7 @@ impl Keeper {
             next_at: now,
             pause: PAUSE_MIN,
             events_max: VOLUME_EVENTS_MAX,
+            tried_until_ms: None,
             error: None,
         }
     }
@@ -208,6 +211,7 @@ impl Keeper {
                 (self.pause, self.error) = (PAUSE_MIN, None);
             }
             Err(error) => {
+                self.tried_until_ms = None;
                 // The retention may be all that can free a full disk.
                 if error.is::<io::Error>() {
                     self.events_max = VOLUME_EVENTS_MIN.max(self.events_max / 16);
@@ -250,19 +254,29 @@ impl Keeper {
         // A volume has half a retention at most, so that the retention need not wait for it.
         let half_ms = replica.retention().map_or(DAY_MS, |it| it.as_millis() as u64 / 2);
         let until_ms = now_ms - now_ms % half_ms.clamp(1_000, DAY_MS);
-        let is_due = shelf.until_ms != until_ms && shelf.through < books.last_event();
+        // Only a retention needs to be told that there was nothing to store.
+        let logs_all = replica.retention().is_some();
+        let is_done =
+            shelf.until_ms == until_ms || !logs_all && self.tried_until_ms == Some(until_ms);
+        let is_due = !is_done && shelf.through < books.last_event();
         let (reader, shelf) = (self.reader.clone(), shelf.clone());
         if let Some(home) = home.clone().filter(|_| is_due && !books.is_paused())
             && let Ok(turn) = TURN.try_acquire()
         {
             let (books, events_max) = (books.clone(), self.events_max);
+            self.tried_until_ms = Some(until_ms);
             let write = move || {
                 let (_turn, archive) = (turn, reader.archive());
                 let (scratch, bucket) = (archive.events.scratch_folder()?, home.open()?);
                 let (events, url) = (archive, home.url);
                 let job = write::Job { events, scratch, url, bucket, until_ms, now_ms, events_max };
-                let log =
-                    |step| _ = archive.leader.upgrade().inspect(|it| lock(it).push_back(step));
+                let log = |step| {
+                    let is_empty = matches!(step, ShelfStep::Extend { after, through, .. } if after == through);
+                    if let Some(steps) = archive.leader.upgrade().filter(|_| logs_all || !is_empty)
+                    {
+                        lock(&steps).push_back(step);
+                    }
+                };
                 job.run(books, log).map(|()| None)
             };
             self.task = Some(crate::bulk_runtime().spawn_blocking(write));
