@@ -67,7 +67,7 @@ After a reboot, an SELinux relabel or a `chown -R` stopped every shard (bug 481)
 | **Reserve 41 blocks beyond the end of each segment** | Chosen. Truncating frees them, no copy has them, and nothing new is stored |
 
 While the newest segment has that *tripwire*, times are not held against the log, nor against a replica's folder whose snapshot is as new as the log records. A lost birth time is excused likewise; that case has no test.
-Without it the old rules apply, as at the first start after an upgrade, or on a file system that cannot reserve blocks. It was tried on ext4 and tmpfs only. `dd conv=notrunc` over every file, followed by a `chown`, is no longer seen.
+Without it the old rules apply, as at the first start after an upgrade, or on a file system that cannot reserve blocks. A start sets it only if the log is proven original, or is recorded as a copy: at first every start did, and a plain `cp`, a killed start and a `chown` then hid a copy (bug 513). It was tried on ext4 and tmpfs only. `dd conv=notrunc` over every file, followed by a `chown`, is no longer seen.
 
 ## Snapshots
 

@@ -78,6 +78,12 @@ impl Segment {
         files.sync_names()?;
         write_zeros(files, &mut *file, bytes, pace)?;
         if let Some(spare) = spare {
+            // A copy that links to the empty last file must see it fill, or it would pass for the whole log.
+            if files.is_linked(&name) {
+                drop(file);
+                files.remove(&spare)?;
+                return Self::prepare(files, &Spares::default(), number, bytes, pace);
+            }
             files.rename(&spare, &name)?;
             files.sync_names()?;
         }

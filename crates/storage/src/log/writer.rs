@@ -61,9 +61,7 @@ impl Writer {
         let (active, end, head) =
             if let Some(Active { number, head, end, length }) = contents.active {
                 let name = segment_name(number);
-                let (mut file, stamp) = (files.open(&name)?, files.stamp(&name)?);
-                // Whatever its lack has shown is on the disk by now.
-                file.set_tripwire();
+                let (file, stamp) = (files.open(&name)?, files.stamp(&name)?);
                 let active = Segment { number, file, bytes: head.bytes, length, stamp };
                 let head = is_copy.then(|| active.head(head.previous_end));
                 (active, end, head)
@@ -85,6 +83,10 @@ impl Writer {
             next_segment: None,
             frame: Vec::new(),
         })
+    }
+
+    pub fn set_tripwire(&mut self) {
+        self.active.file.set_tripwire();
     }
 
     /// The most payload that still fits in the active segment, before the sector of zeros that ends it.

@@ -163,6 +163,15 @@ fn a_new_owner_hides_no_copy() {
 }
 
 #[test]
+fn nor_does_it_after_a_start_that_wrote_nothing() {
+    let (_root, dir) = used_folder();
+    shell(dir.parent().unwrap(), "cp -a 0.0 copy");
+    open(&dir).log.append(&write([entry(11, 100)])).unwrap();
+    assert_eq!(disk_after(&dir, "cp -R copy/. 0.0"), Disk::Copied);
+    assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Copied);
+}
+
+#[test]
 fn damage_takes_only_what_depends_on_it_and_is_kept() {
     // The file, and how many events the books and the archive are left with.
     let cases = [("log-00000001", 100, 100), ("snapshot", 0, 100), ("identity", 0, 0)];
