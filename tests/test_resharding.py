@@ -319,12 +319,23 @@ def test_a_doubling_can_follow_a_recovery_at_once(story, tmp_path):
 
 @pytest.fixture(scope="module")
 def stranded():
+    """The pause lasts under a second, so on a busy machine the kill can miss it."""
+    for _ in range(6):
+        it = kill_shard_0_in_a_pause()
+        if not it.answer.is_success:
+            break
+    return it
+
+
+def kill_shard_0_in_a_pause():
     """Shard 0 loses its majority in a pause, which a slow disk of shard 1 has kept open."""
     flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=8000")
+    # Otherwise shard 1 is between leaders, and does not hear of the pause.
+    flags += ("--set=strain_limit_percent=0",)
     with dev_cluster(*flags) as dev, dev.client() as ledger:
         payer, payee = dev.wallet(1, funds=1), dev.wallet(1)
         dev.wait_until_whole()
-        # A much slower disk would have the doubling refused. So may a handover.
+        # A much slower disk would have the doubling refused.
         dev.fault("slow-disk", 1, hold_ms=900)
         logs = lambda: "".join(it.read_text() for it in dev.dir.rglob("server-*.log"))  # noqa: E731
         has_paused = lambda: "pausing for a doubling" in logs()  # noqa: E731
