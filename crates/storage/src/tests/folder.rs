@@ -171,6 +171,16 @@ fn nor_does_it_after_a_start_that_wrote_nothing() {
     assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Copied);
 }
 
+/// Bug 514.
+#[test]
+#[should_panic(expected = "it was not noticed")]
+fn a_plain_copy_of_the_log_alone_shows() {
+    let (_root, dir) = used_folder();
+    shell(dir.parent().unwrap(), "cp -a 0.0 copy");
+    open(&dir).log.append(&write([entry(11, 100)])).unwrap();
+    assert_eq!(disk_after(&dir, "cp copy/log-* 0.0"), Disk::Copied, "it was not noticed");
+}
+
 #[test]
 fn damage_takes_only_what_depends_on_it_and_is_kept() {
     // The file, and how many events the books and the archive are left with.
