@@ -51,6 +51,16 @@ Five servers on one crowded machine of 32 cores, with their data in memory, had 
 
 Only Linux reports the delay. The gateway and the command line use this client, and Python's and TypeScript's speak HTTP.
 
+## Late packets were taken for lost ones
+
+A path that [loses packets](lost-packets.md) gets a spare connection for a minute, and a thin stream's writes then go both ways. The sign was the kernel's count of retransmissions, less those that the other end had reported as duplicates.
+On one crowded server, 10,884 of 11,008 retransmissions were such duplicates. Each counts until its report arrives, so any check in between called the path lossy. That sent more packets just when there were too many.
+
+A count must now last for two checks, so a real loss is noticed at least 100 ms later. We did not run `compare/loss.py` again.
+**By itself this gained little that we could show.** Under `national` on 30 shards, a safe payment took 49 ms in one run without it, and 46 and 47 with it, for the same packets. Those connections are too busy to send anything twice. We did not time it alone on forty machines, whose streams are thin.
+
+We found it by a warning that each server logged once a second: `there is no room for a spare`. The caller was probably a gateway's idle client, which has shown no token and so gets no spare. A path that really loses packets would still cause that warning.
+
 ## What did not help the payroll
 
 These are two runs of `wallet` at 50,000/s on forty machines, with 7 and 12 s for each variant. A leader is *hot* while its rounds have ten or more fast or safe debits.
