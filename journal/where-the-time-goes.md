@@ -138,7 +138,7 @@ It then carried the load for 10 s with no refusal, timeout or violation. It was 
 | 10 shards, `6d5b9298` | 5.4, 5.5, 5.4 | 13.9, 14.0, 13.4 | 32, 31, 30 | 26, 27, 25 | 70, 68, 74 | 22, 23, 23 |
 | 10 shards, `21ada896` | 5.2, 4.9, 4.7 | 12.2, 11.6, 10.7 | 27, 25, 23 | 22, 21, 20 | 91, 88, 93 | 20, 21, 22 |
 
-**Here the layout halves the times, and the code takes off another 15% to 35% of a safe payment's.** With three loops, each load machine has connections to thirty, and few requests share a packet. The loops were then idle for a third to a half of their time.
+**Here the layout halves the times, and the code takes off another 15% to 37% of a safe payment's.** With three loops, each load machine has connections to thirty, and few requests share a packet. The loops were then idle for a third to a half of their time.
 `--split-by-shard` helps for the same reason. In single runs of `71587f67` on crowded hosts, it took a safe payment from 50 to 34 ms on 30 shards, and from 46 to 22 ms on 10.
 
 `--shards auto` cannot know what a packet costs, and [on one machine](leader-per-loop.md) more loops are better. So we left it, and the manual says when to state fewer cores.
