@@ -2,6 +2,51 @@
 
 This has every run of [the check](../outside/README.md), failed ones too. [The promises](../docs/promises.md) give only the current result.
 
+## The check of `2a2afc24`
+
+A model that had written none of the code ran it on three cores, with release builds and the data in memory, at load averages of 20 to 106. Seeds are from 130001.
+**No run showed a breach by Tollgate.** Five [failed](#what-failed-on-the-way) by faults of the checks. *Both* means with a process for each replica and on shared servers.
+
+| runs | layouts | on `6d5b9298` | on `2a2afc24` |
+|---|---|---|---|
+| The usual faults, at about 530 payments a second | both | | 2, no breach |
+| `restore_backup` | shared | | 1, no breach |
+| The second checker, at 1,000 payments a second, with about 40 to 75 faults | both | 3, of which one did not end | 2, no breach |
+| The same through an upgrade from `f6c168bc`, with crashes and one step back | one each | 1, no breach | 1, no breach |
+| The third checker, at about 1,100 requests a second | both | 2, of which one needed adapting | 2, no breach |
+| The same through such an upgrade | shared, and then both | 1, which needed adapting | 2, no breach |
+| The same through a doubling from 2 or 4 shards, three times with a fault during the command | shared | 3, of which one needed adapting | 3, no breach |
+| The four probes of [`banking`](../outside/probes/banking.py) | both | 12 held | 8 held |
+| Six [more probes](patches/more-outside-probes.patch), which came too late for CI | both | 11 held, and one failed | 12 held |
+
+While the probes of `banking` were being written, 38 runs of them on `83a34853` held too.
+
+**Why those are probes.** The main judge takes a balance never to be negative and the shards never to change, so bounds and doublings would have touched most of its rules. A small record of its own took eight rules, which catch ten forgeries in every run. Its first versions reverted nothing. Probably all their callers were waiting for a commit by the time that a leader was stranded, or that leader came back too soon. With one caller that pays only at the instant tier, a run that strands leaders now has about five reverts.
+
+What limits these runs:
+
+- No cluster had more than eight shards, and no run had more than 80 s of load.
+- The storage fix `fa7f4501` came after them.
+- **Not run** were the further groups of faults, the other disasters, the older probes, `outside/power-cuts`, the drills, and the forgeries of the main judge and the second checker. Nothing here had home regions, S3 or history beyond a retention.
+
+In one run, a gateway's status listed the old number of shards just after `reshard` had exited with 0, going by what the harness did next. That was not traced.
+
+### What failed on the way
+
+The second and third checkers were written for `f6c168bc`. They were changed as follows, and no second reader has checked that.
+
+| run | what happened | change |
+|---|---|---|
+| Second checker, 130002 | It never ended. 34 payments named a funding that had been refused, or each other, and were resent for ever. The changelog announces that | Its client leaves a refused funding out of `after`. No rule changed, and the seed then passed |
+| Third checker, 130001 | It crashed on an `opened` event | It knows `opened` and `closed`, and demands that a wallet opens once, before its money moves, and closes once, empty. The same record passed |
+| Third checker, 130005 | During the upgrade, only new gateways gave a hold's events `expires_in_ms`, so one event had two forms | In an upgrade, that field is compared only among those that have it. The same record passed |
+| Third checker, 130009 | The adaptation to doublings was wrong: a rule about tokens took an event from before the doubling for one of another shard | That rule goes by the event's own shard. The same record passed |
+| The probe of a store that goes away | It stopped the cluster just after a payment, and demanded that payment back. The promise leaves out the last 5 s | It waits 5 s |
+
+For a doubling, the third checker gives each upper half its parent's events from before its birth, and finds a wallet's shard by the count at that event. It also demands that each event is on its wallet's shard.
+
+**Its forgeries were not all caught.** Of 33, it caught 30 on the record of 130011, where one could not be made, and 30 on that of 130027, which has a doubling. In 130027 the three others had changed an answer into one that the rules allow. One read overlapped a void, one payment had an earlier sending with an unknown outcome, and one closing came within 2 s of a fault. Each was caught on other requests of that record. The two of 130011 were of those kinds, but its record was not kept. The forgeries of 130001 and 130009 ran before their adaptations, and say nothing.
+
 ## The check of `eb539cf2`
 
 A model that had written none of the code ran it on six cores, with release builds and the data in memory. Other work kept the machine at load averages of up to 115. They were 30 to 60 during the runs on `e0d6855c`, and under 30 on `eb539cf2`.
