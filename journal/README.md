@@ -89,6 +89,8 @@ in the repository.
 | [the-disks-core](the-disks-core.md) | Late episodes of 200 ms were one thread on the core that takes the disk's interrupts; loops are no longer pinned |
 | [leader-per-loop](leader-per-loop.md) | The shards fit the cores, and followers apply in idle moments; why loops are not pinned |
 | [cost-of-a-transfer](cost-of-a-transfer.md) | A busy loop sends fewer rounds, offers and answers; a flat profile, and why third shards' commits stay in each shard's log |
+| [what-a-pass-costs](what-a-pass-costs.md) | Where a busy loop's time goes, what shortened its passes, and what stands in the way of 400,000 a second |
+| [the-disks-queue](the-disks-queue.md) | Background writes wait for each chunk without a flush, and the log writes over its dead segments |
 | [shorter-waits](shorter-waits.md) | Shorter gaps between rounds, rarer roll calls and a brief spin; the profile of a burst and of 256 shards |
 | [real-machines](real-machines.md) | What separate machines show of regions, lost packets, the two targets and a power cut |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size: each phase and each leg of a request beside its limit, and the rate at which it breaks |
