@@ -16,4 +16,4 @@ These were weighed, and not built:
 | A shard that has not yet reported may withdraw | It only narrows the moment, and needs a new step in the log |
 | A majority of the shards keeps the decision | It is the known cure, but needs consensus among shards, and does not help a cluster of two |
 
-**Tests.** `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` is expected to fail. The one before it checks the advice.
+**Tests.** `test_the_other_shards_go_on_if_shard_0_loses_its_majority_in_a_pause` is expected to fail. The one before it checks the advice. Their fixture stages the loss again if the payment succeeds, since the kill can miss the pause. So a fix needs another sign that it has hit.
