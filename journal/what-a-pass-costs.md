@@ -55,6 +55,15 @@ With [the disk's changes](the-disks-queue.md) too, the first figures became 90, 
 
 In the same three rounds, a kill at 200,000/s stalled a shard for 285, 296 and 398 ms. A replay of `compare/bursts.py` at 100,000/s had 96.6, 66 and 11% in its worst class.
 
+We then repeated part of it once, on a quieter host. That took more from the old build's clusters, which flatters the new one.
+
+| shards, load | `71587f67` | `2a2afc24` |
+|---|---|---|
+| 15, `wallet`, 200/300 | 95.5/82 (15); 97.4/73 (12); 99.1/63 (12) | 99.9/80 (5); 98.3/91 (4); 98.1/97.5 (7) |
+| 64, `national`, 50 | 100 (2); 99.9 (6); 99.8 (8) | 98.7 (4); 100 (1); 99.8 (2) |
+
+**So no higher rate is held.** An earlier build had held `wallet` at 200,000/s [in three runs of three](leader-per-loop.md#the-final-comparison), with 99.6, 99.9 and 99.5%, and at 100,000/s on 64 shards.
+
 ## What stands in the way
 
 - **Not the disk alone.** With the data in memory and a quiet host, 400,000/s had only 76% of safe payments on time. The loops are short of time in the payroll's quarter of each second.
