@@ -159,6 +159,9 @@ impl Oracle {
     }
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
+        if let Refusal::FundsPending(_) | Refusal::FundsReserved | Refusal::WindowFull = refusal {
+            question.submissions().iter().for_each(|(it, ..)| self.funding.note_put_off(&it.id));
+        }
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
                 let taken = self
@@ -196,13 +199,7 @@ impl Oracle {
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
-            (Refusal::FundsPending(_), _) => {
-                self.paths.hit(Path::FundsPending);
-                question
-                    .submissions()
-                    .iter()
-                    .for_each(|(it, ..)| self.funding.note_put_off(&it.id));
-            }
+            (Refusal::FundsPending(_), _) => self.paths.hit(Path::FundsPending),
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
             (_, request) => {
                 let baseless = matches!(
