@@ -237,8 +237,8 @@ These seeds outside CI's range also failed, in shorter runs:
 
 | seeds | what went wrong | outcome |
 |---|---|---|
-| 1300010399 and 1300017126, two of the three that failed among 20,000 from 1300000000 at `2a2afc24` | The oracle says that a later payment took a waiting one's money. In both, the payment that took it was sent first, was refused as `FundsReserved` or `WindowFull`, and was resent within 35 ms | By the traces and `Waiter::keep_place`, it had rightly kept its place, and the oracle knows of kept places only after `FundsPending`. The oracle is unchanged, so that is not confirmed by a run |
-| 1300006960, the third | After a power cut that lost one of three machines, with two of shard 0's five seats, that shard had no leader for 10 s | Not traced to the end. The simulated operator declares the loss only once, and one survivor had started less than 0.1 s before. Nothing was lost |
+| 1300010399 and 1300017126, two of the three that failed among 20,000 from 1300000000 at `2a2afc24` | The oracle says that a later payment took a waiting one's money. In both, the payment that took it was sent first, was refused as `FundsReserved` or `WindowFull`, and was resent within 35 ms | The oracle was wrong. The manual lets a payment keep its place after each of these refusals, and the oracle knew that only for `FundsPending`. With that mended, both seeds keep their course past that moment, and pass |
+| 1300006960, the third | After a power cut that lost one of three machines, with two of shard 0's five seats, that shard had no leader for 10 s | The simulated operator was wrong. It declared the loss once, 67 ms after a survivor had started, and was told that it was too soon. `tollgate lost` then asks again, and so does the simulator now, within the same 10 s. The seed keeps its course until the second asking, and passes |
 | 1200002632, the only one of 4,000 from 1200000000 at `8933699f` | With a retention, a leader answered one payment with `Undecided` for 13 s, although it served. Its key was half a second old | Fixed, as bug 503. The retention had just been lowered to 177 ms. Graces left their queue in order, so an empty one of 60 s kept the later, shorter ones, and the horizon could not follow the floor. It needs a retention under 69 s. No answer was wrong |
 | 69 with `--cancels --groups --bounds --assets --statements`, at `f21bd8ff` | Shard 3 had a leader, but awaited shard 1 for over 10 s, under lasting cuts between shards. Shard 1 had no leader and a doubted disk, and its answers did arrive | Not traced further. It resembles [the known wait for another shard](../docs/known-issues.md#another-shard-is-away). Nothing was lost, and it ended with the faults |
 | 950012728 of the simulator, just after `a6b88ae` | Under heavy faults leaders refused moves, since in their short terms they never heard from both other shards. The simulated operator tried again every few milliseconds, each time with a new machine, until the oracle blamed the refusal of machine 2,049 | The simulator was wrong. Its operator now reuses such a machine, and no rule of the oracle has changed. A [second reading](review.md#seed-950012728) agrees |

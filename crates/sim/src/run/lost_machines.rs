@@ -1,5 +1,7 @@
 //! A life in which machines are declared lost: first rashly and among other faults, and then rightly.
 
+use tollgate_consensus::Objection;
+
 use super::Run;
 use crate::{
     agenda::{FOREVER, MS, SECOND},
@@ -98,18 +100,40 @@ impl Run {
             for id in self.survivors(&lost) {
                 self.world.stop(id, Stop::PowerCut, dice.scale(MS..100 * MS));
             }
+            let mut told_at = self.world.now;
             if is_first && plan.shape.settings.lost_after_ms.is_none() {
                 self.pass(100 * MS + 4 * plan.shape.settings.election_timeout_ms * MS);
-                for shard in 0..plan.shape.shards {
-                    let mut seated = self.world.seated(shard);
-                    dice.shuffle(&mut seated);
-                    seated.into_iter().find(|&id| self.world.declare_lost(id, &lost).is_ok());
-                }
+                told_at = self.world.now;
+                self.declare_rightly(plan, &lost, dice);
             }
-            self.settle("a power cut with lost machines", Self::restless);
+            self.settle_from(told_at, "a power cut with lost machines", Self::restless);
         }
         if plan.shape.settings.lost_after_ms.is_some() && !lost.is_empty() {
             self.world.oracle.paths.hit(Path::WentOnWithoutOperator);
+        }
+    }
+
+    /// Like `tollgate lost`, this asks again for a while if a survivor has only just started.
+    fn declare_rightly(&mut self, plan: &Plan, lost: &[HolderId], dice: &mut Dice) {
+        let end = self.world.now + 2 * plan.shape.settings.election_timeout_ms * MS + 2 * SECOND;
+        let mut shards = Vec::from_iter(0..plan.shape.shards);
+        loop {
+            shards.retain(|&shard| {
+                let (mut seated, mut is_too_soon) = (self.world.seated(shard), false);
+                dice.shuffle(&mut seated);
+                for id in seated {
+                    match self.world.declare_lost(id, lost) {
+                        Ok(()) => return false,
+                        Err(Objection::Heard(_) | Objection::Silent(_)) => is_too_soon = true,
+                        Err(_) => {}
+                    }
+                }
+                is_too_soon
+            });
+            if shards.is_empty() || self.world.now >= end {
+                return;
+            }
+            self.pass(100 * MS);
         }
     }
 
