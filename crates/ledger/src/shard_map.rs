@@ -8,8 +8,7 @@ use crate::{ShardId, WalletId};
 /// place wallets alike only if their maps are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ShardMap {
-    /// How often the cluster has been resharded. No cluster can be yet, so it is neither stored nor sent.
-    version: u16,
+    /// Shards only ever double, so their number is also the map's version.
     shards: u16,
 }
 
@@ -29,10 +28,10 @@ impl Half {
 }
 
 impl ShardMap {
-    /// The map of a cluster that was founded with this many shards, of which there is at least one.
+    /// The map of a cluster with this many shards, of which there is at least one.
     #[inline(always)]
     pub const fn first(shards: u16) -> Self {
-        Self { version: 0, shards }
+        Self { shards }
     }
 
     /// How many shards there are.
