@@ -45,3 +45,17 @@ Over those sizes it takes 6% less. At the largest it takes 15% more. We take tha
 
 Eight shards of three on three servers shared two busy cores with their load of 15,000 transfers a second, for 22 s. The servers took 29.9, 28.3 and 32.9 s of CPU for the `wallet` mix, and 32.8, 33.6 and 32.9 s for `market`.
 The cores were nearly full, which narrows such a difference, so this does not show what rate either mix holds.
+
+## All of version 19
+
+Each feature of version 19 had been counted only against the commit before it. Together they had made a plain safe transfer 2.3% dearer, where the limit was 2%.
+These are instructions under callgrind with [this driver](patches/archive-pump.patch), 20,000 wallets and 40,960 transfers. The middle rows are one run each, and the others the median of three, which differ by up to 0.4%.
+
+| build | one shard, safe | one shard, instant | eight shards, 70% instant |
+|---|---|---|---|
+| `f6c168bc` | 5,765 | 8,205 | 10,113 |
+| `c7ade73d` | 5,916 | 8,213 | 10,075 |
+| `Speculation::submit` out of line, `check_load` in line, and no look for a payee's line if there are none | 5,782 | 8,017 | 9,903 |
+| **and the test for a trial in line** | **5,757** | **8,019** | **9,890** |
+
+The three changes of the third row were not counted apart. By the profile, most came from the first: we think that the compiler, inside its caller's loop, no longer knew that a plain payment stays plain.

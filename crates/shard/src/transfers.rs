@@ -179,6 +179,7 @@ impl Transfers {
         transfers.iter().for_each(|transfer| self.inflight.prefetch(&transfer.id));
     }
 
+    #[inline(always)]
     pub fn check_load(&self, cx: &Context, commons: &Commons) -> Result<(), Refusal> {
         let is_overloaded =
             commons.proposer.is_full(cx.now) || self.inflight.is_full() || cx.archive.is_behind();

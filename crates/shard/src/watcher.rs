@@ -30,6 +30,7 @@ impl Submission {
         }
     }
 
+    #[inline(always)]
     pub fn trial(&self) -> Option<Trial<'_>> {
         Trial::of(&self.transfer.id, &self.after)
     }

@@ -25,7 +25,7 @@ impl<'a> Trial<'a> {
     }
 
     /// The terms of the transfer with this ID, if `after` sends it on trial.
-    #[inline]
+    #[inline(always)]
     pub fn of(id: &TransferId, after: &'a [TransferId]) -> Option<Self> {
         let (own, [last]) = after.split_at_checked(AFTER_MAX)? else { return None };
         let is_trial = own.iter().all(|it| it == id) && last.wallet == id.wallet;

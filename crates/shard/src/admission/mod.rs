@@ -153,7 +153,7 @@ impl Admission {
             sender.downgraded = Some(cap);
             cx.counters.downgraded[cap as usize] += 1;
         };
-        if let Verdict::Tentative(_) | Verdict::Posted = verdict {
+        if !self.lines.is_empty() && matches!(verdict, Verdict::Tentative(_) | Verdict::Posted) {
             for posting in transfer.postings() {
                 self.note_payment(cx.now, &transfer.id, posting);
             }
