@@ -143,6 +143,20 @@ def test_a_split_shows_each_leg_and_its_reference_stays_text(dev, page):
     expect(page.locator("#found tr", has_text="+9")).to_contain_text(reference)
 
 
+def test_a_payment_is_found_by_its_reference(dev, page):
+    alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
+    reference = "Re: 50%25 off + <b>more</b> & #9"
+    ledger.transfer(key="wanted", payer=alice, payee=bob, amount=7, reference=reference)
+    ledger.batch([Payment(key=f"k{n}", payer=alice, payee=bob, amount=1) for n in range(20)])
+    page.goto(dev.url)
+    for text, found in [(reference, ":wanted"), ("Re", "Its history has none")]:
+        page.get_by_label("Wallet or transfer").fill(f"{bob} {text}")
+        page.get_by_role("button", name="Show").click()
+        expect(page.locator("#found h3 bdi")).to_have_text(text)
+        expect(page.locator("#found")).to_contain_text(found)
+        expect(page.locator("#found")).not_to_contain_text(":k1")
+
+
 def test_a_hold_shows_its_captures_and_its_frozen_wallet(dev, page):
     alice, bob, ledger = dev.wallet(0, 100), dev.wallet(1), dev.client()
     hold = ledger.authorize(key="cart", payer=alice, amount=60)

@@ -1,4 +1,4 @@
-// A wallet or a transfer, named in the address after "#", and kept fresh.
+// A wallet, a transfer or a reference, named in the address after "#", and kept fresh.
 
 import { get } from "./api.js";
 import { byId, clock, fill, h, link, pill, table, total, whole, words } from "./dom.js";
@@ -27,7 +27,7 @@ export function startLookup() {
   const input = byId("lookup").elements.name;
   byId("lookup").onsubmit = (event) => {
     event.preventDefault();
-    location.hash = input.value.trim();
+    location.hash = input.value.trim().replaceAll("%", "%25");
     startAfresh();
   };
   const startAfresh = () => {
@@ -55,7 +55,8 @@ export async function refreshLookup() {
     fill(byId("found"), content);
   };
   const slow = setTimeout(draw, SLOW_MS, h("p.unsure", "Waiting for the answer."));
-  const view = name.includes(":") ? transfer(name) : wallet(name);
+  const [, owner, text] = name.match(/^(\d+) (.+)/s) ?? [];
+  const view = text ? search(name, owner, text) : name.includes(":") ? transfer(name) : wallet(name);
   const content = await view.catch((error) => h("p.bad", error.message));
   clearTimeout(slow);
   draw(content);
@@ -75,8 +76,6 @@ async function wallet(id) {
   const [found, { events }] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, { limit: HISTORY_SHOWN })]);
   // A cluster lists holds only once its upgrade is finalized.
   const listed = found.held && await get(`wallets/${encodeURIComponent(id)}/holds?limit=${HISTORY_SHOWN}`).catch((error) => ({ error }));
-  const change = ({ debit, credit, amount }) =>
-    debit === found.id ? `−${whole(amount)}` : credit === found.id ? `+${whole(amount)}` : "";
   return [
     h("h3", `Wallet ${found.id} `, found.closed && pill("closed"), found.frozen && pill("frozen")),
     table(null, [
@@ -94,10 +93,26 @@ async function wallet(id) {
       h("h3", "Active holds ", listed.next && h("span.quiet", `the first ${HISTORY_SHOWN} to expire`)),
       table(null, listed.holds.map((each) => [link(each.id), whole(each.remaining), h("span.quiet", `until ${new Date(each.expires_at_ms).toLocaleString()}`), reference(each)])),
     ],
-    events.length > 0 && [
-      h("h3", "Latest events"),
-      h("div.history", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)]))),
-    ],
+    events.length > 0 && [h("h3", "Latest events"), listOfEvents(found.id, events)],
+  ];
+}
+
+function listOfEvents(id, events) {
+  const change = ({ debit, credit, amount }) =>
+    debit === id ? `−${whole(amount)}` : credit === id ? `+${whole(amount)}` : "";
+  return h("div.history", table(null, events.map((each) => [clock(each.at_ms), link(each.id), pill(each.type), change(each), h("span.quiet", `= ${whole(each.balance_after)}`), reference(each)])));
+}
+
+/** A wallet's events with this reference. That can read its whole history, so it is not repeated unasked. */
+async function search(name, id, text) {
+  settled = { name, until: Infinity };
+  const found = await get(`wallets/${id}`);
+  const { events, next, error } = await pagesOf(id, { reference: text }, () => false);
+  if (error) throw error;
+  return [
+    h("h3", "Events of wallet ", link(found.id), " with the reference ", reference({ reference: text })),
+    events.length > 0 ? listOfEvents(found.id, events) : !next && h("p.quiet", "Its history has none."),
+    next && h("p.unsure", "There may be older ones. ", furtherBack()),
   ];
 }
 
@@ -199,21 +214,29 @@ const cameBack = ({ id }, events) => events.some((each) => each.type === "refund
 /** What events are about: each leg of a payment that has legs, or else the transfer itself. */
 const partsOf = (transfer) => transfer.legs ?? [transfer];
 
+const furtherBack = () => h("button.link", "Search further back");
+
+/** The first pages of a history. There is a `next` if more remain and these are not enough. */
+async function pagesOf(wallet, query, isEnough) {
+  const events = [];
+  for (let pages = 0; pages < pagesSearched; pages++) {
+    const page = await history(wallet, query).catch((error) => ({ error }));
+    if (page.error) return { events, error: page.error };
+    events.push(...page.events);
+    if (page.next === null || isEnough(events)) return { events };
+    query.cursor = page.next;
+  }
+  return { events, next: query.cursor };
+}
+
 /** These wallets' events, each once, back to where `isEnough`. `gap` says why some may be missing. */
 async function eventsSince(wallets, isEnough) {
-  const search = async (wallet) => {
-    const events = [];
-    for (let pages = 0, query = { limit: PAGE_EVENTS }; pages < pagesSearched; pages++) {
-      const page = await history(wallet, query).catch((error) => ({ error }));
-      if (page.error) return { events, gap: page.error.message };
-      events.push(...page.events);
-      if (page.next === null || isEnough(wallet, events)) return { events };
-      query.cursor = page.next;
-    }
+  const goBack = async (wallet) => {
+    const { events, next, error } = await pagesOf(wallet, { limit: PAGE_EVENTS }, (seen) => isEnough(wallet, seen));
     const gap = `only the last ${whole(events.length)} events of wallet ${wallet} were searched. `;
-    return { events, gap: [gap, h("button.link", "Search further back")] };
+    return { events, gap: error?.message ?? (next && [gap, furtherBack()]) };
   };
-  const found = await Promise.all([...new Set(wallets)].filter(Boolean).map(search));
+  const found = await Promise.all([...new Set(wallets)].filter(Boolean).map(goBack));
   const byNumber = new Map(found.reverse().flatMap(({ events }) => events).map((each) => [`${each.shard}.${each.number}`, each]));
   return { events: [...byNumber.values()], gap: found.find(({ gap }) => gap)?.gap };
 }
