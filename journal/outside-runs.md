@@ -17,7 +17,7 @@ A model that had written none of the code ran it on three cores, with release bu
 | The same through such an upgrade | shared, and then both | 1, which needed adapting | 2, no breach |
 | The same through a doubling from 2 or 4 shards, three times with a fault during the command | shared | 3, of which one needed adapting | 3, no breach |
 | The four probes of [`banking`](../outside/probes/banking.py) | both | 12 held | 8 held |
-| Six [more probes](patches/more-outside-probes.patch), which came too late for CI | both | 11 held, and one failed | 12 held |
+| Six more probes, which joined CI later | both | 11 held, and one failed | 12 held |
 
 While the probes of `banking` were being written, 38 runs of them on `83a34853` held too.
 

@@ -12,7 +12,7 @@ from collections import Counter
 
 from testbed import native
 
-from .caller import RECOVERY_LIMIT_S, alone, expect
+from .caller import RECOVERY_LIMIT_S, Caller, alone, expect
 from .machines import expect_exit, latest_file, revised, start_with, stop
 
 
@@ -161,3 +161,27 @@ def init_warns_of_a_majority_in_one_place(it):
         assert machines < replicas or all(len(set(names)) == replicas for names in holders), case
         most = max(max(Counter(map(zone_of.get, names)).values()) for names in holders)
         assert (most > replicas // 2) == ("warning" in done.stderr), (case, done)
+
+
+@alone("D132")
+def the_new_scopes_allow_only_their_own(it: Caller) -> None:
+    wallet, payee = it.wallet(0, 100), it.wallet(1)
+    forced = it.payment(wallet, payee, 1) | {"force": True}
+    requests = {
+        ("transfer,force",): ("POST", "/v1/transfers", forced),
+        ("transfer,force", "group"): (
+            "POST",
+            "/v1/transfers/batch",
+            {"atomic": True, "transfers": [forced | {"key": "member"}]},
+        ),
+        ("redeem", "issue"): ("POST", "/v1/redemptions", {"key": "out", "from": wallet, "amount": 1}),
+        ("issue",): ("POST", "/v1/issues", {"key": "in", "to": wallet, "amount": 1}),
+        ("freeze", "admin"): ("PATCH", f"/v1/wallets/{payee}", {"frozen": True}),
+        ("audit", "admin"): ("POST", "/v1/checkpoints", None),
+        ("admin",): ("PATCH", f"/v1/wallets/{wallet}", {"min": -5}),
+    }
+    for n, held in enumerate(["read", "transfer", "transfer,force", "redeem", "issue", "freeze", "audit", "admin"]):
+        token = json.loads(it.cluster.operate("token", "create", f"t{n}", f"--scopes={held}", "--json").stdout)["token"]
+        for allowed, request in requests.items():
+            code = it.send(*request, token).status
+            assert code == (200 if held in allowed else 403), (held, request, code)

@@ -1,32 +1,42 @@
 """Groups, bounds, sweeps and replaced holds that race on a few wallets, while machines die and shards double."""
 
 import itertools
-import json
 import random
+import subprocess
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
-from .banking_rules import FAMILY_STEP, judge
+from .banking_rules import FAMILY_STEP, RULES
 from .caller import Caller, alone, events, expect, new_key, until
 from .holds import decide, lose_leader
+from .stores_rules import LAG_S
+from .troubles import (
+    cut_off_leader,
+    double,
+    double_while_machines_die,
+    kill_everything,
+    part_shards,
+    pause_leader,
+    strand_leader,
+    wipe_leader,
+)
 
 FAMILIES, FAMILY_SIZE = range(1, 5), 3
 CALLERS, ORDERS_PER_ROUND, FUNDS = 8, 150, 200
-STORE_LAG_S = 5
 ROWS = "P8 F36 F37 F38"
 
 
 class Bank:
     """Records each order with every answer that it got. An order is a group, a payment, a hold or an issue."""
 
-    def __init__(self, it: Caller) -> None:
+    def __init__(self, it: Caller, families: range) -> None:
         self.it, self.orders, self.reads = it, [], []
-        self.families = [[family + n * FAMILY_STEP for n in range(FAMILY_SIZE)] for family in FAMILIES]
+        self.families = [[family + n * FAMILY_STEP for n in range(FAMILY_SIZE)] for family in families]
         self.wallets = sum(self.families, [])
         # A guest always has just one hold, which is replaced again and again.
-        self.guests = [family + FAMILY_SIZE * FAMILY_STEP for family in FAMILIES]
+        self.guests = [family + FAMILY_SIZE * FAMILY_STEP for family in families]
         self.donor = 2 * FAMILY_SIZE * FAMILY_STEP
         self.holds = {wallet: [f"{wallet}:none"] for wallet in [*self.wallets, *self.guests, self.donor]}
         self.cursor = it.insist("GET", "/v1/status")["cursor"]
@@ -66,6 +76,8 @@ class Bank:
         cancel = ("/v1/transfers/cancel", random.choice(members))
         if random.random() < 0.2:
             members.append(self.hold(wallet, random.randint(1, 9)) | {"kind": "hold", "expires_in_ms": 300})
+        if random.random() < 0.2:
+            members.append(self.payment(wallet, family) | {"hold": self.holds[wallet][-1], "keep": True, "amount": 2})
         again = ("/v1/transfers/batch", {"atomic": True, "transfers": members})
         self.order(again[0], *members, rival=random.choice([None, None, again, cancel]))
 
@@ -76,6 +88,10 @@ class Bank:
         capture = {"hold": self.holds[wallet][-1], "keep": True, "amount": 3}
         way = random.choice([{"force": True}, {"up_to": True, "amount": 150}, capture])
         self.order("/v1/transfers", self.payment(wallet, self.wallets) | way)
+
+    def issue_or_redeem(self, wallet: int) -> None:
+        path, end = random.choice([("/v1/issues", "to"), ("/v1/redemptions", "from")])
+        self.order(path, {"key": new_key(), end: wallet, "amount": random.randint(1, 90)})
 
     def replace(self, wallet: int, amount: int) -> None:
         more = {"replaces": self.holds[wallet][-1], "may_grow": random.random() < 0.7}
@@ -100,9 +116,10 @@ class Bank:
         decide(self.it, "PATCH", f"/v1/wallets/{wallet}", bounds)
 
     def trade(self, is_over: threading.Event) -> None:
-        ways = [self.pay_group, self.pay, self.pay_specially, self.replace_new_hold, self.replace_for_guest, self.bound]
+        ways = [self.pay_group, self.pay, self.pay_specially, self.issue_or_redeem]
+        ways += [self.replace_new_hold, self.replace_for_guest, self.bound]
         while not is_over.is_set():
-            random.choices(ways, [6, 4, 4, 1, 1, 1])[0](random.choice(self.wallets))
+            random.choices(ways, [6, 4, 4, 2, 1, 1, 1])[0](random.choice(self.wallets))
 
     def hurry(self, is_over: threading.Event) -> None:
         """Makes only instant payments, so that it goes on while nothing commits and some are reverted."""
@@ -136,13 +153,12 @@ class Bank:
     def check(self, outcomes: dict | None = None) -> None:
         record = {"orders": self.orders, "reads": self.reads, "outcomes": outcomes or self.settle()}
         record["books"] = {wallet: self.books(wallet) for wallet in self.holds}
-        (self.it.cluster.folder / "record.jsonl").write_text(json.dumps(record))
-        judge(record)
+        RULES.judge(record, self.it.cluster.folder)
         expect(self.it.insist("POST", "/v1/checkpoints"), balanced=True)
 
 
-def trade_through(it: Caller, troubles: list[Callable[[Caller], None]]) -> Bank:
-    bank, is_over = Bank(it), threading.Event()
+def trade_through(it: Caller, troubles: list[Callable[[Caller], None]], families: range = FAMILIES) -> Bank:
+    bank, is_over = Bank(it, families), threading.Event()
     with ThreadPoolExecutor(CALLERS + 1) as pool:
         callers = [pool.submit(work, is_over) for work in [bank.trade] * CALLERS + [bank.hurry]]
         try:
@@ -157,64 +173,20 @@ def trade_through(it: Caller, troubles: list[Callable[[Caller], None]]) -> Bank:
     return bank
 
 
-def strand_leader(it: Caller) -> None:
-    """It goes on accepting what nobody will hear of."""
-    servers, leader = it.cluster.shards[0], it.status()["shards"][0]["leader"] or 0
-    for follower in set(servers) - {servers[leader]}:
-        follower.pause()
-    time.sleep(0.15)
-    for server in servers:
-        server.kill()
-    # The leader stays down, or its log would save all that.
-    for follower in set(servers) - {servers[leader]}:
-        follower.start()
-    it.insist("GET", f"/v1/wallets/{FAMILIES[1]}")
-    it.heal()
-
-
-def pause_leader(it: Caller) -> None:
-    it.cluster.shards[1][it.status()["shards"][1]["leader"] or 0].pause()
-    time.sleep(1.5)
-    it.heal()
-
-
-def kill_everything(it: Caller) -> None:
-    it.cluster.stop()
-    it.heal()
-
-
-def double(it: Caller, shard_count: int) -> None:
-    """The command refuses while a replica seems to be down, as one may on a busy machine."""
-
-    def is_done() -> bool:
-        done = it.cluster.operate("reshard", f"--shards={shard_count}")
-        assert done.returncode in (0, 3), done
-        return done.returncode == 0
-
-    until(is_done, "the shards had doubled")
-    assert len(it.status()["shards"]) == shard_count
-
-
-def double_while_a_machine_dies(it: Caller) -> None:
-    with ThreadPoolExecutor() as pool:
-        command = pool.submit(it.run, "reshard", "--shards=4")
-        time.sleep(random.uniform(0, 1.5))
-        random.choice(it.cluster.processes).kill()
-        time.sleep(0.5)
-        it.cluster.heal()
-    command.result()
-    it.heal()
-    double(it, 4)
-
-
 @alone(ROWS, shards=2, settings=["strain_limit_percent=0"])
 def groups_bounds_and_replaced_holds_race_through_failovers(it: Caller) -> None:
     trade_through(it, [strand_leader, pause_leader, strand_leader, kill_everything]).check()
 
 
+@alone(ROWS, shards=2, may_cut=True, is_apart=True, settings=["strain_limit_percent=0"])
+def groups_bounds_and_replaced_holds_race_through_cuts(it: Caller) -> None:
+    trade_through(it, [cut_off_leader, part_shards, wipe_leader, cut_off_leader]).check()
+
+
 @alone(f"{ROWS} F39", shards=1, machines=3, is_shared=True)
 def groups_bounds_and_replaced_holds_race_through_doublings(it: Caller) -> None:
-    trade_through(it, [lambda it: double(it, 2), lose_leader, double_while_a_machine_dies, kill_everything]).check()
+    troubles = [lambda it: double(it, 2), lose_leader, lambda it: double_while_machines_die(it, 4), kill_everything]
+    trade_through(it, troubles).check()
 
 
 @alone("F40", shards=2, settings=["strain_limit_percent=0"])
@@ -223,7 +195,7 @@ def a_store_outlives_every_disk(it: Caller) -> None:
     assert it.run("store", "attach", url, key) == 0
     bank = trade_through(it, [strand_leader, pause_leader])
     outcomes = bank.settle()
-    time.sleep(STORE_LAG_S)
+    time.sleep(LAG_S)
     it.cluster.stop()
     it.cluster.restore(url, key)
     it.heal()
@@ -240,3 +212,66 @@ def an_overdraft_is_declined_while_another_shard_is_down(it: Caller) -> None:
     expect(it.pay(payer, payee, 6, wait_for_funds=False), status="rejected", reason="insufficient_funds")
     expect(it.pay(payer, payee, 6, wait_for_funds=False, after=[f"{away}:unsent"]), code="funds_pending")
     expect(it.pay(payer, payee, 6), code="funds_pending")
+
+
+@alone("D127 D129")
+def groups_and_chains_keep_their_rules(it: Caller) -> None:
+    payer, payee, poor = it.wallet(0, 100), it.wallet(1), it.wallet(2)
+
+    def group(*members: dict) -> dict:
+        return it.ask("POST", "/v1/transfers/batch", {"atomic": True, "transfers": members})
+
+    assert group(it.payment(payer, payee, 1), it.payment(payee, payer, 1))["status"] == 422
+    assert group(*(it.payment(payer, payee, 1) for _ in range(17)))["status"] == 422
+    expect(it.ask("POST", "/v1/transfers", used := it.payment(payer, payee, 1)), status="completed")
+    expect(group(it.payment(payer, payee, 1), used), code="conflict")
+    for member in group(*(it.payment(payer, payee, 1, "instant") for _ in range(16)))["results"]:
+        expect(member, downgraded="group", member_count=16)
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=83)
+
+    funding = it.payment(payer, poor, 5)
+    spend = it.payment(poor, payer, 5) | {"after": [f"{payer}:{funding['key']}"]}
+    expect(it.ask("POST", "/v1/transfers", spend), code="funds_pending")
+    expect(it.ask("POST", "/v1/transfers/cancel", funding), reason="cancelled")
+    expect(it.insist("POST", "/v1/transfers", spend), reason="insufficient_funds")
+    chain = [payer, *(it.wallet(shard % 4) for shard in range(1, 9))]
+    for row in it.ask("POST", "/v1/transfers/batch", [it.payment(*ends, 50) for ends in itertools.pairwise(chain)])[
+        "results"
+    ]:
+        expect(row, status="completed")
+
+
+@alone("D142 D143", shards=2, settings=["strain_limit_percent=0"])
+def an_interrupted_recovery_gives_every_outcome_as_it_was(it: Caller) -> None:
+    folder = it.cluster.folder
+
+    def back_up(it: Caller) -> None:
+        until(lambda: it.run("backup", folder / "backup") == 0, "a backup was taken")
+
+    def read_wallets() -> list[tuple]:
+        wallets = (it.insist("GET", f"/v1/wallets/{wallet}") for wallet in bank.holds)
+        return [(each["final"], each["held"], each["min"], each["max"]) for each in wallets]
+
+    bank = trade_through(it, [back_up, strand_leader, pause_leader])
+    bank.check(outcomes := bank.settle())
+    wallets = read_wallets()
+    assert it.run("export", folder / "export") == 0
+    it.cluster.stop()
+    it.cluster.restore(folder / "backup")
+    it.heal()
+    restored, malformed = read_wallets(), folder / "malformed.jsonl"
+    malformed.write_text((folder / "export/events.jsonl").read_text() + "{]\n")
+    assert it.run("recover", malformed) and read_wallets() == restored != wallets
+    for _ in range(3):
+        words = [it.cluster.binary, "recover", folder / "export"]
+        with subprocess.Popen(words, env=it.cluster.environment(), stdout=subprocess.DEVNULL) as command:
+            time.sleep(random.uniform(0, 0.3))
+            command.kill()
+        random.choice([Caller.heal, lose_leader, kill_everything])(it)
+    assert (done := it.cluster.operate("recover", folder / "export")).returncode == 0, done
+    it.cluster.end_recovery()
+    for id, outcome in outcomes.items():
+        told = {name: outcome.get(name) for name in ("status", "reason", "amount", "caused_by", "group", "member")}
+        expect(it.insist("GET", f"/v1/transfers/{id}?wait=safe"), **told)
+    assert read_wallets() == wallets
+    expect(it.insist("POST", "/v1/checkpoints"), balanced=True)

@@ -1,9 +1,10 @@
-"""The rules for the record of banking.py. Each has forged records, which it must catch in every run."""
+"""The rules for the record of banking.py."""
 
-import copy
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass
+
+from .rulebook import Rulebook
 
 FAMILY_STEP = 3840
 MAY_BECOME = {
@@ -12,7 +13,7 @@ MAY_BECOME = {
     # A hold that was granted is `completed` as a transfer.
     **{status: {"completed"} for status in ("active", "captured", "voided", "expired")},
 }
-FORGERIES: dict[Callable, list[Callable]] = {}
+RULES = Rulebook()
 
 
 @dataclass
@@ -120,6 +121,48 @@ def sweeps_use_no_overdraft(record: dict) -> None:
         assert not step.event.get("up_to") or step.free >= 0, step
 
 
+def sweeps_take_all_they_can(record: dict) -> None:
+    for step in spends(record):
+        if step.event.get("up_to") and step.event["amount"] < record["outcomes"][step.event["id"]]["requested"]:
+            assert step.free == max(0, step.bounds["min"]), step
+
+
+def group_debits(record: dict) -> dict[str, list[dict]]:
+    found = {}
+    for step in replay(record):
+        event = step.event
+        if "group" in record["outcomes"].get(event.get("id"), {}):
+            if event["type"] == "held" or event.get("debit") == step.wallet:
+                found.setdefault(record["outcomes"][event["id"]]["group"], []).append(event)
+    return found
+
+
+def groups_are_one_step(record: dict) -> None:
+    """The members' events name their group, come in order, and have no other debit of their shard between them."""
+    debits = [step.event for step in replay(record) if step.event.get("debit") == step.wallet]
+    debited = {(event["shard"], event["number"]): event for event in debits}
+    for group, members in group_debits(record).items():
+        first, *_, last = members = sorted(members, key=lambda event: event["number"])
+        for index, event in enumerate(members):
+            assert (event.get("group"), event.get("member"), event["shard"]) == (group, index, first["shard"]), members
+        for number in range(first["number"], last["number"]):
+            assert debited.get((first["shard"], number), first).get("group") == group, (members, number)
+
+
+def declines(record: dict) -> Iterator[Step]:
+    alone = {id for order in record["orders"] for id in order["members"] if len(order["members"]) == 1}
+    for step in replay(record):
+        event = step.event
+        if event.get("reason") == "insufficient_funds" and event["id"] in alone:
+            if not event.keys() & {"up_to", "replaces"}:
+                yield step
+
+
+def only_overdrafts_are_declined(record: dict) -> None:
+    for step in declines(record):
+        assert step.free - step.event["amount"] < step.bounds["min"], step
+
+
 def capped_credits(record: dict) -> Iterator[Step]:
     for step in replay(record):
         if step.event["type"] == "credited" and step.bounds.get("max") is not None:
@@ -149,74 +192,79 @@ def a_replaced_hold_counts_once(record: dict) -> None:
         assert (read["id"], read["held"]) in granted, read
 
 
-def forges(rule: Callable) -> Callable:
-    return FORGERIES.setdefault(rule, []).append
-
-
-@forges(groups_are_whole)
+@RULES.forges(groups_are_whole)
 def a_member_of_a_rejected_group_is_paid(record: dict) -> None:
     next(group for group in groups(record) if group[0]["status"] == "rejected")[-1]["status"] = "completed"
 
 
-@forges(groups_are_whole)
+@RULES.forges(groups_are_whole)
 def a_member_of_a_paid_group_is_lost(record: dict) -> None:
     next(group for group in groups(record) if group[0]["status"] == "completed")[-1]["status"] = "reverted"
 
 
-@forges(answers_stand)
+@RULES.forges(answers_stand)
 def a_sweep_changes_its_amount(record: dict) -> None:
     next(outcome for outcome in record["outcomes"].values() if outcome.get("up_to"))["amount"] -= 1
 
 
-@forges(books_match_outcomes)
+@RULES.forges(books_match_outcomes)
 def a_member_is_debited_twice(record: dict) -> None:
     step = next(step for step in spends(record) if "group" in step.event and step.event["debit"])
     record["books"][step.wallet]["events"].append(step.event)
     record["books"][step.wallet]["state"]["final"] -= step.event["amount"]
 
 
-@forges(books_match_outcomes)
+@RULES.forges(books_match_outcomes)
 def a_replaced_hold_is_still_listed(record: dict) -> None:
     step = next(replacements(record))
     record["books"][step.wallet]["holds"].append({"id": step.event["replaces"], "remaining": 1})
 
 
-@forges(floors_are_kept)
+@RULES.forges(floors_are_kept)
 def a_payment_passes_the_floor_by_one(record: dict) -> None:
     step = next(step for step in spends(record) if step.event["debit"])
     step.event["amount"] += step.free - step.bounds["min"] + 1
 
 
-@forges(sweeps_use_no_overdraft)
+@RULES.forges(sweeps_use_no_overdraft)
 def a_sweep_overdraws_by_one(record: dict) -> None:
     step = next(step for step in spends(record) if step.event.get("up_to"))
     step.event["amount"] += step.free + 1
 
 
-@forges(ceilings_are_kept)
+@RULES.forges(sweeps_take_all_they_can)
+def a_sweep_leaves_one(record: dict) -> None:
+    next(step for step in spends(record) if step.event.get("up_to")).event["amount"] -= 1
+
+
+@RULES.forges(groups_are_one_step)
+def a_payment_comes_between_two_members(record: dict) -> None:
+    members = next(iter(group_debits(record).values()))
+    last = max(members, key=lambda event: event["number"])
+    record["books"][last["from"]]["events"].append(
+        {**last, "type": "debited", "debit": last["from"], "id": "1:x", "group": None}
+    )
+    last["number"] += 1
+
+
+@RULES.forges(only_overdrafts_are_declined)
+def a_payment_that_just_fits_is_declined(record: dict) -> None:
+    step = next(declines(record))
+    step.event["amount"] = step.free - step.bounds["min"]
+
+
+@RULES.forges(ceilings_are_kept)
 def a_credit_passes_the_ceiling_by_one(record: dict) -> None:
     step = next(capped_credits(record))
     step.event["amount"] += step.bounds["max"] - step.final + 1
 
 
-@forges(holds_are_replaced_in_one_step)
+@RULES.forges(holds_are_replaced_in_one_step)
 def the_old_hold_stays(record: dict) -> None:
     step = next(replacements(record))
     record["books"][step.wallet]["events"].remove(step.previous)
 
 
-@forges(a_replaced_hold_counts_once)
+@RULES.forges(a_replaced_hold_counts_once)
 def both_holds_are_counted(record: dict) -> None:
     record["reads"][0]["held"] *= 2
-
-
-def judge(record: dict) -> None:
-    for rule, forgeries in FORGERIES.items():
-        rule(record)
-        for forge in forgeries:
-            forge(forged := copy.deepcopy(record))
-            try:
-                rule(forged)
-            except AssertionError:
-                continue
-            raise AssertionError(f"{rule.__name__} missed that {forge.__name__}")

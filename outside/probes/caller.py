@@ -34,6 +34,8 @@ class Setup:
     replicas: int = 3
     # With a number of machines, each runs `tollgate up`. Otherwise the probe runs each process itself.
     machines: int | None = None
+    # The machines are in these regions by turns, and so are the homes of the shards.
+    homes: tuple = ()
     settings: list = field(default_factory=list)
     environment: dict = field(default_factory=dict)
     retention_s: float | None = None

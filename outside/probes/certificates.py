@@ -7,9 +7,9 @@ import subprocess
 import time
 from pathlib import Path
 
-from testbed import hardware
+from testbed import hardware, native
 
-from .caller import STEADY, alone, expect, until
+from .caller import STEADY, Caller, alone, expect, until
 from .traffic import Traffic
 
 INTERRUPTIONS = 5
@@ -124,3 +124,35 @@ def a_gateway_takes_up_a_renewed_certificate_of_its_company(it):
     assert is_shown()
     renew()
     until(is_shown, "the new certificate was shown", 2)
+
+
+@alone("D148", shards=2, machines=5, settings=STEADY)
+def a_removed_machine_loses_its_key(it: Caller) -> None:
+    cluster, wallet, keys = it.cluster, it.wallet(0, 5), {}
+    for name in ("m3", "m4"):
+        keys[name] = native.unchecked_tls()
+        keys[name].load_cert_chain(cluster.folder / f"secrets/machines/{name}/replica.pem")
+
+    def is_accepted(name: str) -> bool:
+        try:
+            with native.connect(cluster.address(0, 0), keys[name]) as connection:
+                # A frame that is no greeting ends the connection, with an alert only if the key was refused.
+                connection.sendall(native.framed(b"\xff"))
+                connection.recv(1)
+        except ssl.SSLError as error:
+            return "ALERT" not in str(error)
+        return True
+
+    def remove(*words: str) -> None:
+        finish(it, *words)
+        cluster.processes.pop().kill()
+        cluster.read_file()
+
+    assert is_accepted("m4")
+    remove("shrink", "m4", "--rotate-later")
+    until(lambda: "rotation_due" in cluster.operate("status", "--json").stdout, "the status called for a rotation")
+    assert it.run("status", "--check") == 3
+    remove("replace", "m3")
+    it.heal()
+    assert not is_accepted("m3") and not is_accepted("m4")
+    expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=5)

@@ -7,8 +7,9 @@ from itertools import chain
 
 from testbed import disks
 
-from .caller import STEADY, alone, expect, until
+from .caller import STEADY, Caller, alone, expect, until
 from .histories import SETUP, keep_in_use, pay, power_off, put_in, redemption, start
+from .stores_rules import LAG_S
 from .traffic import Traffic
 
 LOST_AFTER_S = 6
@@ -166,3 +167,24 @@ def a_lost_machine_and_two_old_volumes_create_no_money(it):
     for wallet, balance in ((alice, 19), (bob, 82)):
         expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=balance)
     expect(it.insist("POST", "/v1/checkpoints"), balanced=True)
+
+
+@alone("D150", replicas=5, **SETUP | {"settings": [*SETUP["settings"], BY_THEMSELVES]})
+def survivors_give_up_a_machine_only_if_they_hold_all_that_the_store_has(it: Caller) -> None:
+    """No other shard hears of a redemption. Three disks had it, of which two go back and the third is lost."""
+    folder, servers = it.cluster.folder, it.cluster.shards[0]
+    assert it.run("store", "attach", f"file://{folder}/store", f"--store-key={folder}/store.key") == 0
+    alice = it.wallet(0, 100)
+    cut_power(it, "m0")
+    expect(it.insist("GET", f"/v1/wallets/{alice}"), final=100)
+    it.heal()
+    power_off(servers[3:])
+    for server in servers[1:3]:
+        asyncio.run(disks.snapshot_volume(server))
+    expect(it.insist(*redemption(alice, 70)), status="completed")
+    time.sleep(LAG_S)
+    until(lambda: it.run("store", "status") == 0, "the store had it")
+    power_off(it.cluster.servers)
+    put_in(servers[1:3], "")
+    cut_power(it, "m0")
+    expect_waiting(it, alice)

@@ -5,7 +5,7 @@ import random
 import subprocess
 import time
 
-from .caller import alone, expect, until
+from .caller import Caller, alone, expect, until
 from .holds import decide, lose_leader
 
 ROWS, FIRST_PAYEE, READ_MAX, CRASHES = 12_000, 1_000_000, 500, 3
@@ -58,3 +58,29 @@ def a_payroll_that_dies_in_failovers_pays_each_row_once(it):
         wallets = decide(it, "GET", f"/v1/wallets?ids={','.join(map(str, part))}")["wallets"]
         assert [wallet["final"] for wallet in wallets] == [wages[payee] for payee in part]
     expect(decide(it, "POST", "/v1/checkpoints"), balanced=True)
+
+
+@alone("D144")
+def a_run_pays_each_row_once(it: Caller) -> None:
+    payer = it.wallet(0, 100)
+    rows = [{"from": payer, "to": it.wallet(shard), "amount": 10, "reference": "January"} for shard in range(4)]
+
+    def pay(**more: object) -> dict:
+        return it.insist("POST", "/v1/runs", {"name": "january", "owner": payer, "rows": rows} | more)
+
+    expect(pay(dry_run=True), status="ready")
+    assert pay(count=3)["status"] == pay(total=41)["status"] == 422
+    expect(pay(name="dear", rows=[row | {"amount": 30} for row in rows]), status="declined")
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=100, held=0)
+    expect(pay(), status="completed")
+    it.cluster.stop()
+    it.heal()
+    expect(pay(rows=rows[::-1]), status="completed")
+    expect(pay(rows=[rows[0] | {"amount": 11}, *rows[1:]]), status=409)
+    assert pay(name="retyped")["status"] != "completed"
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=60, held=0)
+    revision = it.insist("GET", f"/v1/runs/january?owner={payer}")["revision"]
+    assert pay(rows=rows[1:], amend=revision)["status"] != "completed", "a paid row was removed"
+    for _ in range(2):
+        expect(pay(rows=[*rows, rows[0] | {"amount": 7}], amend=revision), status="completed")
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=53, held=0)

@@ -10,10 +10,12 @@ from pathlib import Path
 from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
+# The longest probe starts first.
+from . import stores  # noqa: F401
 from . import (  # noqa: F401
-    access, assets, backups, banking, boots, certificates, client, disks, histories, holds, inputs, limits, losses,
-    machines, overload, payments, payrolls, readme, releases, restraints, retention, statements, strays, tokens,
-    webhooks,
+    access, assets, backups, banking, boots, certificates, client, disks, growth, histories, holds, inputs, limits,
+    losses, machines, overload, payments, payrolls, readme, regions, releases, restraints, retention, statements,
+    strays, tokens, webhooks,
 )  # fmt: skip
 from .caller import LONE_PROBES, Caller
 
@@ -54,7 +56,7 @@ def run_alone(options, name):
     folder, kind = Path(tempfile.mkdtemp(prefix="tollgate-probe-")), SupervisedCluster if setup.machines else Cluster
     is_shared = options.shared if setup.is_shared is None else setup.is_shared
     machine_count = setup.shards * setup.replicas if setup.is_apart and is_shared else setup.machines
-    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, is_shared, machine_count)
+    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, is_shared, machine_count, setup.homes)
     cluster = kind(options.binary.resolve(), folder, *shape)
     mounts = [folder / machine["name"] for machine in cluster.file["machines"] if setup.small_disks]
     for mount in mounts:

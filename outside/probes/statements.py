@@ -6,7 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
-from .caller import SHARDS, STEADY, alone, expect, new_key, until
+from .caller import SHARDS, STEADY, Caller, alone, events, expect, new_key, until
 from .holds import decide, hold_request
 from .traffic import Traffic
 
@@ -197,3 +197,20 @@ def a_page_costs_no_more_in_a_long_history(it):
         read = int(counters.read_text().split()[1]) - before
         expect(page, opening_balance=(n + 1) * 5 * ROWS, closing_balance=(n + 1) * 5 * ROWS + 10)
         assert 0 < read < 2_000_000, f"a page read {read} bytes, of a history of about 35 MB"
+
+
+@alone("D134 D145", is_apart=True)
+def histories_and_streams_say_what_they_cover(it: Caller) -> None:
+    payer, payee = it.wallet(0, 100), it.wallet(0)
+    paid = [it.pay(payer, payee, 1, reference=reference)["id"] for reference in ("a", "ab", "a")]
+    found = it.ask("GET", f"/v1/wallets/{payer}/history?reference=a&order=oldest")["events"]
+    assert [event["id"] for event in found] == paid[::2], found
+    for moment in (1_799_000_000, 1_799_000_000 * 10**6):
+        expect(it.ask("GET", f"/v1/wallets/{payer}?at_ms={moment}"), status=422)
+    assert it.send("GET", "/v1/status", headers={"X-Request-Id": "mine"}).headers["X-Request-Id"] == "mine"
+    expect(next(events(it.send("GET", f"/v1/events?wallet={payer}"))), filtered=True)
+    expect(next(events(it.send("GET", "/v1/events"))), filtered=None)
+    it.lose_shard()
+    assert it.send("GET", "/v1/events").status == 503
+    empty = it.send("GET", "/v1/events", headers={"Accept": "text/event-stream"})
+    assert empty.status == 200 and not list(events(empty))

@@ -13,9 +13,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from testbed.cluster import Process
 
-from .caller import SHARDS, alone, expect, until
+from .caller import SHARDS, Caller, alone, expect, until
 from .holds import lose_leader
 from .traffic import Traffic
+from .troubles import double_while_machines_die
 
 KEY = os.urandom(32)
 CRASHES = 4
@@ -50,6 +51,9 @@ def delivered(requests):
         assert bodies.setdefault(id, body) == body, f"two messages have the ID {id}"
         events = data if isinstance(data, list) else [data]
         shard, first = events[0]["shard"], events[0]["number"]
+        # The upper half of a doubled shard goes on from its parent's numbers.
+        if shard >= SHARDS:
+            last.setdefault(shard, first - 1)
         assert first <= last[shard] + 1, f"shard {shard} skipped from {last[shard]} to {first}"
         for number, event in enumerate(events, first):
             expect(event, shard=shard, number=number)
@@ -72,19 +76,19 @@ def prepare(it, host, *options):
     return server, webhook
 
 
-def deliver_through_crashes(it, *options):
+def deliver_through_crashes(it, *options, trouble=lose_leader):
     server, webhook = prepare(it, RECEIVER, *options)
     with Traffic(it) as traffic:
         for _ in range(CRASHES):
             webhook.start()
             traffic.wait_for_more()
-            lose_leader(it)
+            trouble(it)
             time.sleep(random.uniform(0.2, 1))
             assert webhook.child.poll() is None, webhook.log.read_text()
             webhook.kill()
     webhook.start()
     traffic.check()
-    lasts = {it.issue(it.wallet(shard), 1)["id"] for shard in range(SHARDS)}
+    lasts = {it.issue(it.wallet(shard), 1)["id"] for shard in range(SHARDS) for _ in range(2)}
     until(lambda: lasts <= {each.get("id") for each in delivered(server.requests[:]).values()}, "all had come")
     webhook.kill()
     events = delivered(server.requests)
@@ -104,6 +108,12 @@ def a_webhook_skips_no_event_and_names_its_repeats(it):
 @alone("D103 D104")
 def nor_does_one_that_sends_batches(it):
     deliver_through_crashes(it, "--batch=7")
+
+
+@alone("D103 D136", is_shared=True)
+def nor_does_one_whose_shards_are_doubled(it: Caller) -> None:
+    troubles = [lose_leader, lambda it: double_while_machines_die(it, 2 * SHARDS), Caller.heal, Caller.heal]
+    deliver_through_crashes(it, trouble=lambda it: troubles.pop(0)(it))
 
 
 @alone("D103", may_cut=True)

@@ -59,7 +59,7 @@ class Process:
 class Cluster:
     """`shards` has each shard's servers by seat. With `shared`, a server is in several of those lists."""
 
-    def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False, machine_count=None):
+    def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False, machine_count=None, homes=()):
         self.binary, self.folder, self.shared = binary, folder, shared
         # Addresses of its own keep it from other runs, where there is no namespace to do so.
         net, self.claim = _claim_net()
@@ -67,6 +67,9 @@ class Cluster:
         machines = [f"m{n}={net}.{n + 1}:17400" for n in range(machine_count or replicas * (2 if shared else 1))]
         options = [f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
         options += [f"--set={setting}" for setting in settings]
+        if homes:
+            machines = [f"{machine}@{homes[n % len(homes)]}" for n, machine in enumerate(machines)]
+            options.append(f"--homes={','.join(homes)}")
         self.layout = [] if shared else ["--process-per-replica"]
         self.init_options = [*options, *machines]
         self._init(f"--shards={shards}")

@@ -18,9 +18,9 @@ class SupervisedCluster(Cluster):
 
     processes = ()
 
-    def __init__(self, binary, folder, shards, replicas, settings, _may_cut, shared, machine_count=None):
+    def __init__(self, binary, folder, shards, replicas, settings, _may_cut, shared, machine_count=None, homes=()):
         machine_count = machine_count or replicas + SPARE_MACHINES
-        super().__init__(binary, folder, shards, replicas, settings, False, shared, machine_count)
+        super().__init__(binary, folder, shards, replicas, settings, False, shared, machine_count, homes)
         self.servers = self.processes = [self._up(machine) for machine in self.file["machines"]]
         self.unused_numbers = itertools.count(machine_count)
         self.read_file()
@@ -28,6 +28,11 @@ class SupervisedCluster(Cluster):
     def add(self, machine):
         self.processes.append(up := self._up(machine))
         up.start()
+
+    def add_with_gateway(self, machine: dict) -> None:
+        """Callers then use its gateway too."""
+        self.add(machine)
+        self.gateways.append(self._gateway(machine))
 
     def read_file(self):
         super().read_file()
