@@ -66,8 +66,8 @@ stories! {
         slow disks 0,1 of alice by 500ms
         copy and move seat 2 of alice
         # Only the old holder, whose disk is quick, could save the news in time.
-        wait for a move of alice; stop seat 2 of alice; save seat 0 of alice; save seat 1 of alice
-        wait 400ms
+        wait for a move of alice; stop seat 2 of alice; wait 5ms; save seat 0 of alice; save seat 1 of alice
+        wait 395ms
         # The writes that were under way are lost.
         roll back seat 0 of alice; roll back seat 1 of alice; start seat 2 of alice
         wait 5000ms
@@ -89,8 +89,8 @@ stories! {
         slow disks 0,1 of alice by 500ms
         copy and move seat 2 of alice
         # Only the old holder, whose disk is quick, could save the news in time.
-        wait for a move of alice; stop seat 2 of alice; save seat 0 of alice; save seat 1 of alice
-        wait 400ms
+        wait for a move of alice; stop seat 2 of alice; wait 5ms; save seat 0 of alice; save seat 1 of alice
+        wait 395ms
         # The writes that were under way are lost.
         roll back seat 0 of alice; roll back seat 1 of alice; start seat 2 of alice
         wait 5000ms
