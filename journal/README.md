@@ -53,6 +53,7 @@ in the repository.
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
 | [seat-authority](seat-authority.md) | Only a shard moves its seats, cluster files are merged, at most one disk counts for a seat, and every shard can check another's moves |
+| [bequests](bequests.md) | The old holder of a seat leaves its promises to one process, so a move costs no fault tolerance |
 | [joiners](joiners.md) | A replacement copies its shard with no place in consensus, and the leader then moves the seat |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |
@@ -621,7 +622,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [444](bugs/bug-444-retention-check-reached-one-gateway.md) | The check of a retention reached one gateway of ten |
 | [445](bugs/bug-445-power-cut-after-a-move.md) | After a power cut, a shard waited for a replica whose seat had moved |
 | [446](bugs/bug-446-stale-lots-stalled-a-shard.md) | A wallet with thousands of stale lots stalled its shard |
-| [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stops a shard of three (open) |
+| [447](bugs/bug-447-death-during-a-move.md) | One death just as a seat changes hands stopped a shard of three |
 | [448](bugs/bug-448-recovered-payroll-paid-twice.md) | A recovered payroll paid twice |
 | [449](bugs/bug-449-overlapping-payrolls-paid-a-correction-twice.md) | Overlapping runs paid a corrected row twice |
 | [450](bugs/bug-450-extract-took-a-payrolls-money.md) | Another file spent or released a payroll's money |

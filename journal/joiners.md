@@ -110,7 +110,7 @@ A fenced folder never serves again, but after an operator's override it may be t
 1. The new replica starts as the shard's *joiner*. It copies the history and the books from one of the other seats, and takes no part in consensus.
    The old replica goes on serving. If it leads, it hands over.
 2. Once the copy is on disk and **every other seat has caught up**, the shard's leader gives the joiner the seat. If the old replica answers, it first gets up to four election timeouts to log who its joiner is.
-3. The new replica fetches the last few seconds of the log, and logs how long that took. The shard is one replica short for that moment, and never two.
+3. The new replica fetches the last few seconds of the log, and logs how long that took. If another seat dies in that moment, it goes by the old holder's [bequest](bequests.md).
 
 A replica that does not answer is of no use to its shard, so its seat moves at once. The new one starts empty, and **its shard is one replica short
 until it has caught up**. That is allowed only if the other seats are a serving majority.

@@ -49,8 +49,8 @@ mod writer;
 
 pub use config::{Config, Limits};
 pub use consensus::{
-    Applying, Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role, Shipped, View,
-    WaitingFor,
+    Applying, Bequeathed, Consensus, Evidence, Objection, Output, PeerSummary, Recovering, Role,
+    Shipped, View, WaitingFor,
 };
 pub use entry::{Entry, MAX_SEATS, Position, Read, Seat};
 pub use leadership::UnconfirmedRead;

@@ -19,6 +19,7 @@
 //!    acknowledgment strikes the earlier holder out. What it helped to commit before then is below
 //!    the floor.
 //!
+//! The heir of a holder that has resigned needs less for step 3 (see `recovery::bequests`).
 //! An operator's `trust-disk` waives step 3, and with it this argument. A vacant seat gives no report, so
 //! its lost disk counts as an earlier holder, and those must not make a majority by themselves.
 //!
@@ -101,6 +102,11 @@ impl Roster {
         known.disk_epoch = known.disk_epoch.saturating_add(1).max(least);
         known.tiebreak = Holder::tiebreak_of(self.met[self.own]);
         (self.holder, self.has_claimed) = (*known, true);
+    }
+
+    /// This process must claim the seat again before it takes part.
+    pub fn give_up_claim(&mut self) {
+        self.has_claimed = false;
     }
 
     pub fn met(&self) -> &BySeat<Incarnation> {

@@ -5,7 +5,8 @@
 //! that until the leader commits the move (see `moves`).
 //!
 //! From then on it is what any replacement is: a disk that has lost its log. So it claims the seat,
-//! waits for a floor and catches up before it votes. The copy only makes that quick.
+//! waits for a floor and catches up before it votes. The copy only makes that quick. If another seat dies
+//! meanwhile, it takes its floor from the old holder's bequest (see `succession`).
 
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,13 @@ pub(crate) struct CopyReport {
     /// Where in the log the copy on its disk was taken, unless it is making one.
     pub saved: Option<Position>,
     pub is_recent: bool,
+}
+
+/// The process to which a seat's holder is to leave its promises.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Heir {
+    pub generation: u32,
+    pub incarnation: u64,
 }
 
 pub(crate) struct Joiner {

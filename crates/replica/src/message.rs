@@ -10,7 +10,7 @@ use tollgate_wire::{Cluster, Node, Seat};
 use crate::{
     echo::EchoMessage,
     fetch::CatchUp,
-    joiner::CopyReport,
+    joiner::{CopyReport, Heir},
     recovery::{
         Flood,
         messages::{Progress, Question, Testimony},
@@ -71,6 +71,8 @@ pub(crate) enum Body {
     HeardOf(Vec<u32>),
     /// Between shard 0 and every other replica, from version 19.
     Doubling(Box<crate::doubling::Message>),
+    /// From version 19, from a joiner to the other seats, and from them to the seat's holder: which process it is.
+    Heir(Heir),
 }
 
 impl PeerMessage {

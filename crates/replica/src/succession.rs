@@ -1,18 +1,22 @@
 //! Seats that change hands, as the joiner, the old holder and the shard's leader see it.
+//!
+//! Once a move to a joiner has committed, the old holder resigns in the joiner's favour. The other seats
+//! keep the move to themselves until they all have its bequest and its log, since the news of the move
+//! stops the old holder. From then on the shard can lose any seat, as it could before.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::{Consensus, Position, Recovering};
-use tollgate_ledger::{Archive, Batch, Op};
+use tollgate_consensus::{Bequeathed, Consensus, Position, Recovering};
+use tollgate_ledger::{Archive, Batch, Books, Op, VERSION_19};
 use tollgate_shard::Leader;
 use tollgate_wire::{Cluster, Introduction, LogEnd, Node, Placement, Seat};
 
 use crate::{
     fetch::CatchUp,
-    joiner::{CopyReport, Joiner},
+    joiner::{CopyReport, Heir, Joiner},
     local::Local,
     message::Body,
     moves::{self, Kept, Verdict},
@@ -24,6 +28,9 @@ const EARLIER_TERMS_MAX: usize = 32;
 const UNAPPLIED_ENTRIES_MAX: usize = 1_024;
 /// For how many election timeouts after its joiner was named a seat's holder may be waited for.
 const HOLDER_WAIT_TIMEOUTS: u32 = 4;
+/// For how many election timeouts a committed move waits for a seat that is silent, and for how many at most.
+const SILENT_WAIT_TIMEOUTS: u32 = 2;
+const BEQUEST_WAIT_TIMEOUTS: u32 = 12;
 /// A joiner that has not reported for this long is left out of its leader's status.
 const JOINER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
@@ -52,6 +59,11 @@ pub(crate) struct Succession {
     has_diverged: bool,
     /// The file of the last move that it has applied, until its own cluster file has that move.
     pub unsaved_move: Option<Cluster>,
+    /// Set while that move waits for the bequest of this seat's holder, and is not to be saved yet.
+    awaited_bequest: Option<Seat>,
+    /// The joiner for its own seat, as a peer has last named it.
+    heir: Option<Heir>,
+    has_resigned: bool,
 }
 
 impl Succession {
@@ -75,6 +87,9 @@ impl Succession {
             last_move_at: now,
             has_diverged: false,
             unsaved_move: None,
+            awaited_bequest: None,
+            heir: None,
+            has_resigned: false,
         }
     }
 
@@ -193,6 +208,7 @@ impl Succession {
             let is_asking = matches!(
                 message,
                 Body::Copy(_)
+                    | Body::Heir(_)
                     | Body::CatchUp(
                         CatchUp::Enquire { .. } | CatchUp::Ask(_) | CatchUp::Taken { .. }
                     )
@@ -210,6 +226,53 @@ impl Succession {
             from != self.node
                 && cluster.placement(from).is_some()
                 && (!self.is_joiner() || is_gossip || is_answer)
+        }
+    }
+
+    /// A joiner cannot address the holder of its own seat, so the other seats pass its name on.
+    pub fn handle_heir(&mut self, own: &mut Local<impl Archive>, from: Node, heir: Heir) {
+        if !from.is_joiner() {
+            self.heir = Some(heir);
+        } else if let Some(seat) = leaving_seat(own.cluster(), self.node) {
+            own.out.peers.push((Node { seat, ..self.node }, Body::Heir(heir).into()));
+        }
+    }
+
+    /// Resigns if its own seat has moved, and saves another seat's move once that need wait no longer.
+    /// Says whether consensus has something new to do.
+    #[inline]
+    pub fn poll(&mut self, own: &mut Local<impl Archive>) -> bool {
+        if let Some(seat) = self.awaited_bequest {
+            let timeout = Duration::from_millis(own.cluster().settings.election_timeout_ms);
+            let (waited, patience) = (own.now - self.last_move_at, timeout * SILENT_WAIT_TIMEOUTS);
+            let is_over = match own.consensus.bequeathed(seat) {
+                Bequeathed::Everywhere => true,
+                Bequeathed::Here => waited >= patience,
+                Bequeathed::NotYet => {
+                    waited >= patience && !own.gossip.has_heard(own.now, seat, patience)
+                }
+            };
+            if is_over || waited >= timeout * BEQUEST_WAIT_TIMEOUTS || !self.has_unsaved_move() {
+                self.release_move(own);
+            }
+        }
+        let heir = self.heir.filter(|_| self.has_reached_own_move && !self.has_resigned);
+        let resigns = heir.is_some_and(|heir| {
+            own.consensus.generation(self.node.seat).checked_add(1) == Some(heir.generation)
+                && own.consensus.resign(own.now, heir.incarnation)
+        });
+        self.has_resigned |= resigns;
+        resigns
+    }
+
+    /// Whether it has applied a move that its server has not been told to save. No snapshot may cover that.
+    pub fn withholds_move(&self) -> bool {
+        self.awaited_bequest.is_some()
+    }
+
+    fn release_move(&mut self, own: &mut Local<impl Archive>) {
+        if self.awaited_bequest.take().is_some() {
+            own.out.moves.extend(self.unsaved_move.clone());
         }
     }
 
@@ -254,6 +317,7 @@ impl Succession {
     /// Nobody may act on a move that is on no disk as a cluster file. The old holder would leave, and
     /// after a power cut the others could need it to learn that the move's entry had committed.
     pub fn begin_saving_move(&mut self, own: &mut Local<impl Archive>, file: Cluster) {
+        self.release_move(own);
         (self.last_move_index, self.last_move_at) = (own.applied.index, own.now);
         // It does apply the move of its own seat if a peer has told it of that in the same turn.
         if file.is_on(self.node, &self.machine) {
@@ -261,7 +325,17 @@ impl Succession {
         }
         match own.cluster().updated_by(&file) {
             Ok(Some(_)) => {
-                own.out.moves.push(file.clone());
+                // A small shard is copied so quickly that the entry which named the joiner may be unsaved.
+                let before = self.unsaved_move.as_ref().unwrap_or(own.cluster());
+                self.awaited_bequest = (before.joining(self.node.shard))
+                    .filter(|&(node, joiner)| {
+                        node != self.node && file.is_on(node, &joiner.machine)
+                    })
+                    .filter(|_| has_bequests(own.cluster(), own.books))
+                    .map(|(node, _)| node.seat);
+                if !self.withholds_move() {
+                    own.out.moves.push(file.clone());
+                }
                 self.unsaved_move = Some(file);
             }
             Ok(None) => {}
@@ -283,6 +357,11 @@ pub(crate) fn keeps_log_for_joiner(
     };
     leader.keeps_log_for.take_if(is_done);
     leader.keeps_log_for.is_some()
+}
+
+/// Whether every replica can read the messages by which a holder resigns.
+pub(crate) fn has_bequests(cluster: &Cluster, books: &Books) -> bool {
+    books.stage().max(cluster.first_stage()).active >= VERSION_19
 }
 
 /// The seat in the shard of `node` that has a joiner, and so should not lead.

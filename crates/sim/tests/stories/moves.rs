@@ -459,9 +459,36 @@ fn a_shard_outlives_its_leader_soon_after_a_move_and_at_once_if_it_has_five_seat
     a_death_during_a_move("five seats", "1ms");
 }
 
-/// A known issue (bug 447). The old holder is fenced out before the new one may vote.
+/// Bug 447.
 #[test]
-#[should_panic(expected = "at `trouble of seat 1 of alice`")]
 fn a_shard_of_three_outlives_its_leader_just_as_a_seat_changes_hands() {
     a_death_during_a_move("", "1ms");
+}
+
+/// Bug 447. Each sync takes 20 ms, so these delays fall into every step from the commit to the new holder's vote.
+#[test]
+fn a_shard_outlives_any_minority_at_any_moment_of_a_move() {
+    let minorities = [
+        ("", "kill seat 0 of alice"),
+        ("", "stop seat 0 of alice"),
+        ("", "stop seat 1 of alice"),
+        ("", "stop seat 2 of alice"),
+        ("five seats", "stop seat 0 of alice; stop seat 1 of alice"),
+        ("five seats", "kill seat 3 of alice; kill seat 4 of alice"),
+    ];
+    for (shape, deaths) in minorities {
+        for delay_ms in (0..400).step_by(30) {
+            tollgate_sim::tell(&format!(
+                "
+                {shape}
+                fund alice 100
+                slow disks of alice by 20ms
+                copy and move seat 2 of alice
+                wait for a move of alice; wait {delay_ms}ms; {deaths}
+                wait 3500ms
+                redeem alice 1                 => completed
+                "
+            ));
+        }
+    }
 }

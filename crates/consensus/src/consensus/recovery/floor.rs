@@ -10,7 +10,9 @@ impl Consensus {
     /// Runs in each poll.
     pub(crate) fn advance_recovery(&mut self) {
         self.note_boot_synced();
-        if self.recovery.rejoin.is_under_way() {
+        if self.is_resigned() {
+            self.greet();
+        } else if self.recovery.rejoin.is_under_way() {
             self.advance_rejoin();
         }
         self.record_owed_commit();

@@ -11,10 +11,12 @@
 //! | `forgotten_terms` | no term is given twice after a disk has been trusted |
 //! | `reconciled` | when a replica no longer needs its shard to compare books with the others |
 //! | `twins` | a twin of the leader does not help to replace it within its lease |
+//! | `bequests` | the holder of a seat that has moved leaves its promises to the next |
 //! | `vacancy` | the seat of a lost machine counts as an empty disk |
 //! | `promises` | without an operator, only one seat is vacated at a time |
 //! | `controls` | what the caller may ask and say |
 
+mod bequests;
 mod controls;
 mod detours;
 mod floor;
@@ -28,6 +30,7 @@ mod vacancy;
 
 use std::time::Instant;
 
+pub use self::bequests::Bequeathed;
 pub(crate) use self::detours::Way;
 use self::rejoin::Rejoin;
 pub use self::rejoin::{Evidence, PeerSummary, Recovering};
@@ -67,6 +70,8 @@ pub(super) struct Recovery {
     /// What it has promised a peer, which its standing records.
     promise: Option<Promise>,
     detours: detours::Detours,
+    resignation: Option<bequests::Resignation>,
+    kept: Option<bequests::Kept>,
     greet_at: Instant,
     hail_at: BySeat<Instant>,
 }
@@ -99,6 +104,8 @@ impl Recovery {
             canvass: None,
             promise,
             detours: Default::default(),
+            resignation: None,
+            kept: None,
             greet_at: now,
             hail_at: [now; _],
         }

@@ -7,7 +7,8 @@
 //! an honest disk would have allowed. Once its own log is there too, it is a replica like any other.
 //! A disk that is known to have forgotten does not vote at all until then, and needs the history too.
 //!
-//! There are three ways to a floor. The first two ask nothing of this disk:
+//! There are three ways to a floor, and one more just after a move (see `bequests`). The first two ask
+//! nothing of this disk:
 //!
 //! 1. **A leader** proposes an entry after our greeting, and commits it without us. So it was not
 //!    deposed, and the entry comes after all that is committed. A candidate that still holds a vote
@@ -58,6 +59,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::bequests::Inheritance;
 use crate::entry::BySeat;
 use crate::message::{RecoveryReport, STRANGER};
 use crate::record::Doubt;
@@ -170,6 +172,7 @@ pub(crate) struct Rejoin {
     answered: Option<u64>,
     /// What our disk held as committed before we greeted anybody.
     first_commit: Option<Position>,
+    pub(super) inheritance: Inheritance,
 }
 
 impl Rejoin {
@@ -188,6 +191,7 @@ impl Rejoin {
             refuted: false,
             answered: None,
             first_commit: None,
+            inheritance: Inheritance::default(),
         }
     }
 
@@ -477,6 +481,7 @@ impl Rejoin {
     pub fn forget(&mut self, seat: Seat) {
         self.reports[usize::from(seat)] = None;
         self.relayed_at[usize::from(seat)] = None;
+        self.inheritance.forget(seat);
     }
 
     /// Looks for a floor, or a lower one. Our own log ends at `last`.
@@ -497,6 +502,7 @@ impl Rejoin {
         let reported = [
             self.by_trust(now, config).filter(|_| !is_founding),
             self.by_all_peers(config, roster).filter(|_| !self.is_longest_log_superseded(last)),
+            self.by_bequest(now, config, roster),
         ];
         let witnessed = if self.overridden { Position::default() } else { self.witnessed };
         let is_enough = |position: &Position| last.max(*position) >= witnessed;
@@ -523,7 +529,8 @@ impl Rejoin {
     pub fn take_floor(&mut self, floor: Floor) -> Option<u64> {
         let is_first = self.needs_floor();
         self.stage = Stage::CatchingUp(floor);
-        is_first.then(|| self.reports().map(|report| report.term).max().unwrap_or(0))
+        let terms = self.reports().map(|report| report.term);
+        is_first.then(|| terms.fold(self.inheritance.term(), u64::max))
     }
 
     /// A log that has reached a leader's floor has nothing left of its own, though it may lack the history.
@@ -636,6 +643,13 @@ impl Rejoin {
     fn by_leader(&self, roster: &Roster) -> Option<Floor> {
         let position = self.informed_reports(roster).find_map(|report| report.floor)?;
         Some(Floor { position, committed: true })
+    }
+
+    fn by_bequest(&self, now: Instant, config: &Config, roster: &Roster) -> Option<Position> {
+        self.inheritance.floor(now, config, roster.holder(), |seat| {
+            let (_, report) = self.reports[usize::from(seat)].as_ref()?;
+            (roster.is_known_to(&report.known) && !roster.is_superseded()).then_some(report.last)
+        })
     }
 
     fn by_all_peers(&self, config: &Config, roster: &Roster) -> Option<Position> {

@@ -90,6 +90,9 @@ impl Consensus {
         if let Some(leadership) = self.role.leadership_mut().filter(|_| report.needs_floor) {
             leadership.lay_floor(&mut self.node, from);
         }
+        if report.doubt == Doubt::None {
+            self.note_sound_holder(from);
+        }
         if report.asking {
             self.owe_report(from, Ask::No);
         }
@@ -178,6 +181,7 @@ impl Consensus {
                 known,
             };
             self.outbox.send(After::Holders, seat, Body::Report(Box::new(report)));
+            self.send_bequest(seat);
         }
     }
 }
