@@ -32,6 +32,20 @@ Before anything pauses, every replica checks its trouble, version, memory and di
 - A server believes a doubled file at once. New seats have a checksum as their seal, so a file that was doubled with an editor is refused.
 - History and snapshots are hard links. An appender copies a linked table first, which is 3 MB at most, and a linked snapshot gets no increment. The halves share those blocks, so damage there hits both, as damage to the log does.
 
+## A process for each replica
+
+Such a replica has a whole server's folder, with its own log and mark. At first a doubling was refused there.
+
+| who makes the copy's folder | why not, or why |
+|---|---|
+| The supervisor | It would have to stop the original, and know the log's format |
+| The copy, when it starts | The original could not run until then, since it would be halved first |
+| The original, in place | If it crashed before noting that, it would copy again later. A copy that had been wiped meanwhile would get back an old state with a mark |
+| **The original, inside its own folder** | Chosen. One renaming ends the fork and records it, and a second moves each copy out (`storage/src/fork/apart.rs`) |
+
+A supervisor looks at its folder every 20 ms, and starts the new processes. It may hear of the doubling before the original does, so a copy waits while an original beside it has yet to fork. Otherwise most of a new shard could begin as lost disks.
+Only the lower half gets the kept books, so this pause grows with the time to read one snapshot. The simulator doubles only shared servers, so tests of storage and of real processes cover this.
+
 ## What was run
 
 `--reshard` in the simulator doubles once or twice under every fault but a rollback without `strict`, which is promised only while nothing else happens. The first 524 seeds found no bug in the system, and one in the simulator's own failing disk.

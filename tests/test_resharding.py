@@ -241,9 +241,10 @@ def test_a_later_backup_recovers_from_a_stream_that_spans_the_doublings(story, t
         assert {w: seen[w][:-1] for w in WALLETS} == {w: story.truth[w][:-1] for w in WALLETS}
 
 
-def test_a_dev_cluster_takes_faults_and_resumes_once_it_is_doubled(tmp_path):
+@pytest.mark.parametrize("flags", [CLUSTER, CLUSTER[:2]], ids=["shared", "apart"])
+def test_a_dev_cluster_takes_faults_and_resumes_once_it_is_doubled(tmp_path, flags):
     for start in range(2):
-        with dev_cluster(*CLUSTER, kept=tmp_path) as dev, dev.client() as ledger:
+        with dev_cluster(*flags, kept=tmp_path) as dev, dev.client() as ledger:
             dev.run(BINARY, "reshard")
             dev.fault("kill-leader", 3)
             ledger.open_wallets([3])

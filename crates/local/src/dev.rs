@@ -196,6 +196,19 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Starts the processes that doublings add, for as long as it is awaited.
+    pub async fn follow_doublings(&mut self) {
+        loop {
+            match self.supervisor.follow_doubling().await {
+                Ok(()) => self.saboteur.add_servers(&self.supervisor),
+                Err(error) => {
+                    tracing::error!("cannot start the new replicas: {error:#}");
+                    sleep(NEWS_INTERVAL).await;
+                }
+            }
+        }
+    }
+
     /// Stops the cluster, having let instant transfers that are under way commit.
     pub async fn stop(self) {
         join_all(self.supervisor.gateway().map(|gateway| gateway.terminate_within(STOP_GRACE)))
@@ -206,7 +219,7 @@ impl LocalCluster {
         join_all(servers.map(|server| server.terminate_within(STOP_GRACE))).await;
     }
 
-    /// The cluster file, as it was at this start.
+    /// The cluster file, as it was at this start, or at the last doubling that added processes.
     pub fn cluster(&self) -> &Cluster {
         self.supervisor.cluster()
     }

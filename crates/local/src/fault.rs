@@ -11,6 +11,7 @@ use std::{
     fmt, fs, io,
     path::PathBuf,
     str::FromStr,
+    sync::OnceLock,
     time::{Duration, Instant},
 };
 
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::sleep};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat, ServerId, Trouble};
+use tollgate_wire::{Cluster, Fault, Node, ReplicaStatus, Request, Role, Seat, ServerId, Trouble};
 
 use crate::{
     Process, Supervisor,
@@ -128,8 +129,8 @@ impl FaultRequest {
 /// Makes faults, and finds out whom to make them on.
 pub(crate) struct Saboteur {
     client: Client,
-    /// Those that there were at the start. The halves of a shard stay with its servers.
-    replicas: BTreeMap<Node, Server>,
+    /// A place for each replica that there could ever be. A half that has none is with its original's server.
+    replicas: BTreeMap<Node, OnceLock<Server>>,
     /// One fault at a time on each shard, and whether its elections may be on hold.
     holds: Vec<Mutex<bool>>,
     /// One wipe at a time, since that of a shared server takes a disk from many shards.
@@ -146,17 +147,28 @@ struct Server {
 impl Saboteur {
     pub fn new(supervisor: &Supervisor, client: &Client) -> Self {
         let cluster = supervisor.cluster();
-        let server = |node| {
-            let id = supervisor.layout().server_of(cluster, node);
-            let (process, dir) =
-                (supervisor.servers()[&id].clone(), supervisor.folder().server(cluster, &id));
-            (node, Server { id, process, dir })
-        };
-        Self {
+        let seats_of = |shard| (0..cluster.seat_count()).map(move |seat| Node { shard, seat });
+        let nodes = (0..Cluster::SHARDS_MAX as ShardId).flat_map(seats_of);
+        let this = Self {
             client: client.with_deadline(ASK_MAX),
-            replicas: cluster.nodes().map(server).collect(),
+            replicas: nodes.map(|node| (node, OnceLock::new())).collect(),
             holds: cluster.shards.iter().map(|_| Mutex::new(false)).collect(),
             wiping: Mutex::default(),
+        };
+        this.add_servers(supervisor);
+        this
+    }
+
+    /// Takes note of the servers of all the replicas that the supervisor knows.
+    pub fn add_servers(&self, supervisor: &Supervisor) {
+        let cluster = supervisor.cluster();
+        for node in cluster.nodes() {
+            self.replicas[&node].get_or_init(|| {
+                let id = supervisor.layout().server_of(cluster, node);
+                let (process, dir) =
+                    (supervisor.servers()[&id].clone(), supervisor.folder().server(cluster, &id));
+                Server { id, process, dir }
+            });
         }
     }
 
@@ -402,7 +414,8 @@ impl Saboteur {
     }
 
     fn server(&self, node: Node) -> &Server {
-        &self.replicas[&Node { shard: node.shard % self.holds.len() as ShardId, ..node }]
+        let original = Node { shard: node.shard % self.holds.len() as ShardId, ..node };
+        [node, original].iter().find_map(|it| self.replicas[it].get()).expect("it began with that")
     }
 
     fn nodes(&self, shard: ShardId) -> impl Iterator<Item = Node> {

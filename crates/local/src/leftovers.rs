@@ -88,7 +88,7 @@ fn check_names(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
         let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
         let is_folder = entry.file_type()?.is_dir();
         let is_known = is_own(name.strip_suffix(".draft").unwrap_or(&name))
-            && (!is_folder || ARCHIVE_FOLDERS.contains(&&*name));
+            && (!is_folder || ARCHIVE_FOLDERS.contains(&&*name) || is_of_doubling(&name));
         ensure!(is_known, "it holds {}", path.display());
         if is_folder {
             check_names(&path, is_of_archive)?;
@@ -111,7 +111,12 @@ fn is_of_sound_replica(name: &str) -> bool {
         ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
     let is_segment = (name.trim_start_matches("spare-").strip_prefix("log-"))
         .is_some_and(|number| number.len() >= 8 && number.parse::<u64>().is_ok());
-    is_segment || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
+    is_segment || is_of_doubling(name) || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
+}
+
+/// A replica that has a process of its own notes each doubling in its folder.
+fn is_of_doubling(name: &str) -> bool {
+    name.strip_prefix("doubled-").is_some_and(|number| number.parse::<u8>().is_ok())
 }
 
 /// The mark goes last, so a removal that is interrupted is taken up again.

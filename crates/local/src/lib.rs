@@ -35,6 +35,6 @@ pub use layout::{Layout, dev_machines};
 pub use process::{Process, State};
 pub use remote::Remote;
 pub use reshape::{Pace, Reshaper};
-pub use spawner::{die_with_supervisor, raise_open_files_limit};
+pub use spawner::{die_with_supervisor, is_supervised, raise_open_files_limit};
 pub use supervisor::{Launch, Supervisor};
 pub use survey::latest_cluster;

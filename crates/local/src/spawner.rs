@@ -63,6 +63,11 @@ async fn supervise(mut arrivals: mpsc::UnboundedReceiver<Keeper>) {
     keepers.join_all().await;
 }
 
+/// Whether a supervisor has started this process.
+pub fn is_supervised() -> bool {
+    std::env::var_os(SUPERVISOR_VARIABLE).is_some()
+}
+
 /// In a process that a supervisor started, makes sure that it ends when the supervisor does.
 pub fn die_with_supervisor() {
     let Ok(supervisor) = std::env::var(SUPERVISOR_VARIABLE) else { return };

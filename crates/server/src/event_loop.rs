@@ -65,6 +65,7 @@ pub struct EventLoop {
     /// Its machine, as the cluster file had it at the start.
     pub machine: Machine,
     pub is_shared: bool,
+    pub copy_runner: doubling::Runner,
     pub host: Host<DiskArchive>,
     pub memory: MemoryBudget,
     pub is_disk_full: bool,
@@ -151,8 +152,8 @@ impl EventLoop {
                 self.store.renew_mark()?;
                 if self.is_shared {
                     self.store.retire_deleted(self.host.cluster());
-                    self.store.expire_preparation(now);
                 }
+                self.store.expire_preparation(now);
                 check_mark_at = now + MARK_CHECK_INTERVAL;
             }
             if has_moved || self.is_machine_elsewhere() {
@@ -278,8 +279,8 @@ impl EventLoop {
             loaded.replica.note_no_mark();
         }
         let (dir, host) = (self.lifecycle.dir().into(), self.machine.host.clone());
-        let preparation = self.is_shared.then(|| self.store.preparation().clone());
-        loaded.replica.set_doubling_check(doubling::check(preparation, dir, host));
+        let check = doubling::check(self.copy_runner, self.store.preparation().clone(), dir, host);
+        loaded.replica.set_doubling_check(check);
         loaded.replica.set_disk_full(self.is_disk_full);
         self.network.get().add_seat(loaded.replica.cluster(), node)?;
         self.host.start(self.lifecycle.note_started(clock::now(), loaded));
@@ -409,6 +410,7 @@ mod tests {
             leaves_version_17: false,
             memory_bytes: MEMORY_BYTES_MIN,
             loops: Some(loops),
+            is_supervised: false,
         };
         boot(&options, &mut Process::new().unwrap()).unwrap().unwrap()
     }

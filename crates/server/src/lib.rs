@@ -71,6 +71,8 @@ pub struct Options {
     pub memory_bytes: u64,
     /// How many event loops a shared server runs, if not as many as suit its machine.
     pub loops: Option<u8>,
+    /// Whether a supervisor has started it, which would also start the replicas that a doubling adds.
+    pub is_supervised: bool,
 }
 
 /// Why a server stopped, if it was not for an error.
@@ -89,6 +91,9 @@ pub enum Exit {
 /// Runs a server until it stops. The process should end when this returns.
 pub fn run(options: Options) -> anyhow::Result<Exit> {
     let mut process = boot::Process::new()?;
+    if !doubling::await_copy(&options, || process.is_stopping()) {
+        return Ok(Exit::Drained);
+    }
     while let Some(loops) = boot::boot(&options, &mut process)? {
         let exit = loops::run(loops)?;
         tracing::info!(?exit, "stopped");

@@ -36,10 +36,6 @@ pub enum Error {
          nothing was changed, so start it with another machine's cluster file"
     )]
     Doubled,
-    #[error(
-        "the shards have been doubled, and such a cluster needs one server for all of a machine's replicas"
-    )]
-    DoubledAlone,
     #[error("the cluster has no replica {0}")]
     NoSuchReplica(String),
     #[error(

@@ -7,12 +7,18 @@
 //!
 //! The originals do not change until every copy is whole, so an interrupted fork is simply made again.
 
+mod apart;
 mod preparation;
+
+use std::sync::Arc;
 
 use tollgate_wire::{Cluster, Node, ServerId};
 
-pub use self::preparation::Preparation;
-pub(crate) use self::preparation::{Kept, STAGED};
+pub use self::{apart::awaited_original, preparation::Preparation};
+pub(crate) use self::{
+    apart::move_out,
+    preparation::{Kept, STAGED},
+};
 use crate::{
     Error,
     error::Result,
@@ -24,6 +30,7 @@ use crate::{
 };
 
 /// An empty file with this name and a number says for how many doublings the replicas have been copied.
+/// A replica that has a process of its own makes its copies in a folder of that name (see `apart`).
 const DOUBLED: &str = "doubled-";
 /// Its name while those copies may be incomplete.
 const DOUBLING: &str = "doubling-";
@@ -34,6 +41,7 @@ pub(crate) fn fork(
     log: &SharedLog,
     cluster: &Cluster,
     server: &ServerId,
+    claim_mark: apart::ClaimMark,
 ) -> Result<()> {
     let names = files.list()?;
     let done = doublings_done(&names, cluster, server);
@@ -45,23 +53,26 @@ pub(crate) fn fork(
             files.sync_names()?;
         }
         return Ok(());
-    } else if !server.is_shared() {
-        return Err(Error::DoubledAlone);
     }
     let [begun, ended] = [DOUBLING, DOUBLED].map(|name| format!("{name}{}", cluster.doublings));
-    files.open(&begun)?;
-    files.sync_names()?;
     let shards = cluster.founding_shards() << done;
-    for node in server.nodes(cluster).into_iter().filter(|node| node.shard >= shards) {
-        let copy = GroupId::new(cluster, node)?;
-        // A seat that has moved since has a later generation, and is filled by its peers.
-        let original = GroupId { node: Node { shard: node.shard % shards, ..node }, ..copy };
-        log.retire(copy);
-        if names.contains(&folder_name(server, original)) {
-            copy_replica(files, log, (cluster, server), original, copy)?;
+    if let &ServerId::Replica(node) = server {
+        apart::copy_all((files, log), (cluster, node), (&begun, shards), claim_mark)?;
+    } else {
+        files.open(&begun)?;
+        files.sync_names()?;
+        for node in server.nodes(cluster).into_iter().filter(|node| node.shard >= shards) {
+            let copy = GroupId::new(cluster, node)?;
+            // A seat that has moved since has a later generation, and is filled by its peers.
+            let original = GroupId { node: Node { shard: node.shard % shards, ..node }, ..copy };
+            let [from, to] = [original, copy].map(|id| folder_name(server, id));
+            log.retire(copy);
+            if names.contains(&from) {
+                copy_replica((files, log), cluster, (&from, original), (&to, copy), |_| Ok(None))?;
+            }
         }
+        log.flush()?;
     }
-    log.flush()?;
     files.rename(&begun, &ended)?;
     tracing::info!("copied the replicas for {} shards", cluster.shard_count());
     Ok(files.sync_names()?)
@@ -82,24 +93,27 @@ fn highest(names: &[String], prefix: &str) -> u8 {
     names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).max().unwrap_or(0)
 }
 
+/// Copies the replica in the folder `from` to the folder `to`. If `make_log` gives none for that, the two share one.
 fn copy_replica(
-    files: &dyn Files,
-    log: &SharedLog,
-    (cluster, server): (&Cluster, &ServerId),
-    original: GroupId,
-    copy: GroupId,
+    (files, log): (&dyn Files, &SharedLog),
+    cluster: &Cluster,
+    (from, original): (&str, GroupId),
+    (to, copy): (&str, GroupId),
+    make_log: impl FnOnce(&Arc<dyn Files>) -> Result<Option<SharedLog>>,
 ) -> Result<()> {
-    let [from, to] = [original, copy].map(|id| folder_name(server, id));
-    let source = files.subfolder(&from)?;
+    let source = files.subfolder(from)?;
     let identity = source.read(IDENTITY)?.unwrap_or_default();
     let is_own = Identity::of_group(cluster, original).check(&identity).is_ok();
     let mut names = source.list()?;
     names.retain(|name| is_own && recovery::is_own(name) && name != IDENTITY);
-    files.copy_folder(&from, &to, &names)?;
+    files.copy_folder(from, to, &names)?;
     if is_own {
-        let target = files.subfolder(&to)?;
+        let target = files.subfolder(to)?;
         Identity::of_group(cluster, copy).write(&*target, IDENTITY)?;
-        log.copy_group((original, source.stamp(IDENTITY)?), (copy, target.stamp(IDENTITY)?))?;
+        let (own_log, found) = (make_log(&target)?, source.stamp(IDENTITY)?);
+        let into = own_log.as_ref().unwrap_or(log);
+        into.copy_group(log, (original, found), (copy, target.stamp(IDENTITY)?))?;
+        own_log.iter().try_for_each(SharedLog::flush)?;
     }
     Ok(())
 }

@@ -66,7 +66,7 @@ impl<A: Archive> Store<A> {
         cluster: &Cluster,
         server: &ServerId,
         speaks: Versions,
-        claim_mark: impl FnOnce(&Identity) -> io::Result<Option<MarkFile>>,
+        claim_mark: impl Fn(&Identity) -> io::Result<Option<MarkFile>>,
         open_archive: Box<OpenArchive<A>>,
         wait_until_closed: Box<WaitUntilClosed>,
     ) -> Result<(Self, Log)> {
@@ -88,7 +88,7 @@ impl<A: Archive> Store<A> {
         let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
         // Only now, since the log has recorded whatever the mark held against the folder.
         raise_format(&*files, &identity, &log, speaks.oldest)?;
-        crate::fork::fork(&*files, &log, cluster, server)?;
+        crate::fork::fork(&*files, &log, cluster, server, &claim_mark)?;
         retire_deleted(&*files, server, &log, moved_groups(&log, cluster))?;
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
@@ -250,7 +250,12 @@ impl<A: Archive> Store<A> {
     }
 }
 
-fn raise_format(files: &dyn Files, of: &Identity, log: &SharedLog, to: Version) -> io::Result<()> {
+pub(crate) fn raise_format(
+    files: &dyn Files,
+    of: &Identity,
+    log: &SharedLog,
+    to: Version,
+) -> io::Result<()> {
     if of.raise_format(files, to)? {
         log.mark().follow(files.stamp(SERVER)?)?;
     }
@@ -282,12 +287,12 @@ fn retire_deleted(
 }
 
 /// A replica's folder within its server's. A server of one replica has no need of a second level.
-pub(crate) fn folder_name(server: &ServerId, GroupId { node, generation }: GroupId) -> String {
-    match (server, generation) {
-        (ServerId::Replica(_), _) => String::new(),
-        (ServerId::Machine(_), 0) => node.to_string(),
-        (ServerId::Machine(_), _) => format!("{node}-g{generation}"),
-    }
+pub(crate) fn folder_name(server: &ServerId, id: GroupId) -> String {
+    if server.is_shared() { replica_name(id) } else { String::new() }
+}
+
+pub(crate) fn replica_name(GroupId { node, generation }: GroupId) -> String {
+    if generation == 0 { node.to_string() } else { format!("{node}-g{generation}") }
 }
 
 pub(crate) fn node_of_folder(name: &str) -> Option<Node> {

@@ -101,12 +101,15 @@ pub async fn run(args: Args) -> Result<Exit> {
     let shape = shape + &on.unwrap_or_default();
     println!("Starting {shape} in {} ...", config.dir.display());
     explain_pace(&config);
-    let cluster = tokio::select! {
+    let mut cluster = tokio::select! {
         cluster = start(config, store) => cluster?,
         () = &mut stop => return Ok(Exit::Done),
     };
     greet(&cluster);
-    stop.await;
+    tokio::select! {
+        () = stop => {}
+        () = cluster.follow_doublings() => {}
+    }
     println!("Stopping.");
     cluster.stop().await;
     Ok(Exit::Done)

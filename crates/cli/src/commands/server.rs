@@ -100,6 +100,7 @@ fn run(
         leaves_version_17: old_folder.leave_version_17,
         memory_bytes,
         loops,
+        is_supervised: tollgate_local::is_supervised(),
     })?;
     if exit == tollgate_server::Exit::Doubled {
         return Err(start_again()).context("cannot start again after the shards were doubled");

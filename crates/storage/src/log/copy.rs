@@ -14,14 +14,15 @@ use crate::{Error, error::Result, files::Stamp};
 const FRAME_BYTES: usize = 2 << 20;
 
 impl SharedLog {
-    /// Gives a new group the records and the standing of another, whose disk it then is as good or as bad as.
+    /// Gives a new group the records and the standing of one in `source`, whose disk it then is as good or as bad as.
     /// Each comes with the stamp of its identity file. Neither may be open, and the log must be flushed next.
     pub fn copy_group(
         &self,
+        source: &Self,
         (original, found): (GroupId, Stamp),
         (copy, identity): (GroupId, Stamp),
     ) -> Result<()> {
-        let Some(mut group) = self.index().group(original).cloned() else { return Ok(()) };
+        let Some(mut group) = source.index().group(original).cloned() else { return Ok(()) };
         let evidence = match group.verdict(found) {
             _ if planted::bug("copy-is-above-suspicion") => Evidence::None,
             Disk::Copied => Evidence::Copied,
@@ -36,7 +37,7 @@ impl SharedLog {
         let (mut writes, mut bytes) = (Vec::new(), 0);
         for batch in group.batches.make_contiguous().chunks(1) {
             let mut records = Vec::new();
-            match read_records(&*self.files, &self.seal, batch, &mut |it| records.push(it)) {
+            match read_records(&*source.files, &source.seal, batch, &mut |it| records.push(it)) {
                 Ok(()) => writes.push((copy.node, Write { number: 0, records })),
                 // The original will find the same, and both are then rebuilt from peers.
                 Err(Error::Damaged(_)) => {
@@ -53,8 +54,7 @@ impl SharedLog {
         }
         self.commit(&mut self.writer(), &writes)?;
         self.index().accuse(copy, evidence);
-        let mut mark = self.mark();
-        let is_vouched_for = mark.vouches_for(original);
-        Ok(mark.vouch_for(is_vouched_for.then_some(copy))?)
+        let is_vouched_for = source.mark().vouches_for(original);
+        Ok(self.mark().vouch_for(is_vouched_for.then_some(copy))?)
     }
 }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     os::unix::fs::MetadataExt,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -37,6 +38,13 @@ struct Machine {
 /// What a replica starts from: the verdict on its disk, its mark, its snapshot and its records.
 type Found = (Disk, bool, u64, String);
 
+fn find_one(store: &Store<impl Archive>, cluster: &Cluster, shard: u16) -> Found {
+    let Opened { disk, snapshot, recovered, .. } =
+        store.open_replica(cluster, node(shard)).unwrap();
+    let records = (recovered.standing(), Vec::from_iter(recovered.entries()));
+    (disk, store.vouches_for(node(shard)), snapshot.index, format!("{records:?}"))
+}
+
 impl Machine {
     /// Each replica has a vote, a snapshot at entry 5, and entries in several segments. The mark vouches for both.
     fn in_use() -> Self {
@@ -61,13 +69,7 @@ impl Machine {
 
     fn find(&self, cluster: &Cluster) -> Vec<Found> {
         let (store, _log) = self.start(cluster).unwrap();
-        let open = |shard| {
-            let Opened { disk, snapshot, recovered, .. } =
-                store.open_replica(cluster, node(shard)).unwrap();
-            let records = (recovered.standing(), Vec::from_iter(recovered.entries()));
-            (disk, store.vouches_for(node(shard)), snapshot.index, format!("{records:?}"))
-        };
-        (0..cluster.shard_count()).map(open).collect()
+        (0..cluster.shard_count()).map(|shard| find_one(&store, cluster, shard)).collect()
     }
 
     fn vote(&self, cluster: &Cluster, shard: u16, term: u8) {
@@ -285,4 +287,95 @@ fn the_room_that_a_doubling_needs_includes_the_table_that_each_half_copies() {
     fs::remove_dir_all(dir.path().join("0.0/archive/events")).unwrap();
     assert!(open_table > 0 && with_history >= crate::bytes_to_double(dir.path()) + open_table);
     fs::remove_file(crate::mark_path(&old, &machine()).unwrap()).ok();
+}
+
+/// Replicas that have processes of their own, in folders beside each other on the real disk.
+struct Apart {
+    all: TempDir,
+    files: [Cluster; 3],
+}
+
+impl Apart {
+    /// Shard 0's has a vote and some entries, and its mark vouches for it.
+    fn in_use(name: &str) -> Self {
+        let id = format!("{name}-{}", std::process::id());
+        let files = [0, 1, 2].map(|doublings| Cluster { id: id.clone(), ..doubled(doublings) });
+        let this = Self { all: TempDir::new().unwrap(), files };
+        crate::found(&this.dir(0), &this.files[0], &ServerId::Replica(node(0))).unwrap();
+        let (store, mut log) = this.start(0, 0);
+        let _opened = store.open_replica(&this.files[0], node(0)).unwrap();
+        log.append(&[write_of(0, [standing(3)])]).unwrap();
+        (1..=10).for_each(|index| log.append(&[write_of(0, [entry(index, 700)])]).unwrap());
+        store.vouch_for(&[node(0)]).unwrap();
+        this
+    }
+
+    fn dir(&self, shard: u16) -> PathBuf {
+        self.all.path().join(node(shard).to_string())
+    }
+
+    fn start(&self, doublings: usize, shard: u16) -> (Store, Log) {
+        let server = ServerId::Replica(node(shard));
+        crate::open(&self.dir(shard), &self.files[doublings], &server, u64::MAX).unwrap()
+    }
+
+    fn find(&self, doublings: usize, shard: u16) -> Found {
+        find_one(&self.start(doublings, shard).0, &self.files[doublings], shard)
+    }
+
+    fn is_awaited(&self, doublings: usize, shard: u16) -> bool {
+        crate::awaited_original(&self.dir(shard), &self.files[doublings], node(shard)).is_some()
+    }
+
+    fn remove_mark(&self, shard: u16) {
+        let server = ServerId::Replica(node(shard));
+        fs::remove_file(crate::mark_path(&self.files[2], &server).unwrap()).ok();
+    }
+}
+
+impl Drop for Apart {
+    fn drop(&mut self) {
+        (0..8).for_each(|shard| self.remove_mark(shard));
+    }
+}
+
+#[test]
+fn a_replica_with_a_process_of_its_own_makes_folders_for_its_copies_which_wait_until_then() {
+    for path in [&[1][..], &[2], &[1, 2]] {
+        let (apart, last) = (Apart::in_use("apart"), *path.last().unwrap());
+        let original = apart.find(0, 0);
+        assert_eq!((original.0, original.1), (Disk::Intact, true));
+        for &doublings in path {
+            assert!(apart.is_awaited(doublings, (2 << doublings) - 2));
+            for shard in (0..2 << doublings).step_by(2) {
+                assert!(!apart.is_awaited(doublings, shard));
+                assert_eq!(apart.find(doublings, shard), original);
+            }
+        }
+        // Shard 1's original has no folder, so its copy is filled by its peers.
+        assert!(!apart.is_awaited(last, 3));
+    }
+}
+
+#[test]
+fn such_a_copy_has_a_mark_only_if_its_original_had_and_is_never_made_twice() {
+    let apart = Apart::in_use("apart-unmarked");
+    apart.remove_mark(0);
+    assert_eq!([0, 2].map(|shard| apart.find(1, shard).1), [false; 2]);
+    fs::remove_dir_all(apart.dir(2)).unwrap();
+    apart.find(1, 0);
+    assert!(!apart.is_awaited(1, 2));
+    assert_eq!(apart.find(1, 2).0, Disk::Lost);
+}
+
+#[test]
+fn such_a_fork_is_finished_or_made_again_after_an_interruption() {
+    for inside in ["doubled-1", "doubling-1"] {
+        let apart = Apart::in_use("apart-interrupted");
+        let (original, inner) = (apart.find(1, 0), apart.dir(0).join(inside));
+        fs::rename(apart.dir(0).join("doubled-1"), &inner).unwrap();
+        fs::rename(apart.dir(2), inner.join("2.0")).unwrap();
+        assert!(apart.is_awaited(1, 2));
+        assert_eq!([0, 2].map(|shard| apart.find(1, shard)), [original.clone(), original]);
+    }
 }

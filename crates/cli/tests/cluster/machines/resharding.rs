@@ -1,19 +1,28 @@
 //! `tollgate reshard` on a cluster as it is deployed, under a load whose every answer is checked.
 
-use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, fs, net::TcpListener, path::PathBuf, time::Duration};
 
 use rustix::process::Signal;
 use tokio::time::sleep;
 use tollgate_client::ErrorKind;
 use tollgate_ledger::WalletId;
-use tollgate_local::placement::nodes_on;
+use tollgate_local::placement::{nodes_on, ports_of_halves};
 
 use super::{ALL, MACHINES, NONE, SETTINGS, Shared, Site};
 use crate::harness::{Daemon, Load, PATIENCE, processes_in, until};
 
 #[tokio::test]
 async fn a_cluster_doubles_twice_and_grows_while_no_payment_fails() {
-    let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
+    double_twice_and_grow(ALL).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_a_process_for_each_replica_on_most_machines() {
+    double_twice_and_grow(&["b"]).await;
+}
+
+async fn double_twice_and_grow(shared: Shared) {
+    let (mut site, load) = Site::init_with(shared, 2).await.start().await;
     let old = site.client().with_deadline(PATIENCE);
     let wallets = || (1..=40).filter_map(WalletId::new);
     old.open(wallets()).await.unwrap();
@@ -40,7 +49,16 @@ async fn a_cluster_doubles_twice_and_grows_while_no_payment_fails() {
 
 #[tokio::test]
 async fn a_machine_restarts_from_the_file_that_it_had_before_a_doubling() {
-    let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
+    restart_from_the_first_file(ALL).await;
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_a_process_for_each_replica() {
+    restart_from_the_first_file(NONE).await;
+}
+
+async fn restart_from_the_first_file(shared: Shared) {
+    let (mut site, load) = Site::init_with(shared, 2).await.start().await;
     site.run("reshard").await.says(0, "has 4 shards");
     let told = load.finish().await;
     assert_eq!((told.errors.len(), told.reverted()), (0, 0));
@@ -68,6 +86,9 @@ async fn a_doubling_that_cannot_work_is_refused() {
     let (site, load) = Site::init_with(NONE, 2).await.start().await;
     site.run("reshard --shards 6").await.says(1, "must be 2, 4, 8");
     site.run("reshard --shards 512").await.says(3, "3840 families");
+    let cluster = site.cluster();
+    let host = &cluster.machine_of(cluster.nodes().next().unwrap()).unwrap().host;
+    let _taken = TcpListener::bind((&**host, ports_of_halves(&cluster).unwrap()[0])).unwrap();
     site.run("reshard").await.says(3, "still has 2 shards");
     assert_eq!(load.finish().await.errors, []);
 }
