@@ -320,36 +320,22 @@ def test_a_doubling_can_follow_a_recovery_at_once(story, tmp_path):
 
 @pytest.fixture(scope="module")
 def stranded():
-    """The pause lasts under a second, so on a busy machine the kill can miss it."""
-    for _ in range(6):
-        it = kill_shard_0_in_a_pause()
-        if not it.answer.is_success:
-            break
-    return it
-
-
-def kill_shard_0_in_a_pause():
-    """Shard 0 loses its majority in a pause, which a slow disk of shard 1 has kept open."""
-    flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=8000")
-    # Otherwise shard 1 is between leaders, and does not hear of the pause.
-    flags += ("--set=strain_limit_percent=0",)
+    """Shard 0 loses its majority in a pause, which lasts since shard 1's leader cannot commit."""
+    # Shard 0 waits for one election timeout, and until then no follower misses that leader.
+    flags = ("--shards=2", "--replicas=3", "--machines=6", "--set=election_timeout_ms=10000")
     with dev_cluster(*flags) as dev, dev.client() as ledger:
         payer, payee = dev.wallet(1, funds=1), dev.wallet(1)
         dev.wait_until_whole()
-        # A much slower disk would have the doubling refused.
-        dev.fault("slow-disk", 1, hold_ms=900)
+        dev.fault("isolate-leader", 1)
         logs = lambda: "".join(it.read_text() for it in dev.dir.rglob("server-*.log"))  # noqa: E731
-        has_paused = lambda: "pausing for a doubling" in logs()  # noqa: E731
-
-        def strand():
-            with running(dev, "reshard") as command:
-                until(lambda: has_paused() or command.poll() is not None)
-                if has_paused():
-                    time.sleep(0.3)
-                    dev.fault("lose-majority", 0)
-                    return True
-
-        until(strand)
+        with running(dev, "reshard") as command:
+            until(lambda: "pausing for a doubling" in logs() or command.poll() is not None)
+            # Shard 1 has yet to hear of it, and the status tells only if the cluster is unhealthy.
+            dev.fault("wipe-follower", 0)
+            until(lambda: any(it["code"] == "paused" for it in ledger.status()["advice"]))
+            dev.fault("lose-majority", 0)
+        if "calling the doubling off" in logs() or "are being doubled" in logs():
+            raise RuntimeError("shard 0 has ended the pause before it was killed")
         dev.fault("heal", 1)
         time.sleep(4)
         body = {"key": new_key(), "from": payer, "to": payee, "amount": 1, "tier": "fast"}
