@@ -33,7 +33,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Result, Stage, Table, arguments, run, succeeds, words
+from harness import Result, Stage, Table, arguments, credentials, run, succeeds, words
 
 # The most that the imitated disk saves up while it is idle.
 BURST_S = 0.02
@@ -57,6 +57,7 @@ class Cluster(Stage):
     def found(self) -> None:
         args = self.args
         shape = ["--shards", args.shards, "--replicas", args.replicas, "--machines", args.replicas]
+        shape += ["--secure"] if args.secure else []
         dev = self.spawn(self.binary, "dev", *shape, "--dir", self.data, "--port", 0)
         self.until("Tollgate", lambda: "Ready at" in Path(self.log.name).read_text())
         dev.terminate()
@@ -71,6 +72,9 @@ class Cluster(Stage):
         own = ",".join(words(cores[number * self.args.cores :][: self.args.cores]))
         folder = self.data / f"server/m{number}"
         flags = ["--machine", folder.name, "--dir", folder, "--memory", self.args.memory]
+        if self.args.secure:
+            os.environ.update(credentials(self.data / "secrets"))
+            flags += ["--secrets", self.data / "secrets"]
         command = ["taskset", "-c", own, self.binary, "server", *flags, *self.file]
         self.servers[number] = self.spawn(*command, stop=signal.SIGKILL)
 
@@ -186,6 +190,7 @@ def size_arguments(doc: str, seconds: int) -> argparse.ArgumentParser:
     parser.add_argument("--cores", type=int, default=4, help="of each server")
     parser.add_argument("--memory", default="6GiB", help="of each server")
     parser.add_argument("--rate", type=int, default=12_500, help="of the national mix")
+    parser.add_argument("--secure", action="store_true", help="with TLS and tokens")
     parser.add_argument("--keep", type=Path, help="a folder that keeps the cluster for next time")
     parser.add_argument("--timeline", action="store_true", help="print the p99 of each second")
     return parser

@@ -212,6 +212,8 @@ pub struct Second {
     pub second: usize,
     pub count: u64,
     pub on_time: f64,
+    /// Whether every class was 99% on time in it.
+    pub held_in_full: bool,
     pub p99_ms: f64,
     pub escrow: Option<u64>,
     pub outcomes: Outcomes,
@@ -315,6 +317,7 @@ fn timeline(tally: &Tally, escrow: &[u64]) -> Vec<Second> {
             second,
             count: score.count,
             on_time: score.share(),
+            held_in_full: tally.timeline.recovery_us(period_us.start, period_us.end).is_some(),
             p99_ms: score.waits.quantile_ms(0.99),
             escrow: escrow.get(second).copied(),
             outcomes: tally.timeline.outcomes(&period_us),
