@@ -121,6 +121,7 @@ def story():
                     goal = len(it.told) + 40
                     until(lambda goal=goal: len(it.told) > goal or any(p.done() for p in payers))
                     assert f"has {shards} shards" in dev.run(BINARY, "reshard", "--shards", shards)
+                    assert len(ledger.status()["shards"]) == int(shards)
             finally:
                 stop.set()
                 it.ends = [ledger.lookup(told["id"], wait="safe") for told in list(it.told)]

@@ -75,6 +75,10 @@ impl Survey {
         self
     }
 
+    fn predates_doubling(&self, caller: &Client) -> bool {
+        self.cluster.doublings < caller.cluster().doublings
+    }
+
     /// Those that answered.
     pub fn up(&self) -> impl Iterator<Item = &ReplicaStatus> + Clone {
         self.replicas.values().filter_map(Option::as_deref)
@@ -136,7 +140,9 @@ impl Surveyor {
     async fn recent(&self, caller: &Client) -> Arc<Survey> {
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
-        let is_fresh = |survey: &Survey| clock::now() - survey.finished < FRESH;
+        let is_fresh = |survey: &Survey| {
+            clock::now() - survey.finished < FRESH && !survey.predates_doubling(caller)
+        };
         latest.retain(|owner, survey| owner.is_none() || is_fresh(survey));
         let token = Some(caller.token_id());
         let owner = token.filter(|_| latest.contains_key(&token));
@@ -147,7 +153,11 @@ impl Surveyor {
             return survey.clone();
         }
         let known = latest.get(&None).and_then(|survey| survey.checkpoint.clone());
-        let survey = Arc::new(self.ask_all(caller, known).await);
+        let mut survey = Arc::new(self.ask_all(caller, known.clone()).await);
+        if survey.predates_doubling(caller) {
+            // An idle gateway hears of it only by asking.
+            survey = Arc::new(self.ask_all(&caller.current(), known).await);
+        }
         latest.insert(token.filter(|_| !survey.refused.is_empty()), survey.clone());
         survey
     }

@@ -31,6 +31,8 @@ use crate::{Output, local::Local, message::Body};
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
 /// How long the replicas have to answer, and the shards to drain, unless an election takes longer.
 const PATIENCE: Duration = Duration::from_millis(1_500);
+/// A change of leader is waited for. Leaders leave a slow disk, and that is the trouble to tell of.
+const ELECTION_MAX: Duration = Duration::from_secs(5);
 /// Any more who ask for the same doubling are told to ask again.
 const CALLERS_MAX: usize = 8;
 /// Halved books are tidied in about a minute, so that no turn is long and the loop has time to catch up.
@@ -67,6 +69,8 @@ pub(crate) struct Fitness {
     pub trouble: Option<Trouble>,
     pub settings: Settings,
     pub is_starting_or_stopping: bool,
+    /// For how long it has known of no leader.
+    pub leaderless_for: Duration,
     /// Whether its server could hold its wallets twice.
     pub has_memory: bool,
     pub has_unsaved_move: bool,
@@ -179,6 +183,10 @@ impl Doubling {
         port: u16,
     ) -> Message {
         let is_new = !self.preparing.is_for(number);
+        let is_electing = matches!(fitness.trouble, Some(Trouble::NoLeader { .. }));
+        if is_electing && fitness.leaderless_for < ELECTION_MAX {
+            return Message::Preparing(number);
+        }
         if !is_new && !self.preparing.is_over(own.now, fitness.has_snapshot_under_way) {
             return Message::Preparing(number);
         }

@@ -4,7 +4,10 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use tokio::time::timeout;
-use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
+use tollgate_local::{
+    Pace, Remote, Reshaper,
+    placement::{check_homes, nodes_on},
+};
 use tollgate_wire::{Cluster, Machine, Node, tls::SecretsDir};
 
 use super::{
@@ -86,7 +89,9 @@ struct Common {
 pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
-            common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect(), None).await?;
+            let machines = Vec::from_iter(machines.into_iter().map(|spec| spec.0));
+            check_homes(reshaper.cluster(), &machines)?;
+            common.add(reshaper, machines, None).await?;
             reshaper.spread().await?;
             reshaper.check_filled().await
         })
@@ -259,6 +264,16 @@ impl Common {
                 SecretsDir::new(&dir).certify(reshaper.cluster(), machine)?;
                 let dir = dir.display();
                 (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");
+            }
+            let cluster = reshaper.cluster();
+            let is_known = |zone| cluster.machines.iter().any(|it| it.zone == zone);
+            let homes = &cluster.settings.homes.0;
+            if !(homes.is_empty() || homes.contains(&machine.zone) || is_known(&*machine.zone)) {
+                advice.push(format!(
+                    "Machine {name} is in a new region, {}, which is no home. If that is mistyped, stop \
+                     this and run `tollgate shrink {name}`.",
+                    machine.zone
+                ));
             }
             advice.push(format!(
                 "Give {name} {files}, and run there:\n  tollgate up --machine {name}{flags}"

@@ -18,13 +18,20 @@ pub(super) fn is_wanted_at_home(
     home == Some(&to.zone) && others < usize::from(seats / 2).max(1)
 }
 
+/// Refuses a home in which there is neither a member nor one of the `new` machines. Its name is probably mistyped.
+pub fn check_homes(cluster: &Cluster, new: &[Machine]) -> Result<()> {
+    let members = cluster.machines.iter().filter(|it| cluster.has_member(&it.name));
+    for home in &cluster.settings.homes.0 {
+        let has_machine = members.clone().chain(new).any(|machine| machine.zone == *home);
+        ensure!(has_machine, "no machine is in {home}, which is one of the homes");
+    }
+    Ok(())
+}
+
 /// Refuses a new cluster that has homes, and either cannot lead a shard there or could not outlive a region.
 pub fn check_founding(cluster: &Cluster) -> Result<()> {
     let homes = &cluster.settings.homes;
-    for home in &homes.0 {
-        let has_machine = cluster.machines.iter().any(|machine| machine.zone == *home);
-        ensure!(has_machine, "no machine is in {home}, which is one of the homes");
-    }
+    check_homes(cluster, &[])?;
     if let Some(zone) = single_points_of_failure(cluster).1.first().filter(|_| !homes.is_empty()) {
         bail!(
             "region {zone} would hold a shard's majority; homes need 3 or 5 replicas, and machines \

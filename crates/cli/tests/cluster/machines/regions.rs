@@ -57,5 +57,8 @@ async fn homes_survive_a_doubling_a_replacement_and_an_edit() {
     site.stop("a", Signal::TERM).await;
     site.up("a", "");
     site.is_led_by(["a", "b", "d"]).await;
+    (edited.revision, edited.settings.homes) = (edited.revision + 1, "a,b,z".parse().unwrap());
+    fs::write(site.scratch.path().join("cluster.toml"), edited.to_string()).unwrap();
+    site.run("expand").await.says(1, "no machine is in z");
     assert_eq!(load.finish().await.errors, []);
 }
