@@ -610,7 +610,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [432](bugs/bug-432-slow-machine-hid-its-strain.md) | A slow machine hid its own strain |
 | [433](bugs/bug-433-restore-refunds-completed-escrow.md) | A restore refunds a payment that had completed |
 | [434](bugs/bug-434-released-money-names-a-stranger.md) | A payment of released money names a false cause |
-| [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` fail on healthy shards (open) |
+| [435](bugs/bug-435-moves-refused-on-healthy-shards.md) | `shrink` and `replace` failed on healthy shards |
 | [436](bugs/bug-436-two-backlogs-never-drained.md) | Two backlogs that held a returned payment never drained |
 | [437](bugs/bug-437-hint-named-the-successor.md) | A hint named the successor of the leader that answered |
 | [438](bugs/bug-438-leaderless-payee-hid-a-second-history.md) | A payee's shard without a leader hid a second history |

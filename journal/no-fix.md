@@ -140,6 +140,12 @@ a true move from a forged one. Believing any caller would let one machine's cert
 A shard that refused to move to machines outside the other's list would then have no replica left, and lose its data. So it moves, and no running process on either side has an address that leads to the other.
 A directory outside the cluster would only be one more address on the list. If the leaders of the two have never met, they also lack the key, as that empty replica does. [Bug 43](bugs/bug-43-shards-lose-each-other.md) covers the cases in which some gateway still knows the way.
 
+**Some sets of shards must refuse to move most of their seats** ([bug 435](bugs/bug-435-moves-refused-on-healthy-shards.md)). Call a set *free* if its shards may do so while they hear no other shard.
+Suppose that two free sets, A and B, share no shard. Cut them apart, and let an operator on each side move a majority of every shard's seats to new machines, and take the old ones out. Each side sees just what it would if the other were dead, so both succeed.
+Now let the minority that stayed die, which every shard is promised to survive, and mend the network. Each side knows only dead addresses of the other, so their escrow never resolves, against F8.
+So any two free sets must share a shard. Today a set is free if it has most of the shards, or half of them with shard 0. The shards outside any other set are such a set, so not one more can be free.
+Another rule could only choose other sets, such as all that have shard 0. An operator's word that the absent shards are down would add knowledge, but so does bringing them back.
+
 ## The lies of a removed machine
 
 This is the open part of [bug 31](bugs/bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.

@@ -1,4 +1,4 @@
-# Bug 435: `shrink` and `replace` fail on healthy shards (open)
+# Bug 435: `shrink` and `replace` failed on healthy shards
 
 **Found by** an outside check of the promises (a model), as a breach of D45. We had recorded it as a cost, and given it no number.
 
@@ -19,6 +19,6 @@ Two shards that move so have a sponsor in common, so the later one has learnt wh
 
 Waiting for equal digests would have been simpler. But while many shards move, the file changes faster than they could agree on it.
 
-**What remains open.** With half the shards or more away, the rest may still be refused. In a cluster of two, that is shard 1 while shard 0 is away.
+**What remains** [has no fix](../no-fix.md#finding-the-cluster). With half the shards or more away, the rest may still be refused. In a cluster of two, that is shard 1 while shard 0 is away.
 
 **Tests.** `shards_whose_channel_has_halted_can_leave_all_their_machines` halts a channel between real processes, and then runs `expand` and `shrink`. The stories `a_healthy_shard_moves_most_of_its_seats_while_another_is_away` and `two_shards_that_each_moved_every_seat_meet_without_their_sponsors` fail without sponsors. `a_healthy_shard_moves_most_of_its_seats_while_most_others_are_away` is expected to fail.
