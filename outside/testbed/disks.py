@@ -52,7 +52,7 @@ def roll_back_in_place(replica, _rng):
     for name in old:
         if name.name != "identity":
             (replica.folder / name).parent.mkdir(parents=True, exist_ok=True)
-            shutil.copyfile(_copy(replica) / name, replica.folder / name)
+            _write_back(_copy(replica) / name, replica.folder / name)
 
 
 async def snapshot_volume(replica):
@@ -85,7 +85,14 @@ def revert_volume(replica, label=""):
     # Removing a link changes a file's change time, which would give the copy away if it came after the last write.
     shutil.rmtree(links)
     for name in names:
-        shutil.copyfile(copy / name, replica.folder / name)
+        _write_back(copy / name, replica.folder / name)
+
+
+def _write_back(old, path):
+    """An empty file gets its old time too, since a new one would show a copy where a volume's rollback shows none."""
+    shutil.copyfile(old, path)
+    if old.stat().st_size == 0:
+        shutil.copystat(old, path)
 
 
 def reboot(server):

@@ -15,7 +15,9 @@ use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_server::{GivenOrder, Order};
 use tollgate_wire::{Node, ReplicaStatus};
 
-use crate::harness::{BINARY, Daemon, Dev, Ran, copy_folder, files_in, in_both_layouts, until};
+use crate::harness::{
+    BINARY, Daemon, Dev, Ran, SavedLog, copy_folder, files_in, in_both_layouts, until,
+};
 
 const A: Node = Node { shard: 0, seat: 0 };
 const B: Node = Node { shard: 0, seat: 1 };
@@ -54,20 +56,13 @@ async fn assert_waits(dev: &Dev, node: Node, code: &str) {
     assert!(answer.is_err(), "{answer:?}");
 }
 
-/// The segments of a server's log. Written over in place, they are the very files that it wrote.
-fn read_log(dev: &Dev, node: Node) -> Vec<(PathBuf, Vec<u8>)> {
-    let mut files = files_in(&dev.server_dir_of(node));
-    files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
-    files.into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect()
-}
-
 async fn a_volume_that_goes_back_loses_nothing(reboots: bool) {
     let (dev, wallets) = start(None).await;
     dev.kill(B).await;
-    let before = read_log(&dev, B);
+    let before = SavedLog::of(&dev.server_dir_of(B));
     dev.resume(B).await;
     pay_and_kill(&dev, wallets).await;
-    before.into_iter().for_each(|(file, old)| fs::write(file, old).unwrap());
+    before.roll_back();
     if reboots {
         dev.forget_mark(B);
     }

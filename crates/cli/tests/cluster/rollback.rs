@@ -8,7 +8,7 @@ use std::{fs, path::Path, time::Duration};
 use tollgate_ledger::{Kind, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role};
 
-use crate::harness::{Dev, copy_folder, files_in, payment, until};
+use crate::harness::{Dev, SavedLog, copy_folder, files_in, payment, until};
 
 const A: Node = Node { shard: 0, seat: 0 };
 const B: Node = Node { shard: 0, seat: 1 };
@@ -62,6 +62,19 @@ impl Trap {
         roll_back(&dev.dir_of(C));
         self.tell_d_and_e(Fault::Heal).await;
         dev.resume(C).await;
+    }
+
+    async fn reboot(&self) {
+        for node in [A, B, C, D, E] {
+            self.dev.kill(node).await;
+            self.dev.forget_mark(node);
+        }
+    }
+
+    async fn resume_all_but_a(&self) {
+        for node in [B, C, D, E] {
+            self.dev.resume(node).await;
+        }
     }
 
     async fn assert_waits(&self) {
@@ -125,13 +138,10 @@ async fn an_empty_disk_waits() {
 #[tokio::test]
 async fn strict_waits_even_after_a_perfect_rollback() {
     let trap = Trap::new(true).await;
-    let mut segments = files_in(&trap.dev.dir_of(C));
-    segments.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
-    let before: Vec<_> = segments.iter().map(|file| fs::read(file).unwrap()).collect();
+    let before = SavedLog::of(&trap.dev.dir_of(C));
 
-    // Written over in place, the files are the very ones that C wrote.
     trap.spring(|_| {
-        segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap());
+        before.roll_back();
         trap.dev.forget_mark(C);
     })
     .await;
@@ -322,27 +332,12 @@ async fn a_store_keeps_lost_after_ms_from_going_on_with_disks_that_have_gone_bac
     dev.run(&format!("store attach file://{}", store.path().display())).await.says(0, "current");
     trap.tell_d_and_e(Fault::Isolate).await;
     dev.finals([*alice]).await;
-    let mut segments = [B, C].map(|it| files_in(&dev.dir_of(it))).concat();
-    segments.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
-    let before = Vec::from_iter(segments.iter().map(|file| fs::read(file).unwrap()));
+    let before = [B, C].map(|it| SavedLog::of(&dev.dir_of(it)));
     assert_eq!(dev.pay(*alice, *bob, 60, Tier::Safe).await.0.status, Status::Completed);
-    // Only an object that is begun after the payment is sure to have it.
-    let objects = files_in(store.path()).len();
-    until(async || files_in(store.path()).len(), |&it| it > objects + 1).await;
-    let reboot = async || {
-        for node in [A, B, C, D, E] {
-            dev.kill(node).await;
-            dev.forget_mark(node);
-        }
-    };
-    let resume_all_but_a = async || {
-        for node in [B, C, D, E] {
-            dev.resume(node).await;
-        }
-    };
-    reboot().await;
-    segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap());
-    resume_all_but_a().await;
+    await_next_object(store.path()).await;
+    trap.reboot().await;
+    before.into_iter().for_each(SavedLog::roll_back);
+    trap.resume_all_but_a().await;
     trap.assert_waits().await;
     trap.assert_waits().await;
     dev.resume(A).await;
@@ -352,11 +347,17 @@ async fn a_store_keeps_lost_after_ms_from_going_on_with_disks_that_have_gone_bac
     for node in [A, B, C, D, E] {
         dev.caught_up(node).await;
     }
-    reboot().await;
+    trap.reboot().await;
     let (marker, aside) = (store.path().join("tollgate-store"), store.path().join("aside"));
     fs::rename(&marker, &aside).unwrap();
-    resume_all_but_a().await;
+    trap.resume_all_but_a().await;
     trap.assert_waits().await;
     fs::rename(aside, marker).unwrap();
     trap.assert_remembers().await;
+}
+
+/// Only an object that is begun after a payment is sure to have it.
+async fn await_next_object(store: &Path) {
+    let objects = files_in(store).len();
+    until(async || files_in(store).len(), |&it| it > objects + 1).await;
 }

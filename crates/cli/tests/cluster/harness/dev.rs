@@ -10,7 +10,7 @@ use std::{
 use tollgate_client::{Client, Handle, Outcome, new_key};
 use tollgate_ledger::{Amount, Kind, ShardId, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, Config, FaultRequest, LocalCluster};
-use tollgate_wire::{Balance, Node, Refusal, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{Balance, Fault, Node, Refusal, ReplicaStatus, Reply, Request, Role};
 
 use super::{BINARY, PATIENCE, Ran, Scratch, patiently, settings, tollgate, until};
 
@@ -133,6 +133,14 @@ impl Dev {
         let hold_ms = Some(3_600_000);
         let fault = FaultRequest { hold_ms, ..FaultRequest::new(Action::IsolateLeader, shard) };
         self.fault_with(fault).await.unwrap();
+    }
+
+    /// Drops all traffic between shards 0 and 1, which have one replica each.
+    pub async fn part_first_two_shards(&self) {
+        let nodes = [0, 1].map(|shard| Node { shard, seat: 0 });
+        for (node, other) in [(nodes[0], nodes[1]), (nodes[1], nodes[0])] {
+            self.client.ask_node(node, Request::Fault(Fault::CutOff(other))).await.unwrap();
+        }
     }
 
     /// The file in which a replica's server keeps its mark.

@@ -23,6 +23,25 @@ pub fn copy_folder(from: &Path, to: &Path) {
     }
 }
 
+/// The files of a server's log, as they once were.
+pub struct SavedLog(Vec<(PathBuf, Vec<u8>)>);
+
+impl SavedLog {
+    pub fn of(dir: &Path) -> Self {
+        let mut files = files_in(dir);
+        files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
+        Self(files.into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect())
+    }
+
+    /// Puts the old bytes back as a volume's rollback would, so that the files show no trace of a copy.
+    pub fn roll_back(self) {
+        for (file, old) in self.0.into_iter().filter(|(file, old)| fs::read(file).unwrap() != *old)
+        {
+            fs::write(file, old).unwrap();
+        }
+    }
+}
+
 /// Whether any log under `dir` says that a leader has left its machine for being slow. Any leader
 /// may do that while tests compete for the cores, and it then stays away for two minutes.
 pub fn has_balanced_leaders(dir: &Path) -> bool {
