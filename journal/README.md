@@ -678,3 +678,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [507, 508](bugs/bug-507-508-history-in-a-lost-or-moved-store.md) | One lost object ended the list of history, and a restore from a copy could not read it |
 | [509](bugs/bug-509-payroll-waited-for-the-store.md) | A new payroll waited for the store |
 | [511](bugs/bug-511-gap-in-the-store-at-a-doubling.md) | A doubling left a gap in a slow store's log |
+| [514](bugs/bug-514-plain-copy-of-the-log-alone.md) | A plain copy of the log alone was not noticed |

@@ -49,7 +49,8 @@ of its own segment. A segment whose change time is later than its modification t
 something that preserves times. Tests restore a copy in six ways, taken stopped and running.
 
 - Not seen: a rollback of the whole volume, and old bytes written into the existing segments alone
-  without preserving times (`dd conv=notrunc`, or plain `cp` of just those files).
+  without preserving times (`dd conv=notrunc`, or plain `cp` of just the segments that have frames).
+  A plain `cp` of all the log's files [is seen](bugs/bug-514-plain-copy-of-the-log-alone.md).
 - Seen though harmless: `chown`, `chmod` or a hard link. The folder then counts as a copy until the
   next write, which only matters while peers are missing.
 - A copy whose files do not fit together (taken while a snapshot trimmed the log, or laid over newer

@@ -5,7 +5,6 @@ These tests show the [known issues](../../docs/known-issues.md). They run with a
 | known issue | kind | tests |
 |---|---|---|
 | [A Rust program panics](../../docs/known-issues.md#a-rust-program-panics-about-a-cryptoprovider) | open, [bug 485](bug-482-485-fit-with-other-systems.md) | `test_the_client_leaves_the_choice_of_a_provider_to_its_program` |
-| [A plain copy of the log alone](../../docs/known-issues.md#open-bugs-that-break-promises) | open, [bug 514](bug-514-plain-copy-of-the-log-alone.md) | `a_plain_copy_of_the_log_alone_shows` |
 | [A machine has not come back](../../docs/known-issues.md#a-machine-has-not-come-back) | no fix | `a_bare_majority_serves_within_10_s_of_a_reboot` |
 | [Another shard is away](../../docs/known-issues.md#another-shard-is-away) | no fix | `a_shard_serves_within_10_s_of_a_reboot_while_most_others_are_away` |
 | [A network path is broken](../../docs/known-issues.md#a-network-path-is-broken) | open, [bug 255](bug-255-logs-that-cannot-be-compared.md) | `a_disk_that_is_copying_the_history_and_has_a_dead_entry_holds_up_no_other_shard` |

@@ -47,6 +47,11 @@ pub(crate) trait Files: Send + Sync {
         false
     }
 
+    /// Whether the file is empty, and has been written to since it was created, as only a copy would do.
+    fn is_empty_copy(&self, _name: &str) -> bool {
+        false
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
 
     /// Removes a file, if there is one.
@@ -100,6 +105,12 @@ pub(crate) trait File: Send {
 
     /// Waits until the disk has taken what was written. Only a sync makes that durable.
     fn write_out(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Gives an empty file a length, in one step. A write that fails, or that a power cut undoes, could
+    /// leave it [like a copy](Files::is_empty_copy).
+    fn begin_filling(&mut self) -> io::Result<()> {
         Ok(())
     }
 

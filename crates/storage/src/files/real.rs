@@ -11,7 +11,7 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{ASIDE, File, Files, Reader, Stamp, links, tripwire};
+use super::{ASIDE, File, Files, Reader, SECTOR_BYTES, Stamp, links, tripwire};
 use crate::{
     Error,
     archive::{self, SEALED_TABLES},
@@ -160,6 +160,13 @@ impl Files for RealFiles {
         fs::metadata(self.path.join(name)).is_ok_and(|meta| tripwire::is_intact(&meta))
     }
 
+    fn is_empty_copy(&self, name: &str) -> bool {
+        let Ok(meta) = fs::metadata(self.path.join(name)) else { return false };
+        let born = meta.created().ok().filter(|&time| time > UNIX_EPOCH);
+        let age = born.and_then(|born| meta.modified().ok()?.duration_since(born).ok());
+        meta.len() == 0 && age.is_some_and(|it| it.as_nanos() as i128 > CLOCK_SLACK_NS)
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         disposal::rename(&self.path.join(from), &self.path.join(to))?;
         // Renaming changes the file's stamp, which has to outlast a power cut too.
@@ -269,6 +276,10 @@ impl File for fs::File {
 
     fn write_out(&mut self) -> io::Result<()> {
         write_out(self)
+    }
+
+    fn begin_filling(&mut self) -> io::Result<()> {
+        if self.metadata()?.len() == 0 { self.set_len(SECTOR_BYTES as u64) } else { Ok(()) }
     }
 
     fn set_tripwire(&mut self) {

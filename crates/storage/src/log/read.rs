@@ -145,6 +145,13 @@ impl Contents {
         Ok(files.stamp(&segment_name(*number))?.backdated)
     }
 
+    /// The name of the last file, if a plain `cp` has been at it. That file is empty, so the log never writes
+    /// it, whereas a segment's new times look like those of any write.
+    pub(super) fn overwritten_end(&self, files: &dyn Files) -> Option<String> {
+        let name = segment_name(*self.unused.last()?);
+        (self.active.is_some() && files.is_empty_copy(&name)).then_some(name)
+    }
+
     fn add_segment(&mut self, seal: &Seal, number: u64, file: &[u8]) -> Result<(), String> {
         let mut latest = None;
         let take =

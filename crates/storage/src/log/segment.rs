@@ -76,6 +76,7 @@ impl Segment {
         let (name, spare) = (segment_name(number), spares.take(files, bytes)?);
         let mut file = files.open(spare.as_ref().unwrap_or(&name))?;
         files.sync_names()?;
+        file.begin_filling()?;
         write_zeros(files, &mut *file, bytes, pace)?;
         if let Some(spare) = spare {
             // A copy that links to the empty last file must see it fill, or it would pass for the whole log.

@@ -27,6 +27,14 @@ impl Spares {
         files.list()?.iter().filter(is_spare).try_for_each(|name| files.remove(name))
     }
 
+    /// Puts a new, empty file in a segment's place, so that its name is never missing.
+    pub fn replace_with_empty(files: &dyn Files, name: &str) -> io::Result<()> {
+        let spare = format!("{PREFIX}{name}");
+        files.open(&spare)?.sync()?;
+        files.rename(&spare, name)?;
+        files.sync_names()
+    }
+
     /// Durably takes a dead segment out of a log that then has so many `others`.
     pub fn retire(&self, files: &dyn Files, number: u64, others: usize) -> io::Result<()> {
         let (name, wanted) =

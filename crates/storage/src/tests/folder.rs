@@ -173,12 +173,26 @@ fn nor_does_it_after_a_start_that_wrote_nothing() {
 
 /// Bug 514.
 #[test]
-#[should_panic(expected = "it was not noticed")]
 fn a_plain_copy_of_the_log_alone_shows() {
     let (_root, dir) = used_folder();
     shell(dir.parent().unwrap(), "cp -a 0.0 copy");
     open(&dir).log.append(&write([entry(11, 100)])).unwrap();
-    assert_eq!(disk_after(&dir, "cp copy/log-* 0.0"), Disk::Copied, "it was not noticed");
+    assert_eq!(disk_after(&dir, "cp copy/log-* 0.0"), Disk::Copied);
+    assert_eq!(disk_after(&dir, NEW_OWNER), Disk::Copied);
+    open(&dir).log.append(&write([standing(1)])).unwrap();
+    assert_eq!(disk_after(&dir, DROP_RESERVED_BLOCKS), Disk::Intact);
+}
+
+/// Writes the first segment over itself, and leaves the others alone.
+const DROP_RESERVED_BLOCKS: &str = "cp 0.0/log-00000001 same; cp same 0.0/log-00000001";
+
+#[test]
+fn neither_lost_blocks_nor_new_times_are_taken_for_a_copy() {
+    for command in [DROP_RESERVED_BLOCKS, "touch 0.0/log-*"] {
+        let (_root, dir) = used_folder();
+        assert_eq!(disk_after(&dir, command), Disk::Intact, "{command}");
+        assert_eq!(disk_after(&dir, DROP_RESERVED_BLOCKS), Disk::Intact, "after {command}");
+    }
 }
 
 #[test]
